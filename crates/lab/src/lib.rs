@@ -1,0 +1,3 @@
+//! The lab runs a [`scenario`] on real validator processes and judges what came of it.
+
+pub mod scenario;

@@ -1,0 +1,193 @@
+//! The file as it is written. Values that can be wrong keep their place, to name their line.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::{self, Deserializer, IntoDeserializer, Visitor};
+use toml::Spanned;
+
+use super::{How, Limits, Metric};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct File {
+    #[serde(default)]
+    pub about: String,
+    pub nodes: Spanned<i64>,
+    pub seed: Option<u64>,
+    pub seconds: Spanned<Amount>,
+    pub settle_seconds: Option<Amount>,
+    pub network: Option<Network>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub link: Vec<Spanned<Link>>,
+    #[serde(default)]
+    pub load: Vec<Spanned<Load>>,
+    #[serde(default)]
+    pub reader: Vec<Reader>,
+    #[serde(default)]
+    pub event: Vec<Spanned<Event>>,
+    #[serde(default)]
+    pub expect: Vec<Spanned<Expect>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub regions: Spanned<Vec<String>>,
+    pub rtt_ms: Spanned<Vec<Vec<Amount>>>,
+    pub jitter_ms: Option<Amount>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Link {
+    pub nodes: Option<Spanned<String>>,
+    pub mbps: Option<Amount>,
+    pub up_mbps: Option<Amount>,
+    pub down_mbps: Option<Amount>,
+    pub trace: Option<Spanned<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Load {
+    pub name: Spanned<String>,
+    pub nodes: Option<Spanned<String>>,
+    pub tx_per_s: Amount,
+    pub tx_bytes: Option<Spanned<Sizes>>,
+    pub zipf: Option<Amount>,
+    pub clients_per_node: Option<Spanned<u32>>,
+    pub failover: Option<bool>,
+    pub remote: Option<bool>,
+    pub from: Option<Spanned<Amount>>,
+    pub until: Option<Spanned<Amount>>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(untagged, expecting = "expected a number of bytes, or [min, max]")]
+pub enum Sizes {
+    Fixed(usize),
+    Between(usize, usize),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reader {
+    pub nodes: Option<Spanned<String>>,
+    pub mode: Option<Mode>,
+    pub reads_per_s: Option<Spanned<Amount>>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mode {
+    Follow,
+    Current,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Event {
+    pub at: Spanned<Amount>,
+    #[serde(rename = "for")]
+    pub lasts: Option<Amount>,
+    pub every: Option<Spanned<Amount>>,
+    pub nodes: Spanned<String>,
+    #[serde(rename = "do")]
+    pub verb: Spanned<Verb>,
+    pub mbps: Option<Spanned<Amount>>,
+    pub up_mbps: Option<Spanned<Amount>>,
+    pub down_mbps: Option<Spanned<Amount>>,
+    pub ms: Option<Spanned<Amount>>,
+    pub one_way: Option<Spanned<bool>>,
+    pub to: Option<Spanned<Amount>>,
+    pub files: Option<Spanned<usize>>,
+    pub how: Option<Spanned<Hows>>,
+    pub batches_per_s: Option<Spanned<Amount>>,
+    pub batch_bytes: Option<Spanned<usize>>,
+    pub victims: Option<Spanned<String>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verb {
+    Throttle,
+    Delay,
+    Cut,
+    Pause,
+    Kill,
+    Wipe,
+    RollBack,
+    Corrupt,
+    FillDisk,
+    Lie,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    pub metric: Metric,
+    pub load: Option<Spanned<String>>,
+    pub nodes: Option<Spanned<String>>,
+    pub from: Option<Spanned<Amount>>,
+    pub until: Option<Spanned<Amount>>,
+    pub min: Option<f64>,
+    pub max: Option<f64>,
+}
+
+/// A number that is safe to use as a time or a rate.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct Amount(pub f64);
+
+impl Amount {
+    pub fn seconds(self) -> Duration {
+        Duration::from_secs_f64(self.0)
+    }
+
+    pub fn millis(self) -> Duration {
+        Duration::from_secs_f64(self.0 / 1e3)
+    }
+}
+
+impl TryFrom<f64> for Amount {
+    type Error = String;
+
+    fn try_from(value: f64) -> Result<Self, String> {
+        if (0.0..=1e9).contains(&value) {
+            Ok(Self(value))
+        } else {
+            Err(format!("expected a number from 0 to 1e9, found {value}"))
+        }
+    }
+}
+
+/// One lie or a list. An untagged enum would hide which names are known.
+pub struct Hows(pub Vec<How>);
+
+impl<'de> Deserialize<'de> for Hows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(OneOrMore).map(Self)
+    }
+}
+
+struct OneOrMore;
+
+impl<'de> Visitor<'de> for OneOrMore {
+    type Value = Vec<How>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("the name of a lie, or a list of names")
+    }
+
+    fn visit_str<E: de::Error>(self, name: &str) -> Result<Vec<How>, E> {
+        How::deserialize(name.into_deserializer()).map(|how| vec![how])
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, names: A) -> Result<Vec<How>, A::Error> {
+        Vec::deserialize(de::value::SeqAccessDeserializer::new(names))
+    }
+}

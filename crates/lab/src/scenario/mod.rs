@@ -1,0 +1,154 @@
+//! A scenario: a cluster, its links, the load, what goes wrong, and what must hold.
+//!
+//! `docs/lab.md` specifies the file. Reading it settles everything that is random or repeated:
+//! sets of nodes become lists and events become [`Episode`]s. The result depends on the file and
+//! its traces alone, so machines that never talk to each other still act out the same run.
+//!
+//! Times count from the start of the load.
+
+mod episode;
+mod events;
+mod expect;
+mod file;
+mod mistake;
+mod node_set;
+mod resolve;
+mod timeline;
+mod trace;
+mod weather;
+
+use std::path::Path;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+pub use episode::{Episode, Fault, How, Lies};
+pub use expect::{Expect, Metric};
+pub use mistake::Mistake;
+pub use weather::{Link, Network, Weather};
+
+/// A validator's index.
+pub type Node = u16;
+
+/// A checked scenario file. Every list of nodes in it is sorted, and names no node twice.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// One line on what it shows.
+    pub about: String,
+    /// How many validators there are.
+    pub nodes: u16,
+    /// Fixes the keys, the load and every random choice.
+    pub seed: u64,
+    /// The length of the load. When it ends, faults end and caps lift.
+    pub length: Duration,
+    /// How long the cluster then has to save everything and catch up.
+    pub settle: Duration,
+    /// Where the validators are, if distance matters.
+    pub network: Option<Network>,
+    /// What each validator may use.
+    pub limits: Limits,
+    /// Who submits what.
+    pub loads: Vec<Load>,
+    /// Who reads what.
+    pub readers: Vec<Reader>,
+    /// Every repeat of every event, by start.
+    pub episodes: Vec<Episode>,
+    /// The nodes that lie at any time. They count against f for the whole run.
+    pub liars: Vec<Node>,
+    /// What must hold.
+    pub expects: Vec<Expect>,
+    /// What a reader of the report should know about the plan, such as a skipped repeat.
+    pub remarks: Vec<String>,
+    links: Vec<weather::LinkEntry>,
+}
+
+/// Settings that are handed to every validator. `None` keeps its default.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    /// The budget of the chunk store.
+    pub chunk_store_mb: Option<u64>,
+    /// The budget of the whole log.
+    pub whole_log_mb: Option<u64>,
+    /// The lane quota.
+    pub lane_batches_per_s: Option<u32>,
+}
+
+/// An open-loop stream of transactions.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Load {
+    /// What expectations call it.
+    pub name: String,
+    /// Where its clients connect first.
+    pub nodes: Vec<Node>,
+    /// The mean rate of all its clients together.
+    pub tx_per_s: f64,
+    /// The smallest and the largest transaction. Sizes between them are drawn log-uniformly.
+    pub tx_bytes: (usize, usize),
+    /// The skew over `nodes`; 0 is even.
+    pub zipf: f64,
+    /// How many clients share each node's part.
+    pub clients_per_node: u32,
+    /// Whether a client may move to another validator.
+    pub failover: bool,
+    /// Whether a client's traffic crosses its validator's link.
+    pub remote: bool,
+    /// When it starts.
+    pub from: Duration,
+    /// When it ends.
+    pub until: Duration,
+}
+
+/// One reader at each of some nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Reader {
+    /// The nodes that are read.
+    pub nodes: Vec<Node>,
+    /// How they are read.
+    pub mode: ReadMode,
+}
+
+/// How a reader reads.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ReadMode {
+    /// It follows the log from its start.
+    Follow,
+    /// It asks for current reads.
+    Current {
+        /// How often, at each node.
+        reads_per_s: f64,
+    },
+}
+
+impl Scenario {
+    /// Reads and checks a file, and the traces that it names.
+    pub fn load(path: &Path) -> Result<Self, Mistake> {
+        let text =
+            std::fs::read_to_string(path).map_err(|error| Mistake::unreadable(path, &error))?;
+        Self::parse(&text, path)
+    }
+
+    /// Checks `text`. Mistakes name `path`, and traces are relative to it.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, Mistake> {
+        resolve::scenario(&mistake::Source { path, text })
+    }
+
+    /// The nodes that never lie.
+    pub fn honest(&self) -> Vec<Node> {
+        (0..self.nodes).filter(|node| !self.liars.contains(node)).collect()
+    }
+
+    /// Randomness that the seed fixes. Each purpose has its own, so that drawing more for one
+    /// never changes another.
+    pub fn rng(&self, purpose: &str) -> ChaCha8Rng {
+        seeded(self.seed, purpose)
+    }
+}
+
+fn seeded(seed: u64, purpose: &str) -> ChaCha8Rng {
+    let key = Sha256::new().chain_update(seed.to_le_bytes()).chain_update(purpose).finalize();
+    ChaCha8Rng::from_seed(key.into())
+}

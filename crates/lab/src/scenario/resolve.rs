@@ -1,0 +1,253 @@
+//! Turns the file as written into a [`Scenario`]: fills in defaults, and checks what types cannot.
+
+use std::time::Duration;
+
+use toml::Spanned;
+
+use super::file::{self, Amount, File, Mode, Sizes};
+use super::mistake::Source;
+use super::node_set::NodeSet;
+use super::timeline::Timeline;
+use super::trace::Trace;
+use super::weather::LinkEntry;
+use super::{Expect, Load, Mistake, Network, Node, ReadMode, Reader, Scenario, seeded};
+
+const DEFAULT_SEED: u64 = 1;
+const DEFAULT_SETTLE: Duration = Duration::from_secs(120);
+const DEFAULT_TX_BYTES: usize = 250;
+const LARGEST_TX_BYTES: usize = 1_000_000;
+const DEFAULT_READS_PER_S: f64 = 5.0;
+
+/// What the tables of a file are checked against.
+pub struct Context<'a> {
+    pub source: &'a Source<'a>,
+    pub length: Duration,
+    settle: Duration,
+    nodes: u16,
+    seed: u64,
+    network: Option<Network>,
+    /// Known once the events are expanded.
+    liars: Vec<Node>,
+}
+
+pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
+    let file: File = toml::from_str(source.text).map_err(|error| {
+        source.at_byte(error.span().map_or(0, |span| span.start), error.message())
+    })?;
+    let nodes = u16::try_from(*file.nodes.get_ref()).ok().filter(|n| (4..=1000).contains(n));
+    let mut context = Context {
+        source,
+        length: file.seconds.get_ref().seconds(),
+        settle: file.settle_seconds.map_or(DEFAULT_SETTLE, Amount::seconds),
+        nodes: nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?,
+        seed: file.seed.unwrap_or(DEFAULT_SEED),
+        network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
+        liars: Vec::new(),
+    };
+    if context.length.is_zero() {
+        return Err(source.at(&file.seconds, "expected a load that lasts longer than 0 s"));
+    }
+
+    let events = each(&file.event, |_, event| context.event(event.get_ref()))?;
+    let mut rng = seeded(context.seed, "events");
+    let timeline = Timeline::expand(&events, context.nodes, context.length, &mut rng);
+    context.liars = timeline.liars;
+
+    let loads = each(&file.load, |index, load| {
+        let name = &load.get_ref().name;
+        if file.load[..index].iter().any(|earlier| earlier.get_ref().name == *name) {
+            return Err(source.at(name, "expected a name that no other load has"));
+        }
+        context.load(index, load)
+    })?;
+    Ok(Scenario {
+        links: each(&file.link, |index, link| context.link(index, link))?,
+        readers: each(&file.reader, |index, reader| context.reader(index, reader))?,
+        expects: each(&file.expect, |index, expect| context.expect(index, expect, &loads))?,
+        loads,
+        about: file.about,
+        nodes: context.nodes,
+        seed: context.seed,
+        length: context.length,
+        settle: context.settle,
+        network: context.network,
+        limits: file.limits,
+        episodes: timeline.episodes,
+        liars: context.liars,
+        remarks: timeline.remarks,
+    })
+}
+
+fn each<T, U>(
+    tables: &[T],
+    check: impl Fn(usize, &T) -> Result<U, Mistake>,
+) -> Result<Vec<U>, Mistake> {
+    tables.iter().enumerate().map(|(index, table)| check(index, table)).collect()
+}
+
+fn network(source: &Source, table: &file::Network) -> Result<Network, Mistake> {
+    let (regions, rtt_ms) = (table.regions.get_ref(), table.rtt_ms.get_ref());
+    let count = regions.len();
+    if count == 0 {
+        return Err(source.at(&table.regions, "expected at least one region"));
+    }
+    if rtt_ms.len() != count || rtt_ms.iter().any(|row| row.len() != count) {
+        let expected = format!("expected {count} rows of {count} round trips, one for each region");
+        return Err(source.at(&table.rtt_ms, expected));
+    }
+    let halves = |row: &Vec<Amount>| row.iter().map(|rtt| rtt.millis() / 2).collect();
+    Ok(Network {
+        regions: regions.clone(),
+        one_way: rtt_ms.iter().map(halves).collect(),
+        jitter: table.jitter_ms.map(Amount::millis).unwrap_or_default(),
+    })
+}
+
+impl Context<'_> {
+    pub fn node_set(&self, text: &Spanned<String>) -> Result<NodeSet, Mistake> {
+        NodeSet::parse(text.get_ref(), self.nodes, self.network.as_ref())
+            .map_err(|expected| self.source.at(text, expected))
+    }
+
+    /// The nodes of a table that is not an event: all, unless it says otherwise.
+    fn nodes(&self, text: &Option<Spanned<String>>, table: &str) -> Result<Vec<Node>, Mistake> {
+        let Some(text) = text else { return Ok((0..self.nodes).collect()) };
+        let honest = (0..self.nodes).filter(|node| !self.liars.contains(node)).collect();
+        let drawn = self.node_set(text)?.draw(honest, &mut seeded(self.seed, table));
+        drawn.ok_or_else(|| self.source.at(text, "expected no more nodes than are honest"))
+    }
+
+    /// `from` and `until`, which default to the whole load and end by `latest`.
+    fn window(
+        &self,
+        from: &Option<Spanned<Amount>>,
+        until: &Option<Spanned<Amount>>,
+        latest: Duration,
+    ) -> Result<(Duration, Duration), Mistake> {
+        let start = from.as_ref().map_or(Duration::ZERO, |from| from.get_ref().seconds());
+        let end = until.as_ref().map_or(self.length, |until| until.get_ref().seconds()).min(latest);
+        match from.as_ref().or(until.as_ref()) {
+            Some(key) if start >= end => {
+                let (start, end) = (start.as_secs_f64(), end.as_secs_f64());
+                let expected =
+                    format!("expected `from` before `until`, found {start} s to {end} s");
+                Err(self.source.at(key, expected))
+            }
+            _ => Ok((start, end)),
+        }
+    }
+
+    fn link(&self, index: usize, table: &Spanned<file::Link>) -> Result<LinkEntry, Mistake> {
+        let link = table.get_ref();
+        let up_mbps = link.up_mbps.or(link.mbps).map(|mbps| mbps.0);
+        let down_mbps = link.down_mbps.or(link.mbps).map(|mbps| mbps.0);
+        let trace = match (&link.trace, up_mbps.or(down_mbps)) {
+            (Some(name), None) => self.trace(name)?,
+            (None, Some(_)) => Trace::default(),
+            (Some(name), Some(_)) => {
+                return Err(self.source.at(name, "expected a trace or rates, not both"));
+            }
+            (None, None) => {
+                let expected = "expected `mbps`, `up_mbps`, `down_mbps` or `trace` in this table";
+                return Err(self.source.at(table, expected));
+            }
+        };
+        let nodes = self.nodes(&link.nodes, &format!("link {index}"))?;
+        Ok(LinkEntry { nodes, up_mbps, down_mbps, trace })
+    }
+
+    fn trace(&self, name: &Spanned<String>) -> Result<Trace, Mistake> {
+        let path = self.source.path.with_file_name("").join(name.get_ref());
+        let text = std::fs::read_to_string(&path).map_err(|error| {
+            self.source.at(name, format!("expected a trace at {}: {error}", path.display()))
+        })?;
+        Trace::parse(&text, &path)
+    }
+
+    fn load(&self, index: usize, table: &Spanned<file::Load>) -> Result<Load, Mistake> {
+        let load = table.get_ref();
+        let tx_bytes = match &load.tx_bytes {
+            None => (DEFAULT_TX_BYTES, DEFAULT_TX_BYTES),
+            Some(sizes) => {
+                let (min, max) = match *sizes.get_ref() {
+                    Sizes::Fixed(size) => (size, size),
+                    Sizes::Between(min, max) => (min, max),
+                };
+                if min == 0 || min > max || max > LARGEST_TX_BYTES {
+                    let expected = "expected sizes from 1 to 1000000 bytes, the smaller first";
+                    return Err(self.source.at(sizes, expected));
+                }
+                (min, max)
+            }
+        };
+        if let Some(clients) = load.clients_per_node.as_ref().filter(|n| *n.get_ref() == 0) {
+            return Err(self.source.at(clients, "expected at least one client"));
+        }
+        let (from, until) = self.window(&load.from, &load.until, self.length)?;
+        Ok(Load {
+            name: load.name.get_ref().clone(),
+            nodes: self.nodes(&load.nodes, &format!("load {index}"))?,
+            tx_per_s: load.tx_per_s.0,
+            tx_bytes,
+            zipf: load.zipf.map_or(0.0, |zipf| zipf.0),
+            clients_per_node: load.clients_per_node.as_ref().map_or(1, |count| *count.get_ref()),
+            failover: load.failover.unwrap_or(true),
+            remote: load.remote.unwrap_or(false),
+            from,
+            until,
+        })
+    }
+
+    fn reader(&self, index: usize, reader: &file::Reader) -> Result<Reader, Mistake> {
+        let mode = match (reader.mode.unwrap_or(Mode::Follow), &reader.reads_per_s) {
+            (Mode::Follow, None) => ReadMode::Follow,
+            (Mode::Follow, Some(rate)) => {
+                return Err(self.source.at(rate, "expected this key only with mode = \"current\""));
+            }
+            (Mode::Current, None) => ReadMode::Current { reads_per_s: DEFAULT_READS_PER_S },
+            (Mode::Current, Some(rate)) if rate.get_ref().0 == 0.0 => {
+                return Err(self.source.at(rate, "expected a rate above 0"));
+            }
+            (Mode::Current, Some(rate)) => ReadMode::Current { reads_per_s: rate.get_ref().0 },
+        };
+        Ok(Reader { nodes: self.nodes(&reader.nodes, &format!("reader {index}"))?, mode })
+    }
+
+    fn expect(
+        &self,
+        index: usize,
+        table: &Spanned<file::Expect>,
+        loads: &[Load],
+    ) -> Result<Expect, Mistake> {
+        let file::Expect { metric, load, nodes, from, until, min, max } = table.get_ref();
+        if min.is_none() && max.is_none() {
+            return Err(self.source.at(table, "expected `min` or `max` in this table"));
+        }
+        if let Some(name) = load {
+            if metric.is_per_node() {
+                let expected = format!("expected `nodes` to narrow {metric}, a node metric");
+                return Err(self.source.at(name, expected));
+            }
+            let names: Vec<_> = loads.iter().map(|load| load.name.as_str()).collect();
+            if !names.contains(&name.get_ref().as_str()) {
+                let expected = format!("expected one of the loads {}", names.join(", "));
+                return Err(self.source.at(name, expected));
+            }
+        }
+        if let Some(nodes) = nodes.as_ref().filter(|_| !metric.is_per_node()) {
+            let expected = format!("expected `load` to narrow {metric}, a client metric");
+            return Err(self.source.at(nodes, expected));
+        }
+        let listed = self.nodes(nodes, &format!("expect {index}"))?;
+        let (from, until) = self.window(from, until, self.length + self.settle)?;
+        Ok(Expect {
+            metric: *metric,
+            load: load.as_ref().map(|name| name.get_ref().clone()),
+            nodes: nodes.is_some().then_some(listed),
+            from,
+            until,
+            min: *min,
+            max: *max,
+        })
+    }
+}

@@ -1,0 +1,3 @@
+//! The lab's tests, as one program.
+
+mod scenarios;
