@@ -1,3 +1,5 @@
 //! The lab runs a [`scenario`] on real validator processes and judges what came of it.
 
+pub mod machines;
 pub mod scenario;
+pub mod stage;
