@@ -1,1 +1,40 @@
-//! What a stranger needs to verify the log.
+//! What a stranger needs to verify a Tidelog log: who the validators are, what a batch, a block
+//! and a checkpoint look like, and what makes a receipt true.
+//!
+//! The byte formats here are part of consensus. `docs/protocol.md` states them as rules F1 to F11,
+//! and golden vectors pin them.
+
+mod batch;
+mod block;
+mod checkpoint;
+pub mod codec;
+mod coding;
+mod committee;
+mod digest;
+mod header;
+mod ids;
+mod keys;
+pub mod merkle;
+mod receipt;
+mod rules;
+mod signing;
+mod statement;
+mod validator_set;
+
+pub use batch::{Batch, Invalid, MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, Verdict, check, rebuild};
+pub use block::{Block, FullBlock, OrderProof};
+pub use checkpoint::{Checkpoint, CheckpointProof, Contents, Leaf};
+pub use coding::{Chunk, Encoding, VerifiedChunk, chunk_size};
+pub use committee::{Charter, Committee, CommitteeError, Member};
+pub use digest::{Digest, Hasher};
+pub use header::{BatchId, Header, Tip};
+pub use ids::{BlockNumber, Generation, Height, Position, Slot, ValidatorId, View};
+pub use keys::{KeyError, Keyring, SecretKeys, deal};
+pub use receipt::{Proof, ProofError, Receipt};
+pub use rules::{Quota, Rules, Thresholds};
+pub use signing::{
+    Ack, Aggregate, AggregateSignature, Coin, CoinShare, Seal, Signature, Signer, Verifier, Vote,
+    verify_acks,
+};
+pub use statement::{Ballot, Statement};
+pub use validator_set::ValidatorSet;

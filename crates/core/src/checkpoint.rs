@@ -1,0 +1,110 @@
+//! Checkpoints (rule F10): a tree over a retrieved prefix, with a leaf a slot and the verdict in it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Ack, Batch, Digest, Header, ProofError, Slot, Statement, Verdict, Verifier, merkle, verify_acks,
+};
+
+/// What a valid batch holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Contents {
+    /// How many transactions.
+    pub count: u32,
+    /// The Merkle root of the transactions.
+    pub root: Digest,
+}
+
+impl Contents {
+    /// Hashes every transaction of `batch`.
+    pub fn of(batch: &Batch) -> Self {
+        Self { count: batch.count(), root: batch.tree().root() }
+    }
+
+    /// Checks that `transaction` is at `index`.
+    pub fn verify(
+        &self,
+        index: u32,
+        transaction: &[u8],
+        path: &[Digest],
+    ) -> Result<(), ProofError> {
+        let leaf = merkle::leaf(transaction);
+        let root = merkle::root_from_path(leaf, index.into(), self.count.into(), path);
+        (root == Some(self.root)).then_some(()).ok_or(ProofError::Path("transaction"))
+    }
+}
+
+/// One slot of the log, once it is retrieved and judged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Leaf {
+    /// The slot, which is also the leaf's index.
+    pub slot: Slot,
+    /// The digest of the header there.
+    pub header: Digest,
+    /// What the batch holds, or `None` if it is invalid.
+    pub contents: Option<Contents>,
+}
+
+impl Leaf {
+    /// The leaf of a judged batch.
+    pub fn new(slot: Slot, header: &Header, verdict: &Verdict) -> Self {
+        Self { slot, header: header.digest(), contents: verdict.as_ref().ok().map(Contents::of) }
+    }
+
+    /// Its hash in the log's tree.
+    pub fn hash(&self) -> Digest {
+        let Contents { count, root } =
+            self.contents.unwrap_or(Contents { count: 0, root: Digest::ZERO });
+        let valid = u64::from(self.contents.is_some());
+        let [slot, valid, count] = [self.slot.0, valid, count.into()].map(u64::to_be_bytes);
+        merkle::leaf(&[&slot[..], &self.header.0, &valid, &count, &root.0].concat())
+    }
+}
+
+/// The tree over a prefix of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// The length of the prefix: the first slot that it does not cover.
+    pub slots: Slot,
+    /// The root of the tree.
+    pub root: Digest,
+}
+
+impl Checkpoint {
+    /// What its checkpoint acks sign.
+    pub fn statement(&self) -> Statement {
+        Statement::Checkpoint(*self)
+    }
+}
+
+/// That a slot holds these contents, or is invalid, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CheckpointProof {
+    /// A checkpoint that covers the slot.
+    pub checkpoint: Checkpoint,
+    /// f + 1 checkpoint acks on it.
+    pub acks: Vec<Ack>,
+    /// The slot's leaf.
+    pub leaf: Leaf,
+    /// The leaf's path to the checkpoint's root.
+    pub path: Vec<Digest>,
+}
+
+impl CheckpointProof {
+    /// Checks the path and the acks.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        self.verify_path()?;
+        verify_acks(verifier, &self.checkpoint.statement(), &self.acks)
+    }
+
+    /// Checks the path alone, for a caller that has already verified acks on this very checkpoint.
+    pub fn verify_path(&self) -> Result<(), ProofError> {
+        let Checkpoint { slots, root } = self.checkpoint;
+        let found = merkle::root_from_path(self.leaf.hash(), self.leaf.slot.0, slots.0, &self.path);
+        (found == Some(root)).then_some(()).ok_or(ProofError::Path("slot"))
+    }
+}

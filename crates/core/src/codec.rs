@@ -1,0 +1,135 @@
+//! How values are written down when they are neither hashed nor signed: postcard on the wire and
+//! on disk, and hex or base64 inside JSON and TOML.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    /// They end early or hold an impossible value.
+    #[error("malformed bytes: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// They go on after the value.
+    #[error("{0} bytes are left over")]
+    LeftOver(usize),
+}
+
+/// The wire and disk form of `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    postcard::to_stdvec(value).expect("our types have sequences of known length").into()
+}
+
+/// The value that `bytes` encode, all of them. Memory use is proportional to their length.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(DecodeError::LeftOver(rest.len())),
+    }
+}
+
+/// For `#[serde(with)]` on a byte array: hex in text, and bare bytes otherwise.
+pub mod fixed {
+    use std::fmt;
+
+    use serde::de::{Error, SeqAccess, Visitor};
+    use serde::ser::SerializeTuple;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Writes the array.
+    pub fn serialize<S: Serializer, const N: usize>(
+        bytes: &[u8; N],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return serializer.serialize_str(&hex::encode(bytes));
+        }
+        let mut tuple = serializer.serialize_tuple(N)?;
+        bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+
+    /// Reads the array.
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
+        deserializer: D,
+    ) -> Result<[u8; N], D::Error> {
+        if !deserializer.is_human_readable() {
+            return deserializer.deserialize_tuple(N, Array);
+        }
+        let mut bytes = [0; N];
+        hex::decode_to_slice(String::deserialize(deserializer)?, &mut bytes)
+            .map_err(|_| D::Error::custom(format!("expected {} hex digits", 2 * N)))?;
+        Ok(bytes)
+    }
+
+    struct Array<const N: usize>;
+
+    impl<'de, const N: usize> Visitor<'de> for Array<N> {
+        type Value = [u8; N];
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(f, "{N} bytes")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<[u8; N], A::Error> {
+            let mut bytes = [0; N];
+            for (read, byte) in bytes.iter_mut().enumerate() {
+                *byte = seq.next_element()?.ok_or_else(|| Error::invalid_length(read, &self))?;
+            }
+            Ok(bytes)
+        }
+    }
+}
+
+/// For `#[serde(with)]` on [`Bytes`]: base64 in text, and a length and the bytes otherwise.
+pub mod blob {
+    use base64::Engine;
+    use base64::engine::general_purpose::STANDARD;
+    use bytes::Bytes;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    /// Writes the bytes.
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&STANDARD.encode(bytes))
+        } else {
+            serializer.serialize_bytes(bytes)
+        }
+    }
+
+    /// Reads the bytes.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Bytes::deserialize(deserializer);
+        }
+        let text = String::deserialize(deserializer)?;
+        STANDARD.decode(text).map(Bytes::from).map_err(D::Error::custom)
+    }
+}
+
+/// Declares a public wrapper of a byte array that is shown and written in text as hex.
+macro_rules! byte_array {
+    ($(#[$doc:meta])* $name:ident[$length:expr]) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(#[serde(with = "crate::codec::fixed")] pub [u8; $length]);
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}…", hex::encode(&self.0[..4]))
+            }
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&hex::encode(self.0))
+            }
+        }
+    };
+}
+pub(crate) use byte_array;

@@ -1,0 +1,130 @@
+//! How a batch is named: by its header (rule F5), and by its place in a lane.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Batch, Digest, Encoding, Generation, Hasher, Height, ValidatorId};
+
+/// A batch's place in its lane. Generations order before heights.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct BatchId {
+    /// The life of the lane.
+    pub generation: Generation,
+    /// The place in that life.
+    pub height: Height,
+}
+
+/// All that agreement needs to know about a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    /// Its owner.
+    pub lane: ValidatorId,
+    /// The life of the lane.
+    pub generation: Generation,
+    /// The place in that life.
+    pub height: Height,
+    /// The digest of the header one lower.
+    pub parent: Digest,
+    /// The batch's length in bytes, which also fixes the size of its chunks.
+    pub length: u32,
+    /// How many transactions it holds.
+    pub count: u32,
+    /// The Merkle root of its n chunks.
+    pub root: Digest,
+    /// Random, so that a new batch is never mistaken for an old one with the same bytes.
+    pub nonce: u32,
+}
+
+impl Header {
+    /// The first header of a generation. It is empty, and anybody can derive it (rule L8).
+    pub fn opening(lane: ValidatorId, generation: Generation) -> Self {
+        Self {
+            lane,
+            generation,
+            height: Height(1),
+            parent: Digest::ZERO,
+            length: 0,
+            count: 0,
+            root: Digest::ZERO,
+            nonce: 0,
+        }
+    }
+
+    /// The header that puts `batch`, coded as `encoding`, after `parent`.
+    pub fn after(parent: &Tip, batch: &Batch, encoding: &Encoding, nonce: u32) -> Self {
+        Self {
+            lane: parent.lane,
+            generation: parent.generation,
+            height: parent.height.next(),
+            parent: parent.digest,
+            length: batch.bytes().len() as u32,
+            count: batch.count(),
+            root: encoding.root(),
+            nonce,
+        }
+    }
+
+    /// The hash of every field.
+    pub fn digest(&self) -> Digest {
+        Hasher::new(b"tidelog/header/")
+            .number(self.lane.0)
+            .number(self.generation.0)
+            .number(self.height.0)
+            .digest(&self.parent)
+            .number(self.length)
+            .number(self.count)
+            .digest(&self.root)
+            .number(self.nonce)
+            .finish()
+    }
+
+    /// Its place in its lane.
+    pub fn id(&self) -> BatchId {
+        BatchId { generation: self.generation, height: self.height }
+    }
+
+    /// The tip of a lane that ends with this header.
+    pub fn tip(&self) -> Tip {
+        let Self { lane, generation, height, .. } = *self;
+        Tip { lane, generation, height, digest: self.digest() }
+    }
+
+    /// The tip that it claims to follow.
+    pub fn parent_tip(&self) -> Tip {
+        let Self { lane, generation, height, parent, .. } = *self;
+        Tip { lane, generation, height: height.minus(1), digest: parent }
+    }
+}
+
+/// The end of a lane, as certificates, cuts and blocks name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tip {
+    /// Whose lane.
+    pub lane: ValidatorId,
+    /// The life of the lane.
+    pub generation: Generation,
+    /// The place in that life.
+    pub height: Height,
+    /// The digest of the header there.
+    pub digest: Digest,
+}
+
+impl Tip {
+    /// The end of a lane that has no batch yet.
+    pub fn none(lane: ValidatorId) -> Self {
+        Self { lane, generation: Generation(0), height: Height(0), digest: Digest::ZERO }
+    }
+
+    /// Its place in its lane.
+    pub fn id(&self) -> BatchId {
+        BatchId { generation: self.generation, height: self.height }
+    }
+
+    /// Adds every field to `hasher`.
+    pub fn hash_into(&self, hasher: Hasher) -> Hasher {
+        let Self { lane, generation, height, digest } = self;
+        hasher.number(lane.0).number(generation.0).number(height.0).digest(digest)
+    }
+}

@@ -1,0 +1,98 @@
+//! The numbers that name things. Each is a type of its own, so that they cannot be mixed up.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+        $(#[$doc])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $int);
+
+        impl $name {
+            /// The one after this. It saturates, since a peer may have chosen the number.
+            pub fn next(self) -> Self {
+                self.plus(1)
+            }
+
+            /// The one `steps` later, saturating.
+            pub fn plus(self, steps: $int) -> Self {
+                Self(self.0.saturating_add(steps))
+            }
+
+            /// The one `steps` earlier, or zero.
+            pub fn minus(self, steps: $int) -> Self {
+                Self(self.0.saturating_sub(steps))
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A validator's place in the committee, from 0. It also names its lane and its chunk.
+    ValidatorId(u16)
+}
+number! {
+    /// A batch's place in the log, from 0.
+    Slot(u64)
+}
+number! {
+    /// A batch's place in one generation of its lane, from 1.
+    Height(u64)
+}
+number! {
+    /// One life of a lane, from 1. An owner that may have forgotten its lane opens a new one.
+    Generation(u64)
+}
+number! {
+    /// A block, and the agreement instance that decides it. Block 0 is the empty genesis.
+    BlockNumber(u64)
+}
+number! {
+    /// One attempt of an agreement instance to decide, from 0.
+    View(u32)
+}
+
+impl ValidatorId {
+    /// For tables with one entry a validator.
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// Where a transaction is in the log. Written `SLOT.INDEX`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// Its batch's slot.
+    pub slot: Slot,
+    /// Its place in that batch, from 0.
+    pub index: u32,
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.slot, self.index)
+    }
+}
+
+impl std::str::FromStr for Position {
+    type Err = std::num::ParseIntError;
+
+    /// Reads `SLOT.INDEX`, or `SLOT` for the start of a slot.
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (slot, index) = text.split_once('.').unwrap_or((text, "0"));
+        Ok(Self { slot: Slot(slot.parse()?), index: index.parse()? })
+    }
+}

@@ -1,0 +1,157 @@
+//! One validator's secrets, and a dealer that makes a whole committee's for trials and tests.
+
+use std::fmt;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use blst::min_sig as bls;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
+use commonware_cryptography::bls12381::primitives::group::{Private, Share};
+use commonware_cryptography::bls12381::primitives::ops::threshold;
+use commonware_cryptography::bls12381::primitives::sharing::Mode;
+use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use commonware_utils::{N3f1, Participant};
+use ed25519_dalek::{Signer as _, SigningKey};
+use hmac::{Hmac, KeyInit, Mac};
+use rand::{CryptoRng, RngExt};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+
+use crate::codec::fixed;
+use crate::committee::{COIN_NAMESPACE, POSSESSION_SUITE, VOTE_SUITE};
+use crate::{
+    Charter, CoinShare, Committee, CommitteeError, Hasher, Member, Rules, Seal, Signature, Signer,
+    Statement, Thresholds, ValidatorId, Verifier, Vote,
+};
+
+/// One validator's secrets as they are written down. `Debug` shows none of them.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecretKeys {
+    /// The seed of its Ed25519 key.
+    #[serde(with = "fixed")]
+    pub signing: [u8; 32],
+    /// The seed of its BLS key.
+    #[serde(with = "fixed")]
+    pub voting: [u8; 32],
+    /// Its share of the coin's key.
+    #[serde(with = "fixed")]
+    pub coin: [u8; 32],
+}
+
+impl SecretKeys {
+    /// The public half of the signing and voting keys, with the proof of possession.
+    pub fn member(&self) -> Member {
+        let voting = self.voting_key();
+        let voting_key = voting.sk_to_pk().compress();
+        Member {
+            signing_key: SigningKey::from_bytes(&self.signing).verifying_key().to_bytes(),
+            voting_key,
+            possession: voting.sign(&voting_key, POSSESSION_SUITE, &[]).compress(),
+        }
+    }
+
+    fn voting_key(&self) -> bls::SecretKey {
+        bls::SecretKey::key_gen(&self.voting, &[]).expect("32 bytes are a long enough seed")
+    }
+}
+
+impl fmt::Debug for SecretKeys {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("SecretKeys(hidden)")
+    }
+}
+
+/// Why secrets do not belong to a committee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    /// No member has their public half.
+    #[error("these are not the keys of any validator of this cluster")]
+    Stranger,
+    /// The share is from another ceremony.
+    #[error("`coin` is not this validator's share of this cluster's coin key")]
+    CoinShare,
+}
+
+/// Secrets that are known to belong to a member of a committee.
+pub struct Keyring {
+    committee: Arc<Committee>,
+    id: ValidatorId,
+    signing: SigningKey,
+    voting: bls::SecretKey,
+    coin: Share,
+    sealing: Hmac<Sha256>,
+}
+
+impl Keyring {
+    /// Finds the member that `secrets` belong to.
+    pub fn new(committee: Arc<Committee>, secrets: &SecretKeys) -> Result<Self, KeyError> {
+        let me = secrets.member();
+        let mut members = committee.thresholds().validators().zip(&committee.charter().members);
+        let (id, _) = members.find(|(_, member)| **member == me).ok_or(KeyError::Stranger)?;
+        let private = Private::decode(secrets.coin.to_vec()).map_err(|_| KeyError::CoinShare)?;
+        let coin = Share { index: Participant::new(id.0.into()), private };
+        if committee.coin.partial_public(coin.index).ok() != Some(coin.public::<MinSig>()) {
+            return Err(KeyError::CoinShare);
+        }
+        let sealing_key = Hasher::new(b"tidelog/seal/").bytes(&secrets.signing).finish();
+        Ok(Self {
+            id,
+            signing: SigningKey::from_bytes(&secrets.signing),
+            voting: secrets.voting_key(),
+            coin,
+            sealing: Hmac::new_from_slice(&sealing_key.0).expect("HMAC takes a key of any length"),
+            committee,
+        })
+    }
+}
+
+impl Signer for Keyring {
+    fn id(&self) -> ValidatorId {
+        self.id
+    }
+
+    fn sign(&self, statement: &Statement) -> Signature {
+        Signature(self.signing.sign(&self.committee.message(statement)).to_bytes())
+    }
+
+    fn vote(&self, statement: &Statement) -> Vote {
+        Vote(self.voting.sign(&self.committee.message(statement), VOTE_SUITE, &[]).serialize())
+    }
+
+    fn share(&self, statement: &Statement) -> CoinShare {
+        let message = self.committee.message(statement);
+        let share = threshold::sign_message::<MinSig>(&self.coin, COIN_NAMESPACE, &message);
+        CoinShare(share.value.encode()[..].try_into().expect("a point of G1 is 48 bytes"))
+    }
+
+    fn seal(&self, counter: u64) -> Seal {
+        let mac = self.sealing.clone().chain_update(self.committee.id().0);
+        let tag = mac.chain_update(counter.to_be_bytes()).finalize().into_bytes();
+        Seal(std::array::from_fn(|index| tag[index]))
+    }
+}
+
+/// Makes every secret of a new cluster in one place. Whoever runs this could foresee the coin and
+/// forge anything, so a real cluster is founded by a ceremony instead.
+pub fn deal(
+    n: usize,
+    rules: Rules,
+    rng: &mut impl CryptoRng,
+) -> Result<(Committee, Vec<SecretKeys>), CommitteeError> {
+    let total = NonZeroU32::new(n as u32).filter(|_| Thresholds::SIZES.contains(&n));
+    let total = total.ok_or(CommitteeError::Size(n))?;
+    let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(&mut *rng, Mode::NonZeroCounter, total);
+    let secrets: Vec<_> = shares
+        .iter()
+        .map(|share| SecretKeys {
+            signing: rng.random(),
+            voting: rng.random(),
+            coin: share.private.encode()[..].try_into().expect("a scalar is 32 bytes"),
+        })
+        .collect();
+    let members = secrets.iter().map(SecretKeys::member).collect();
+    let charter = Charter { epoch: 0, rules, members, coin_key: sharing.encode() };
+    Ok((Committee::new(charter)?, secrets))
+}

@@ -1,0 +1,108 @@
+//! Receipts (rule F11): proof, to anybody with the cluster file, that a transaction is saved.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::blob;
+use crate::{
+    CheckpointProof, Digest, Invalid, OrderProof, Position, Slot, ValidatorId, Verifier, check,
+};
+
+/// That these bytes are at this position of the log for good. Its JSON is the receipt file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Receipt {
+    /// The slot of the transaction's batch.
+    pub slot: Slot,
+    /// Its place in that batch.
+    pub index: u32,
+    /// The transaction.
+    #[serde(with = "blob")]
+    pub transaction: Bytes,
+    /// Why this is true.
+    pub proof: Proof,
+}
+
+/// The two ways to prove a position. Order acks with a path to the transaction would not be a
+/// third: a liar can make such a path into a batch that later turns out invalid.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+pub enum Proof {
+    /// The verifier judges the batch itself, so no validator need have downloaded it.
+    Batch {
+        /// That the batch's header has the slot.
+        order: OrderProof,
+        /// The whole batch.
+        #[serde(with = "blob")]
+        batch: Bytes,
+    },
+    /// f + 1 validators have judged the batch, so the proof is small.
+    Compact {
+        /// What the slot holds.
+        log: CheckpointProof,
+        /// The transaction's path to the root of those contents.
+        path: Vec<Digest>,
+    },
+}
+
+/// Why a proof proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// Liars alone could have signed it.
+    #[error("it holds {held} acks, and {needed} are needed")]
+    TooFewAcks {
+        /// How many it holds.
+        held: usize,
+        /// f + 1.
+        needed: usize,
+    },
+    /// An ack is forged, repeated, or from another cluster.
+    #[error("the ack of validator {0} is repeated, or not its signature in this cluster")]
+    FalseAck(ValidatorId),
+    /// A Merkle path does not lead to its root.
+    #[error("the path of the {0} does not lead to the signed root")]
+    Path(&'static str),
+    /// The bytes fail the check.
+    #[error(transparent)]
+    Batch(#[from] Invalid),
+    /// The log marks the slot as invalid and empty.
+    #[error("the batch at that slot is invalid, and holds no transactions")]
+    InvalidSlot,
+    /// The proof is about something else.
+    #[error("the proof is for another position or other bytes")]
+    Elsewhere,
+}
+
+impl Receipt {
+    /// The position that it claims.
+    pub fn position(&self) -> Position {
+        Position { slot: self.slot, index: self.index }
+    }
+
+    /// The acks that it rests on.
+    pub fn acks(&self) -> &[crate::Ack] {
+        match &self.proof {
+            Proof::Batch { order, .. } => &order.acks,
+            Proof::Compact { log, .. } => &log.acks,
+        }
+    }
+
+    /// Succeeds only if the transaction is at the position in the verifier's cluster.
+    pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
+        let holds = match &self.proof {
+            Proof::Batch { order, batch } => {
+                order.verify(verifier)?;
+                let batch = check(verifier.thresholds(), &order.header, batch.clone())?;
+                let found = batch.transactions().nth(self.index as usize);
+                order.slot == self.slot && found == Some(&self.transaction)
+            }
+            Proof::Compact { log, path } => {
+                log.verify(verifier)?;
+                let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
+                contents.verify(self.index, &self.transaction, path)?;
+                log.leaf.slot == self.slot
+            }
+        };
+        holds.then_some(()).ok_or(ProofError::Elsewhere)
+    }
+}

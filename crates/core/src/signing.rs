@@ -1,0 +1,133 @@
+//! Signatures as plain bytes, and the two roles that give them meaning.
+//!
+//! [`Committee`](crate::Committee) is the real [`Verifier`] and [`Keyring`](crate::Keyring) the
+//! real [`Signer`]. They are traits so that the simulator can afford many thousands of histories.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::byte_array;
+use crate::{Digest, ProofError, Rules, Statement, Thresholds, ValidatorId, ValidatorSet};
+
+byte_array! {
+    /// An Ed25519 signature: on acks, which any language can verify, and on headers.
+    Signature[64]
+}
+byte_array! {
+    /// One validator's BLS signature. It is uncompressed, because unpacking 86 points would cost
+    /// their collector more than verifying their sum.
+    Vote[96]
+}
+byte_array! {
+    /// A sum of BLS signatures, compressed.
+    AggregateSignature[48]
+}
+byte_array! {
+    /// One validator's share of a view's coin.
+    CoinShare[48]
+}
+byte_array! {
+    /// A view's coin: the one threshold signature on it, unknown until q shares are out.
+    Coin[48]
+}
+byte_array! {
+    /// A tag that only its maker can make or check (HMAC-SHA-256, cut to 128 bits).
+    Seal[16]
+}
+
+impl Coin {
+    /// The runner that it picks.
+    pub fn winner(&self, thresholds: Thresholds) -> ValidatorId {
+        let hash = Digest::of(&self.0).0;
+        let draw = hash[..8].iter().fold(0, |sum, byte| sum << 8 | u64::from(*byte));
+        ValidatorId((draw % thresholds.n as u64) as u16)
+    }
+}
+
+/// The votes of several validators on one statement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    /// Who voted.
+    pub signers: ValidatorSet,
+    /// The sum of their votes.
+    pub signature: AggregateSignature,
+}
+
+/// One validator's order ack or checkpoint ack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ack {
+    /// Who signed.
+    pub signer: ValidatorId,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// Knows the committee, and so who said what. No method panics, whatever it is given.
+pub trait Verifier: Send + Sync {
+    /// The committee's size and what follows from it.
+    fn thresholds(&self) -> Thresholds;
+
+    /// The cluster's settings.
+    fn rules(&self) -> Rules;
+
+    /// Whether `signer` signed `statement`.
+    fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool;
+
+    /// Adds up votes of different validators without verifying them. `None` if one is malformed.
+    fn aggregate(&self, votes: &[(ValidatorId, Vote)]) -> Option<Aggregate>;
+
+    /// Whether every aggregate's signers, however few, all voted for its statement.
+    fn verify_aggregates(&self, claims: &[(Statement, &Aggregate)]) -> bool;
+
+    /// Whether `share` is `signer`'s share of the coin of `statement`.
+    fn verify_share(&self, signer: ValidatorId, statement: &Statement, share: &CoinShare) -> bool;
+
+    /// Joins q shares without verifying them. `None` if they are too few or one is malformed.
+    fn combine(&self, shares: &[(ValidatorId, CoinShare)]) -> Option<Coin>;
+
+    /// Whether `coin` is the coin of `statement`.
+    fn verify_coin(&self, statement: &Statement, coin: &Coin) -> bool;
+
+    /// Whether a quorum voted for `statement`.
+    fn verify_quorum(&self, statement: Statement, aggregate: &Aggregate) -> bool {
+        aggregate.signers.len() >= self.thresholds().q
+            && self.verify_aggregates(&[(statement, aggregate)])
+    }
+}
+
+/// Holds one validator's secrets.
+pub trait Signer: Send + Sync {
+    /// Whose they are.
+    fn id(&self) -> ValidatorId;
+
+    /// Signs an ack or a header.
+    fn sign(&self, statement: &Statement) -> Signature;
+
+    /// Signs a vote or a status.
+    fn vote(&self, statement: &Statement) -> Vote;
+
+    /// Its share of the coin of `statement`.
+    fn share(&self, statement: &Statement) -> CoinShare;
+
+    /// Marks a value of its counter, so that it knows it again when a peer hands it back.
+    fn seal(&self, counter: u64) -> Seal;
+}
+
+/// Requires acks on `statement` from f + 1 different validators, and no ack that is false.
+pub fn verify_acks(
+    verifier: &dyn Verifier,
+    statement: &Statement,
+    acks: &[Ack],
+) -> Result<(), ProofError> {
+    let needed = verifier.thresholds().f + 1;
+    if acks.len() < needed {
+        return Err(ProofError::TooFewAcks { held: acks.len(), needed });
+    }
+    let mut signers = ValidatorSet::default();
+    for Ack { signer, signature } in acks {
+        if !signers.insert(*signer) || !verifier.verify(*signer, statement, signature) {
+            return Err(ProofError::FalseAck(*signer));
+        }
+    }
+    Ok(())
+}

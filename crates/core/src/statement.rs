@@ -1,0 +1,81 @@
+//! Everything that a validator ever signs (rule F7).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockNumber, Checkpoint, Digest, Hasher, Tip, ValidatorId, View};
+
+/// One runner's proposal in one view, as its votes name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The agreement instance.
+    pub instance: BlockNumber,
+    /// The view in it.
+    pub view: View,
+    /// Who proposed.
+    pub runner: ValidatorId,
+    /// The digest of the proposed cut.
+    pub cut: Digest,
+}
+
+/// What a signature says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Statement {
+    /// An order ack: this block, and all before it, are decided.
+    Order {
+        /// The block's hash.
+        block: Digest,
+    },
+    /// A checkpoint ack: I have retrieved and checked this prefix, and it is durable.
+    Checkpoint(Checkpoint),
+    /// The owner's signature: this header is mine.
+    Header(Tip),
+    /// A lane vote: I hold my chunk of this batch.
+    Batch(Tip),
+    /// A lock vote: this is the only cut that I accept from this runner in this view.
+    Lock(Ballot),
+    /// A commit vote: I hold the lock on this ballot.
+    Commit(Ballot),
+    /// I have stopped voting in this view.
+    Status {
+        /// The agreement instance.
+        instance: BlockNumber,
+        /// The view that I leave.
+        view: View,
+        /// The view of the highest winner's lock that I hold.
+        lock: Option<View>,
+    },
+    /// What the coin of a view is a threshold signature on.
+    Coin {
+        /// The agreement instance.
+        instance: BlockNumber,
+        /// The view in it.
+        view: View,
+    },
+}
+
+impl Statement {
+    /// The 32 bytes that are signed, which bind it to one cluster, one epoch and one kind.
+    pub fn message(&self, cluster: &Digest, epoch: u64) -> Digest {
+        let kind = |kind: u8| {
+            Hasher::new(b"tidelog/statement/").digest(cluster).number(epoch).number(kind)
+        };
+        let ballot = |hasher: Hasher, ballot: &Ballot| {
+            let Ballot { instance, view, runner, cut } = ballot;
+            hasher.number(instance.0).number(view.0).number(runner.0).digest(cut)
+        };
+        match self {
+            Self::Order { block } => kind(1).digest(block),
+            Self::Checkpoint(Checkpoint { slots, root }) => kind(2).number(slots.0).digest(root),
+            Self::Header(tip) => tip.hash_into(kind(3)),
+            Self::Batch(tip) => tip.hash_into(kind(4)),
+            Self::Lock(on) => ballot(kind(5), on),
+            Self::Commit(on) => ballot(kind(6), on),
+            Self::Status { instance, view, lock } => {
+                let lock = lock.map_or(0, |view| u64::from(view.0) + 1);
+                kind(7).number(instance.0).number(view.0).number(lock)
+            }
+            Self::Coin { instance, view } => kind(8).number(instance.0).number(view.0),
+        }
+        .finish()
+    }
+}
