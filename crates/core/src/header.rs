@@ -33,8 +33,8 @@ pub struct Header {
     pub count: u32,
     /// The Merkle root of its n chunks.
     pub root: Digest,
-    /// Random, so that a new batch is never mistaken for an old one with the same bytes.
-    pub nonce: u32,
+    /// A barrier's challenge, or else random, so that a new batch is never taken for an old one.
+    pub nonce: Digest,
 }
 
 impl Header {
@@ -48,12 +48,12 @@ impl Header {
             length: 0,
             count: 0,
             root: Digest::ZERO,
-            nonce: 0,
+            nonce: Digest::ZERO,
         }
     }
 
     /// The header that puts `batch`, coded as `encoding`, after `parent`.
-    pub fn after(parent: &Tip, batch: &Batch, encoding: &Encoding, nonce: u32) -> Self {
+    pub fn after(parent: &Tip, batch: &Batch, encoding: &Encoding, nonce: Digest) -> Self {
         Self {
             lane: parent.lane,
             generation: parent.generation,
@@ -76,7 +76,7 @@ impl Header {
             .number(self.length)
             .number(self.count)
             .digest(&self.root)
-            .number(self.nonce)
+            .digest(&self.nonce)
             .finish()
     }
 
