@@ -1,0 +1,1 @@
+//! Tidelog's validators on a seeded network, clock and disk, and the lies they must survive.
