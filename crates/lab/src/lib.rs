@@ -2,4 +2,3 @@
 
 pub mod machines;
 pub mod scenario;
-pub mod stage;
