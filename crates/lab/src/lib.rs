@@ -1,4 +1,5 @@
 //! The lab runs a [`scenario`] on real validator processes and judges what came of it.
 
+pub mod links;
 pub mod machines;
 pub mod scenario;

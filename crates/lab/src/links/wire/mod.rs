@@ -1,0 +1,212 @@
+//! A wide-area network as a pure state machine: TCP connections over first-in-first-out links.
+//!
+//! ```text
+//! socket ─▶ window ─▶ uplink ─▶ distance, jitter ─▶ downlink ─▶ reordering ─▶ socket
+//!              ▲                                        │
+//!              └──── received or lost, by the way back ─┘
+//! ```
+//!
+//! - A node's uplink and downlink are each one queue, shared by all its connections, and blind
+//!   to what they carry. Headers and acknowledgements take their share.
+//! - A socket is read only while its sender has room in its window and the uplink has room in
+//!   its queue. Connections that wait for the uplink take turns.
+//! - A full downlink drops what arrives. The sender hears of it a round trip later, shrinks its
+//!   window and sends it again, and all that followed on that connection waits for it.
+//! - Across a cut nothing is read, so a connection stalls as TCP would, until the cut heals or its
+//!   owner gives up.
+//!
+//! One [`Wire`] serves some of the nodes. It hands out the packets that are for other wires, well
+//! before they are due there. All that it holds is bounded by the windows of its connections.
+
+mod end;
+mod packet;
+mod queue;
+mod receiving;
+mod sender;
+mod sending;
+mod timers;
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+
+use crate::scenario::{Node, Scenario, Weather};
+use end::End;
+use packet::Body;
+pub use packet::{Dialer, EndId, Packet, Route};
+use queue::Queue;
+pub use queue::Traffic;
+use timers::{Stop, Timers};
+
+/// The most that is read from a socket at once.
+const READ_BYTES: usize = 1 << 18;
+
+/// The sockets at the ends of a wire's connections. None of them blocks.
+pub trait Sockets {
+    /// Connects `end` to the validator that `route` leads to.
+    fn connect(&mut self, end: EndId, route: Route) -> io::Result<()>;
+    /// As [`io::Read::read`].
+    fn read(&mut self, end: EndId, buffer: &mut [u8]) -> io::Result<usize>;
+    /// As [`io::Write::write_vectored`].
+    fn write(&mut self, end: EndId, parts: &[IoSlice]) -> io::Result<usize>;
+    /// Closes it for good.
+    fn close(&mut self, end: EndId);
+}
+
+/// The links of some nodes, and the ends of the connections that cross them.
+pub struct Wire {
+    scenario: Arc<Scenario>,
+    weather: Weather,
+    /// This wire's index, and the index of the wire that serves each node.
+    index: usize,
+    homes: Vec<usize>,
+    links: Vec<NodeLink>,
+    ends: FxHashMap<EndId, End>,
+    dialed: u64,
+    /// Ends that may have something to send, or to write. Each is listed at most once.
+    to_read: Vec<EndId>,
+    to_write: Vec<EndId>,
+    timers: Timers,
+    outgoing: Vec<(usize, Packet)>,
+    buffer: Box<[u8]>,
+    rng: ChaCha8Rng,
+}
+
+#[derive(Default)]
+struct NodeLink {
+    up: Queue,
+    down: Queue,
+    /// The ends that found the uplink full.
+    waiting: VecDeque<EndId>,
+}
+
+impl Wire {
+    /// The wire with this `index`, where node i is served by wire `homes[i]`.
+    pub fn new(scenario: Arc<Scenario>, index: usize, homes: Vec<usize>) -> Self {
+        let mut wire = Self {
+            weather: scenario.weather(None),
+            index,
+            links: homes.iter().map(|_| NodeLink::default()).collect(),
+            homes,
+            ends: FxHashMap::default(),
+            dialed: 0,
+            to_read: Vec::new(),
+            to_write: Vec::new(),
+            timers: Timers::default(),
+            outgoing: Vec::new(),
+            buffer: vec![0; READ_BYTES].into(),
+            rng: scenario.rng(&format!("jitter {index}")),
+            scenario,
+        };
+        wire.set_weather(wire.weather.clone());
+        wire
+    }
+
+    /// Changes rates, delays and cuts. What is queued already leaves at the old rate.
+    pub fn set_weather(&mut self, weather: Weather) {
+        for (node, link) in (0..).zip(&mut self.links) {
+            link.up.set_rate(weather.link(node).up_mbps);
+            link.down.set_rate(weather.link(node).down_mbps);
+        }
+        self.weather = weather;
+        for (id, end) in &mut self.ends {
+            end.list_for_reading(*id, &mut self.to_read);
+        }
+    }
+
+    /// Takes on a socket that was dialled along `route`.
+    pub fn accept(&mut self, route: Route) -> EndId {
+        self.dialed += 1;
+        let id = EndId::dialer(self.index, self.dialed);
+        let mut end = End::dialer(route, self.homes[usize::from(route.to)]);
+        end.list_for_reading(id, &mut self.to_read);
+        self.ends.insert(id, end);
+        id
+    }
+
+    /// Notes that a socket has bytes to read, or that its owner has hung up.
+    pub fn readable(&mut self, id: EndId, hung_up: bool) {
+        if let Some(end) = self.ends.get_mut(&id) {
+            end.has_input = true;
+            end.hung_up |= hung_up;
+            end.list_for_reading(id, &mut self.to_read);
+        }
+    }
+
+    /// Notes that a socket takes bytes again.
+    pub fn writable(&mut self, id: EndId) {
+        if let Some(end) = self.ends.get_mut(&id).filter(|end| end.has_output()) {
+            end.list_for_writing(id, &mut self.to_write);
+        }
+    }
+
+    /// Takes a packet that another wire handed out, with its arrival on this wire's clock.
+    pub fn receive(&mut self, packet: Packet) {
+        if let Body::Open(route) = packet.body
+            && usize::from(route.to) < self.homes.len()
+        {
+            self.ends.insert(packet.to, End::listener(route, packet.to.dialing_wire()));
+        }
+        if let Some(end) = self.ends.get_mut(&packet.to) {
+            // Jitter delays a connection's packets, but does not reorder them.
+            end.last_arrival = end.last_arrival.max(packet.arrival);
+            self.timers.set(end.last_arrival, Stop::Downlink, packet.to, packet.body);
+        }
+    }
+
+    /// Closes every connection that leads to a wire that is gone.
+    pub fn abandon(&mut self, wire: usize, sockets: &mut impl Sockets) {
+        for (id, _) in self.ends.extract_if(|_, end| end.far_wire == wire) {
+            sockets.close(id);
+        }
+    }
+
+    /// Reads what may be sent at `now`, and writes what is due by `until`. Returns how overdue the
+    /// oldest packet was.
+    pub fn turn(&mut self, now: Duration, until: Duration, sockets: &mut impl Sockets) -> Duration {
+        for node in 0..self.links.len() {
+            while self.links[node].up.has_room(now)
+                && let Some(id) = self.links[node].waiting.pop_front()
+            {
+                self.read(now, id, true, sockets);
+            }
+        }
+        for id in std::mem::take(&mut self.to_read) {
+            self.read(now, id, false, sockets);
+        }
+        let overdue = self.timers.next().map_or(Duration::ZERO, |due| now.saturating_sub(due));
+        while let Some((time, stop, id, body)) = self.timers.pop(until) {
+            match stop {
+                Stop::Downlink => self.enter_downlink(time, id, body),
+                Stop::End => self.deliver(time, id, body, sockets),
+                Stop::Gap => self.send(time, id, body),
+            }
+        }
+        for id in std::mem::take(&mut self.to_write) {
+            self.write(now, id, sockets);
+        }
+        overdue
+    }
+
+    /// When the next turn has work to do, unless a socket or a packet brings some sooner.
+    pub fn deadline(&self) -> Option<Duration> {
+        let at_once = (!self.to_read.is_empty()).then_some(Duration::ZERO);
+        let waited_for = self.links.iter().filter(|link| !link.waiting.is_empty());
+        waited_for.map(|link| link.up.has_room_at()).chain(self.timers.next()).chain(at_once).min()
+    }
+
+    /// The packets for other wires, each with the index of its wire.
+    pub fn outgoing(&mut self) -> impl Iterator<Item = (usize, Packet)> {
+        self.outgoing.drain(..)
+    }
+
+    /// What has crossed the uplink and the downlink of `node` since this was last asked.
+    pub fn take_traffic(&mut self, node: Node) -> (Traffic, Traffic) {
+        let link = &mut self.links[usize::from(node)];
+        (link.up.take_traffic(), link.down.take_traffic())
+    }
+}
