@@ -1,0 +1,179 @@
+//! Protobuf lets any field be missing and any digest have any length. The way in therefore checks
+//! the shape of what it is given. Whether it is also true is for `tidelog-core` to say.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, ValidatorId};
+
+use crate::{Ack, Block, CheckpointProof, Contents, Header, Numbers, OrderProof};
+
+/// A message lacks a part, or has one of the wrong size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a message has a missing or malformed {0}")]
+pub struct Malformed(pub &'static str);
+
+/// The field called `name`, which must be there.
+pub fn present<T>(field: Option<T>, name: &'static str) -> Result<T, Malformed> {
+    field.ok_or(Malformed(name))
+}
+
+/// Reads a digest.
+pub fn digest(bytes: &[u8]) -> Result<Digest, Malformed> {
+    bytes.try_into().map(Digest).map_err(|_| Malformed("digest"))
+}
+
+/// Reads a Merkle path.
+pub fn digests(path: &[Bytes]) -> Result<Vec<Digest>, Malformed> {
+    path.iter().map(|bytes| digest(bytes)).collect()
+}
+
+/// Writes a Merkle path.
+pub fn path(digests: &[Digest]) -> Vec<Bytes> {
+    digests.iter().map(bytes).collect()
+}
+
+fn bytes(digest: &Digest) -> Bytes {
+    Bytes::copy_from_slice(&digest.0)
+}
+
+fn validator(number: u32) -> Result<ValidatorId, Malformed> {
+    number.try_into().map(ValidatorId).map_err(|_| Malformed("validator"))
+}
+
+fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
+    let read = |ack: Ack| {
+        let signature = ack.signature[..].try_into().map_err(|_| Malformed("signature"))?;
+        Ok(core::Ack { signer: validator(ack.signer)?, signature: core::Signature(signature) })
+    };
+    acks.into_iter().map(read).collect()
+}
+
+fn write_acks(acks: &[core::Ack]) -> Vec<Ack> {
+    let write = |ack: &core::Ack| Ack {
+        signer: ack.signer.0.into(),
+        signature: Bytes::copy_from_slice(&ack.signature.0),
+    };
+    acks.iter().map(write).collect()
+}
+
+impl Numbers {
+    /// The numbers as a range.
+    pub fn range(&self) -> Range<u64> {
+        self.first..self.first.saturating_add(self.count.into())
+    }
+}
+
+impl From<&core::Header> for Header {
+    fn from(header: &core::Header) -> Self {
+        Self {
+            lane: header.lane.0.into(),
+            generation: header.generation.0,
+            height: header.height.0,
+            parent: bytes(&header.parent),
+            length: header.length,
+            count: header.count,
+            root: bytes(&header.root),
+            nonce: bytes(&header.nonce),
+        }
+    }
+}
+
+impl TryFrom<Header> for core::Header {
+    type Error = Malformed;
+
+    fn try_from(header: Header) -> Result<Self, Malformed> {
+        Ok(Self {
+            lane: validator(header.lane)?,
+            generation: Generation(header.generation),
+            height: Height(header.height),
+            parent: digest(&header.parent)?,
+            length: header.length,
+            count: header.count,
+            root: digest(&header.root)?,
+            nonce: digest(&header.nonce)?,
+        })
+    }
+}
+
+impl From<&core::OrderProof> for OrderProof {
+    fn from(proof: &core::OrderProof) -> Self {
+        let block = Block {
+            number: proof.block.number.0,
+            parent: bytes(&proof.block.parent),
+            first_slot: proof.block.first_slot.0,
+            slot_count: proof.block.slot_count,
+            slots_root: bytes(&proof.block.slots_root),
+            tips_root: bytes(&proof.block.tips_root),
+            cut: bytes(&proof.block.cut),
+        };
+        Self {
+            block: Some(block),
+            acks: write_acks(&proof.acks),
+            slot: proof.slot.0,
+            header: Some((&proof.header).into()),
+            path: path(&proof.path),
+        }
+    }
+}
+
+impl TryFrom<OrderProof> for core::OrderProof {
+    type Error = Malformed;
+
+    fn try_from(proof: OrderProof) -> Result<Self, Malformed> {
+        let block = present(proof.block, "block")?;
+        let block = core::Block {
+            number: BlockNumber(block.number),
+            parent: digest(&block.parent)?,
+            first_slot: Slot(block.first_slot),
+            slot_count: block.slot_count,
+            slots_root: digest(&block.slots_root)?,
+            tips_root: digest(&block.tips_root)?,
+            cut: digest(&block.cut)?,
+        };
+        Ok(Self {
+            block,
+            acks: read_acks(proof.acks)?,
+            slot: Slot(proof.slot),
+            header: present(proof.header, "header")?.try_into()?,
+            path: digests(&proof.path)?,
+        })
+    }
+}
+
+impl From<&core::CheckpointProof> for CheckpointProof {
+    fn from(proof: &core::CheckpointProof) -> Self {
+        let contents = |of: core::Contents| Contents { count: of.count, root: bytes(&of.root) };
+        Self {
+            checkpoint_slots: proof.checkpoint.slots.0,
+            checkpoint_root: bytes(&proof.checkpoint.root),
+            acks: write_acks(&proof.acks),
+            slot: proof.leaf.slot.0,
+            header: bytes(&proof.leaf.header),
+            contents: proof.leaf.contents.map(contents),
+            path: path(&proof.path),
+        }
+    }
+}
+
+impl TryFrom<CheckpointProof> for core::CheckpointProof {
+    type Error = Malformed;
+
+    fn try_from(proof: CheckpointProof) -> Result<Self, Malformed> {
+        let contents =
+            |of: Contents| Ok(core::Contents { count: of.count, root: digest(&of.root)? });
+        Ok(Self {
+            checkpoint: core::Checkpoint {
+                slots: Slot(proof.checkpoint_slots),
+                root: digest(&proof.checkpoint_root)?,
+            },
+            acks: read_acks(proof.acks)?,
+            leaf: core::Leaf {
+                slot: Slot(proof.slot),
+                header: digest(&proof.header)?,
+                contents: proof.contents.map(contents).transpose()?,
+            },
+            path: digests(&proof.path)?,
+        })
+    }
+}

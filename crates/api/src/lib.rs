@@ -1,0 +1,36 @@
+//! The messages and gRPC stubs of the client port, generated from `proto/`, and their conversions
+//! to and from the types of `tidelog-core`. Validators and clients both speak through this crate.
+
+mod convert;
+
+#[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
+mod generated {
+    tonic::include_proto!("tidelog.v1");
+}
+
+pub use convert::{Malformed, digest, digests, path, present};
+pub use generated::*;
+
+/// The schema in protobuf's own encoding, for gRPC reflection.
+pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
+
+/// The largest request, which has room for the largest transaction.
+pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The largest response, which has room for the largest batch with its proofs.
+pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+
+impl State {
+    /// The word for this state in JSON, metrics and tables.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Voting => "voting",
+            Self::Recovering => "recovering",
+            Self::Halted => "halted",
+        }
+    }
+}
+
+fn named<S: serde::Serializer>(state: &i32, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(State::try_from(*state).map_or("unknown", State::name))
+}

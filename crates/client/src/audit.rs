@@ -1,0 +1,170 @@
+//! Verifies what validators send (rule F11). Nothing reaches the caller without passing here.
+//!
+//! Signatures are the dear part, so the acks of a block or checkpoint are verified once, and then
+//! stand in for whatever acks a later proof about the same statement brings along.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_api::{self as api, Malformed, digests, present};
+use tidelog_core::merkle::{self, Branch};
+use tidelog_core::{
+    Ack, Batch, CheckpointProof, Committee, Contents, Digest, Header, Invalid, OrderProof,
+    Position, Proof, ProofError, Receipt, Slot, Statement, Verifier, check, verify_acks,
+};
+
+use crate::error::Lie;
+use crate::routing::Run;
+use crate::saved::Evidence;
+
+/// How many statements' acks are remembered.
+const REMEMBERED: usize = 16;
+
+/// Where a validator says that some of this client's transactions are.
+pub struct Claim {
+    pub numbers: Range<u64>,
+    pub runs: Vec<Run>,
+    pub index: u32,
+    pub path: Vec<Digest>,
+}
+
+impl Claim {
+    fn transactions(&self) -> impl Iterator<Item = &Bytes> {
+        self.runs.iter().flat_map(Run::transactions)
+    }
+}
+
+/// The slot of verified claims, and the evidence for each of them.
+pub type Proven = (Slot, Vec<Arc<Evidence>>);
+
+pub struct Auditor {
+    committee: Arc<Committee>,
+    verified: VecDeque<(Statement, Vec<Ack>)>,
+}
+
+impl Auditor {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, verified: VecDeque::new() }
+    }
+
+    /// Verifies claims against a checkpoint.
+    pub fn compact(
+        &mut self,
+        log: Option<api::CheckpointProof>,
+        claims: &[Claim],
+    ) -> Result<Proven, Lie> {
+        let log = Arc::new(self.checkpoint(log)?);
+        let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
+        let verify = |claim: &Claim| {
+            let leaves = claim.transactions().map(|bytes| merkle::leaf(bytes)).collect();
+            let branch =
+                Branch::new(claim.index as usize, leaves, contents.count as usize, &claim.path)
+                    .filter(|branch| branch.root() == contents.root)
+                    .ok_or(ProofError::Path("transaction"))?;
+            Ok(Arc::new(Evidence::Compact { log: log.clone(), branch }))
+        };
+        Ok((log.leaf.slot, claims.iter().map(verify).collect::<Result<_, Lie>>()?))
+    }
+
+    /// Verifies claims by putting the batch together from them and `others`, and judging it.
+    pub fn batch(
+        &mut self,
+        order: Option<api::OrderProof>,
+        others: Bytes,
+        claims: &[Claim],
+    ) -> Result<Proven, Lie> {
+        let mut order = OrderProof::try_from(present(order, "order proof")?)?;
+        order.verify_path()?;
+        self.acks(order.block.statement(), &mut order.acks)?;
+        let others = Batch::parse(others).ok_or(Malformed("batch"))?;
+        let bytes = assemble(&order.header, &others, claims)?.bytes().clone();
+        check(self.committee.thresholds(), &order.header, bytes.clone())
+            .map_err(ProofError::from)?;
+        let slot = order.slot;
+        let evidence = Arc::new(Evidence::Batch { order: Box::new(order), batch: bytes });
+        Ok((slot, vec![evidence; claims.len()]))
+    }
+
+    /// Verifies that a slot of the log holds exactly what `content` says.
+    pub fn slot(&mut self, content: &mut api::SlotContent) -> Result<(), Lie> {
+        let leaf = self.checkpoint(content.proof.take())?.leaf;
+        let leaves = content.transactions.iter().map(|bytes| merkle::leaf(bytes)).collect();
+        let count = content.transactions.len() as u32;
+        let shown = Contents { count, root: merkle::Tree::new(leaves).root() };
+        let holds = leaf.slot.0 == content.slot
+            && leaf.header.0 == content.header[..]
+            && leaf.contents == content.valid.then_some(shown)
+            && (content.valid || count == 0);
+        Ok(holds.then_some(()).ok_or(ProofError::Elsewhere)?)
+    }
+
+    /// A slot that was ordered after `challenge` was drawn.
+    pub fn barrier(&mut self, proof: api::BarrierProof, challenge: &[u8]) -> Result<Slot, Lie> {
+        let header = Header::try_from(present(proof.header, "barrier header")?)?;
+        let leaf = self.checkpoint(proof.log)?.leaf;
+        let (index, count, path) = (proof.index.into(), proof.count.into(), digests(&proof.path)?);
+        let nonce = merkle::root_from_path(merkle::leaf(challenge), index, count, &path);
+        let fresh = nonce == Some(header.nonce) && leaf.header == header.digest();
+        fresh.then_some(leaf.slot).ok_or(Lie::Stale)
+    }
+
+    fn checkpoint(&mut self, proof: Option<api::CheckpointProof>) -> Result<CheckpointProof, Lie> {
+        let mut proof = CheckpointProof::try_from(present(proof, "checkpoint proof")?)?;
+        proof.verify_path()?;
+        self.acks(proof.checkpoint.statement(), &mut proof.acks)?;
+        Ok(proof)
+    }
+
+    /// Leaves verified acks on `statement` in `acks`, or fails.
+    fn acks(&mut self, statement: Statement, acks: &mut Vec<Ack>) -> Result<(), ProofError> {
+        if let Some((_, known)) = self.verified.iter().find(|(known, _)| *known == statement) {
+            acks.clone_from(known);
+            return Ok(());
+        }
+        verify_acks(&*self.committee, &statement, acks)?;
+        self.verified.truncate(REMEMBERED - 1);
+        self.verified.push_front((statement, acks.clone()));
+        Ok(())
+    }
+}
+
+/// The batch that has the claimed transactions at their indices, and `others` in the gaps.
+fn assemble(header: &Header, others: &Batch, claims: &[Claim]) -> Result<Batch, ProofError> {
+    // A lying proposer chooses the header's count, so it must not size anything unchecked.
+    let own: usize = claims.iter().map(|claim| claim.transactions().count()).sum();
+    if header.count as usize > own + others.count() as usize {
+        return Err(Invalid::Transactions.into());
+    }
+    let mut places: Vec<Option<&[u8]>> = vec![None; header.count as usize];
+    for claim in claims {
+        for (index, transaction) in (claim.index as usize..).zip(claim.transactions()) {
+            // The same bytes, submitted twice, are claimed at one index twice.
+            let place = places.get_mut(index).ok_or(ProofError::Elsewhere)?;
+            if *place.get_or_insert(transaction) != transaction {
+                return Err(ProofError::Elsewhere);
+            }
+        }
+    }
+    let mut others = others.transactions();
+    let filled = places.into_iter().map(|own| own.or_else(|| others.next()).unwrap_or_default());
+    Batch::of(filled).ok_or(Invalid::Transactions.into())
+}
+
+/// Verifies the answer to a request for the receipt of `position`.
+pub fn receipt(
+    committee: &Committee,
+    position: Position,
+    answer: api::CompactReceipt,
+) -> Result<Receipt, Lie> {
+    let log = present(answer.log, "checkpoint proof")?.try_into()?;
+    let receipt = Receipt {
+        slot: position.slot,
+        index: position.index,
+        transaction: answer.transaction,
+        proof: Proof::Compact { log, path: digests(&answer.path)? },
+    };
+    receipt.verify(committee)?;
+    Ok(receipt)
+}

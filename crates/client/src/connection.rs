@@ -1,0 +1,96 @@
+//! Connections to validators. None is made before it is needed.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use tidelog_api::MAX_RESPONSE_BYTES;
+use tidelog_api::tidelog_client::TidelogClient;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+
+use crate::Error;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const PING_EVERY: Duration = Duration::from_secs(5);
+/// Long, because a ping queues behind receipts on a link that may have just collapsed.
+const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// Enough to fill 100 Mbps across an ocean.
+const WINDOW_BYTES: u32 = 4 << 20;
+
+/// How this client proves who it is, and recognises validators' ports.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    /// Sent to every validator that is used, and only over TLS or loopback.
+    pub token: Option<String>,
+    /// The certificates, in PEM, that `https` addresses are trusted by.
+    pub ca_pem: Option<Vec<u8>>,
+}
+
+pub(crate) type Stub = TidelogClient<InterceptedService<Channel, Bearer>>;
+
+#[derive(Clone)]
+pub(crate) struct Bearer(Option<AsciiMetadataValue>);
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: tonic::Request<()>) -> tonic::Result<tonic::Request<()>> {
+        if let Some(value) = &self.0 {
+            request.metadata_mut().insert("authorization", value.clone());
+        }
+        Ok(request)
+    }
+}
+
+/// The way to one validator.
+pub(crate) struct Connection {
+    endpoint: Endpoint,
+    bearer: Bearer,
+    shared: OnceLock<Stub>,
+}
+
+impl Connection {
+    /// `address` is a URL, or `host:port`, which means TLS if there are certificates to trust.
+    pub fn new(address: &str, credentials: &Credentials) -> Result<Self, Error> {
+        let wrong = |what: &dyn std::fmt::Display| Error::Setup(format!("{address}: {what}"));
+        let url = match (address.contains("://"), &credentials.ca_pem) {
+            (true, _) => address.to_owned(),
+            (false, Some(_)) => format!("https://{address}"),
+            (false, None) => format!("http://{address}"),
+        };
+        let mut endpoint = Endpoint::from_shared(url)
+            .map_err(|_| wrong(&"not an address; write host:port or https://host:port"))?
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_EVERY)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES);
+        if endpoint.uri().scheme_str() == Some("https") {
+            let pem = credentials.ca_pem.as_ref();
+            let pem = pem.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
+            let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem));
+            endpoint = endpoint.tls_config(tls).map_err(|error| wrong(&error))?;
+        } else if credentials.token.is_some() && !endpoint.uri().host().is_some_and(is_loopback) {
+            return Err(wrong(&"the token would travel in plain text; use https"));
+        }
+        let token = credentials.token.as_ref().map(|token| format!("Bearer {token}").parse());
+        let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
+        Ok(Self { endpoint, bearer: Bearer(token), shared: OnceLock::new() })
+    }
+
+    /// A stub on a connection that lasts as long as the client.
+    pub fn shared(&self) -> Stub {
+        self.shared.get_or_init(|| self.transient()).clone()
+    }
+
+    /// A stub on a connection of its own, which closes with it.
+    pub fn transient(&self) -> Stub {
+        TidelogClient::with_interceptor(self.endpoint.connect_lazy(), self.bearer.clone())
+            .max_decoding_message_size(MAX_RESPONSE_BYTES)
+    }
+}
+
+fn is_loopback(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<std::net::IpAddr>();
+    host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+}

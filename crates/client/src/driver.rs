@@ -1,0 +1,283 @@
+//! The task behind a pipeline. It carries out the router's commands on gRPC streams, and tells the
+//! router what validators answer, once the auditor has verified it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::channel::mpsc as feed;
+use parking_lot::Mutex;
+use tidelog_api::submit_response::Outcome;
+use tidelog_api::{Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
+use tidelog_core::{Position, ValidatorId, Verifier};
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::audit::{Auditor, Claim, Proven};
+use crate::client::{TURN, answered};
+use crate::connection::Stub;
+use crate::error::Lie;
+use crate::routing::{Command, Router, Run};
+use crate::{Client, Error, Receipts, Saved};
+
+/// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
+const ANSWERS: usize = 16;
+/// A shorter download is too brief to be timed.
+const TIMED_BYTES: usize = 32 << 10;
+/// A link's measured speed is doubted by half after this long. Otherwise a client that has turned
+/// to compact receipts would never learn that its link has recovered.
+const SPEED_DOUBLES: Duration = Duration::from_secs(5);
+
+enum News {
+    Opened,
+    Answer(Box<Outcome>),
+    Ended(Error),
+}
+
+/// News from the stream to a validator, with that stream's serial number and the time of arrival.
+type Report = (ValidatorId, u64, Instant, News);
+
+struct Stream {
+    serial: u64,
+    /// Unbounded, but all that is in it is also owed by the validator, and so is in the pipeline.
+    requests: feed::UnboundedSender<SubmitRequest>,
+    task: AbortHandle,
+    announced: Option<Instant>,
+    /// Bytes a second at which the last batch came, and when.
+    speed: Option<(f64, Instant)>,
+}
+
+pub struct Driver {
+    client: Client,
+    router: Router,
+    auditor: Auditor,
+    streams: BTreeMap<ValidatorId, Stream>,
+    serial: u64,
+    tasks: JoinSet<()>,
+    denied_by: BTreeSet<ValidatorId>,
+    saved: mpsc::UnboundedSender<Result<Saved, Error>>,
+    trouble: Arc<Mutex<Option<Error>>>,
+}
+
+impl Driver {
+    pub fn new(
+        client: Client,
+        saved: mpsc::UnboundedSender<Result<Saved, Error>>,
+        trouble: Arc<Mutex<Option<Error>>>,
+    ) -> Self {
+        let (now, home) = (Instant::now(), client.options.home);
+        let router = if client.options.failover {
+            Router::roaming(now, home, client.committee.thresholds().n as u16, &mut rand::rng())
+        } else {
+            Router::pinned(now, home)
+        };
+        Self {
+            auditor: Auditor::new(client.committee.clone()),
+            client,
+            router,
+            streams: BTreeMap::new(),
+            serial: 0,
+            tasks: JoinSet::new(),
+            denied_by: BTreeSet::new(),
+            saved,
+            trouble,
+        }
+    }
+
+    pub async fn run(mut self, mut submitted: mpsc::UnboundedReceiver<Run>) {
+        let (reporter, mut reports) = mpsc::channel(ANSWERS);
+        let mut submitting = true;
+        while submitting || !self.router.is_done() {
+            let now = Instant::now();
+            for command in self.router.poll(now) {
+                self.perform(now, command, &reporter);
+            }
+            let deadline = self.router.deadline(now);
+            tokio::select! {
+                run = submitted.recv(), if submitting => match run {
+                    Some(run) => self.router.submit(Instant::now(), run),
+                    None => submitting = false,
+                },
+                Some(report) = reports.recv() => if let Err(error) = self.hear(report) {
+                    let _ = self.saved.send(Err(error));
+                    return;
+                },
+                () = tokio::time::sleep_until(deadline.unwrap_or(now).into()),
+                    if deadline.is_some() => {}
+                Some(_) = self.tasks.join_next() => {}
+                () = self.saved.closed() => return,
+            }
+        }
+    }
+
+    fn perform(&mut self, now: Instant, command: Command, reporter: &mpsc::Sender<Report>) {
+        match command {
+            Command::Open(validator) => {
+                self.serial += 1;
+                let (requests, feed) = feed::unbounded();
+                let (stub, serial) = (self.client.stub(validator), self.serial);
+                let task = self.tasks.spawn(relay(stub, feed, validator, serial, reporter.clone()));
+                let stream = Stream { serial, requests, task, announced: None, speed: None };
+                self.streams.insert(validator, stream);
+            }
+            Command::Send(validator, run) => {
+                let Some(stream) = self.streams.get(&validator) else { return };
+                let _ = stream.requests.unbounded_send(SubmitRequest {
+                    first: run.numbers().start,
+                    transactions: run.transactions().to_vec(),
+                    wish: Some(self.wish(now, stream)),
+                });
+            }
+            Command::Close(validator) => {
+                if let Some(stream) = self.streams.remove(&validator) {
+                    stream.task.abort();
+                }
+            }
+        }
+    }
+
+    fn wish(&self, now: Instant, stream: &Stream) -> ReceiptWish {
+        let kind = match self.client.options.receipts {
+            Receipts::Quickest => ReceiptKind::Quickest,
+            Receipts::Batch => ReceiptKind::Batch,
+            Receipts::Compact => ReceiptKind::Compact,
+        };
+        let speed = stream.speed.map_or(0.0, |(speed, measured)| {
+            speed * (now - measured).div_duration_f64(SPEED_DOUBLES).exp2()
+        });
+        let remote = self.client.options.remote;
+        ReceiptWish { kind: kind.into(), link_bytes_per_s: speed as u64, remote }
+    }
+
+    /// Fails only if no retry can help.
+    fn hear(&mut self, (validator, serial, arrived, news): Report) -> Result<(), Error> {
+        if self.streams.get(&validator).is_none_or(|stream| stream.serial != serial) {
+            return Ok(());
+        }
+        let now = Instant::now();
+        match news {
+            News::Opened => {
+                self.denied_by.remove(&validator);
+                self.router.opened(now, validator);
+            }
+            News::Answer(outcome) => {
+                if let Err(lie) = self.weigh(now, validator, arrived, *outcome) {
+                    self.router.lied(now, validator);
+                    let error = lie.by(validator);
+                    tracing::warn!(%error, "leaving a validator");
+                    *self.trouble.lock() = Some(error);
+                }
+            }
+            News::Ended(error) => {
+                self.streams.remove(&validator);
+                self.router.broken(now, validator);
+                if matches!(error, Error::Denied { .. }) {
+                    self.denied_by.insert(validator);
+                    // Members may admit only their own gateways, so home's word is needed too.
+                    let home = self.denied_by.contains(&self.client.options.home);
+                    if home && self.denied_by.len() >= self.client.tries() {
+                        return Err(error);
+                    }
+                }
+                tracing::debug!(%error, "a stream of submissions ended");
+                *self.trouble.lock() = Some(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn weigh(
+        &mut self,
+        now: Instant,
+        validator: ValidatorId,
+        arrived: Instant,
+        outcome: Outcome,
+    ) -> Result<(), Lie> {
+        let Some(stream) = self.streams.get_mut(&validator) else { return Ok(()) };
+        match outcome {
+            Outcome::Refused(refused) => {
+                self.router.refused(now, validator, present(refused.numbers, "numbers")?.range());
+                *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
+            }
+            Outcome::Accepted(numbers) => self.router.accepted(validator, numbers.range()),
+            Outcome::Compact(saved) => {
+                let claims = self.claims(validator, saved.placements)?;
+                let proven = self.auditor.compact(saved.log, &claims)?;
+                self.deliver(now, validator, &claims, proven);
+            }
+            Outcome::BatchFollows(_) => stream.announced = Some(arrived),
+            Outcome::Batch(saved) => {
+                let bytes = saved.others.len();
+                if let Some(announced) = stream.announced.take().filter(|_| bytes >= TIMED_BYTES) {
+                    let took = (arrived - announced).max(Duration::from_micros(1));
+                    stream.speed = Some((bytes as f64 / took.as_secs_f64(), now));
+                }
+                let claims = self.claims(validator, saved.placements)?;
+                let proven = self.auditor.batch(saved.order, saved.others, &claims)?;
+                self.deliver(now, validator, &claims, proven);
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds the bytes that `placements` are about. They must be in order, so that a liar cannot
+    /// make work by naming the same transactions over and over.
+    fn claims(
+        &self,
+        validator: ValidatorId,
+        placements: Vec<Placement>,
+    ) -> Result<Vec<Claim>, Lie> {
+        let mut claims: Vec<Claim> = Vec::new();
+        for placement in placements {
+            let numbers = present(placement.numbers, "numbers")?.range();
+            if claims.last().is_some_and(|last| numbers.start < last.numbers.end) {
+                return Err(Lie::Unasked);
+            }
+            let runs = self.router.owed(validator, numbers.clone()).ok_or(Lie::Unasked)?;
+            let path = digests(&placement.path)?;
+            claims.push(Claim { numbers, runs, index: placement.index, path });
+        }
+        if claims.is_empty() { Err(Lie::Unasked) } else { Ok(claims) }
+    }
+
+    fn deliver(&mut self, now: Instant, validator: ValidatorId, claims: &[Claim], proven: Proven) {
+        let (slot, evidence) = proven;
+        *self.trouble.lock() = None;
+        let numbers = claims.iter().map(|claim| claim.numbers.clone());
+        for run in self.router.saved(now, validator, numbers) {
+            let numbers = run.numbers();
+            let which = claims.partition_point(|claim| claim.numbers.end <= numbers.start);
+            let index = claims[which].index + (numbers.start - claims[which].numbers.start) as u32;
+            let (position, evidence) = (Position { slot, index }, evidence[which].clone());
+            let _ = self.saved.send(Ok(Saved { numbers, position, validator, run, evidence }));
+        }
+    }
+}
+
+/// Opens one stream and reports all that comes of it.
+async fn relay(
+    mut stub: Stub,
+    requests: feed::UnboundedReceiver<SubmitRequest>,
+    validator: ValidatorId,
+    serial: u64,
+    reporter: mpsc::Sender<Report>,
+) {
+    let report = |news| reporter.send((validator, serial, Instant::now(), news));
+    let error = match answered(validator, TURN, stub.submit(requests)).await {
+        Err(error) => error,
+        Ok(response) => {
+            let mut answers = response.into_inner();
+            let _ = report(News::Opened).await;
+            loop {
+                match answers.message().await.map(|answer| answer.map(|answer| answer.outcome)) {
+                    Ok(Some(Some(outcome))) => drop(report(News::Answer(outcome.into())).await),
+                    // A later version may have other things to say.
+                    Ok(Some(None)) => {}
+                    Ok(None) => break Error::unavailable(validator, "it ended the stream"),
+                    Err(status) => break Error::from_status(validator, &status),
+                }
+            }
+        }
+    };
+    let _ = report(News::Ended(error)).await;
+}

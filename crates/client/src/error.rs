@@ -1,0 +1,103 @@
+//! What can go wrong, in words that say what to do about it.
+
+use std::time::Duration;
+
+use tidelog_api::Malformed;
+use tidelog_core::{MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
+use tonic::Code;
+
+/// Why a request failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The addresses or options cannot work.
+    #[error("{0}")]
+    Setup(String),
+    /// A transaction is empty or too large. Nothing of its group was sent.
+    #[error("a transaction must have 1 to {MAX_TRANSACTION_BYTES} bytes, and this has {0}")]
+    Size(usize),
+    /// The validator does not know this client, or does not let it do this.
+    #[error("validator {validator} denies access: {reason}")]
+    Denied {
+        /// Who said so.
+        validator: ValidatorId,
+        /// What it said.
+        reason: String,
+    },
+    /// The validator cannot be reached, or cannot answer now.
+    #[error("validator {validator} is unavailable: {reason}")]
+    Unavailable {
+        /// Who was asked.
+        validator: ValidatorId,
+        /// What happened.
+        reason: String,
+    },
+    /// The validator says that the log has no such position.
+    #[error("validator {validator} says: {reason}")]
+    NotFound {
+        /// Who said so.
+        validator: ValidatorId,
+        /// What it said.
+        reason: String,
+    },
+    /// The validator lies, or belongs to another cluster.
+    #[error("the answer of validator {validator} does not verify: {reason}")]
+    FalseAnswer {
+        /// Who answered.
+        validator: ValidatorId,
+        /// What was wrong.
+        reason: String,
+    },
+    /// No receipt came in time.
+    #[error(
+        "no receipt after {after:?}, so the outcome is unknown; a retry at the same validator is \
+         safe{}",
+        trouble.as_ref().map(|trouble| format!(" ({trouble})")).unwrap_or_default()
+    )]
+    Timeout {
+        /// How long was waited.
+        after: Duration,
+        /// The last thing that went wrong on the way.
+        trouble: Option<Box<Error>>,
+    },
+    /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
+    #[error("the pipeline has stopped")]
+    Stopped,
+}
+
+impl Error {
+    pub(crate) fn from_status(validator: ValidatorId, status: &tonic::Status) -> Self {
+        // A transport error says only that it is one: the cause is at the end of the chain.
+        let causes = std::iter::successors(std::error::Error::source(status), |e| e.source());
+        let reason = causes.last().map_or(status.message().to_owned(), ToString::to_string);
+        match status.code() {
+            Code::Unauthenticated | Code::PermissionDenied => Self::Denied { validator, reason },
+            Code::NotFound => Self::NotFound { validator, reason },
+            _ => Self::Unavailable { validator, reason },
+        }
+    }
+
+    pub(crate) fn unavailable(validator: ValidatorId, reason: impl Into<String>) -> Self {
+        Self::Unavailable { validator, reason: reason.into() }
+    }
+}
+
+/// What is wrong with an answer that no honest validator would give.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Lie {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("it is about transactions for which no answer is owed")]
+    Unasked,
+    #[error("it skips or repeats a slot")]
+    Gap,
+    #[error("it passes off an old log as current")]
+    Stale,
+}
+
+impl Lie {
+    pub fn by(self, validator: ValidatorId) -> Error {
+        Error::FalseAnswer { validator, reason: self.to_string() }
+    }
+}

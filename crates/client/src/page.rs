@@ -1,0 +1,68 @@
+//! What a read returns.
+
+use bytes::Bytes;
+use tidelog_core::{Digest, Position, Slot, ValidatorId};
+
+/// Consecutive slots of the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// The slots, empty and invalid ones too. The first page of a read may have none.
+    pub slots: Vec<SlotContent>,
+    /// The slot after them.
+    pub next: Slot,
+    /// How long the validator says that its prefix is. The log may be longer.
+    pub retrieved: Slot,
+    /// Whether that prefix holds all that was saved before the read began. Unless the read is
+    /// raw, this is verified.
+    pub current: bool,
+    /// Who served it.
+    pub validator: ValidatorId,
+}
+
+impl Page {
+    /// Every transaction with its position.
+    pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
+        self.slots.iter().flat_map(SlotContent::entries)
+    }
+}
+
+/// What one slot holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotContent {
+    /// The slot.
+    pub slot: Slot,
+    /// The digest of its header.
+    pub header: Digest,
+    /// False if its batch is invalid, and so empty.
+    pub valid: bool,
+    /// The index of the first of `transactions`: 0, unless the read began inside this slot.
+    pub first_index: u32,
+    /// Its transactions, as far as the read's limit goes.
+    pub transactions: Vec<Bytes>,
+    /// If asked for: the index of each of them that is a repeat, in rising order, with the latest
+    /// earlier position of the same bytes.
+    pub repeats: Vec<(u32, Position)>,
+}
+
+impl SlotContent {
+    /// Every transaction with its position.
+    pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
+        let position = |index| Position { slot: self.slot, index };
+        (self.first_index..).map(position).zip(&self.transactions)
+    }
+
+    /// Where the transaction at `index` was before, if it is marked as a repeat.
+    pub fn repeat_of(&self, index: u32) -> Option<Position> {
+        let found = self.repeats.binary_search_by_key(&index, |(index, _)| *index);
+        found.ok().map(|found| self.repeats[found].1)
+    }
+
+    /// Keeps at most `limit` transactions, from index `from` on.
+    pub(crate) fn trim(&mut self, from: u32, limit: u64) {
+        self.transactions.drain(..self.transactions.len().min(from as usize));
+        self.transactions.truncate(limit.try_into().unwrap_or(usize::MAX));
+        self.first_index = from;
+        let kept = from..from.saturating_add(self.transactions.len() as u32);
+        self.repeats.retain(|(index, _)| kept.contains(index));
+    }
+}

@@ -1,0 +1,238 @@
+//! Reading the log.
+//!
+//! A reader knows the next slot that it needs, and after any failure asks for exactly that one, of
+//! the next validator if it may fail over. So it never skips or repeats anything.
+//!
+//! A current read sends a random challenge, and accepts only a barrier that was made from it. That
+//! barrier's slot is after all that was saved before, and the read does not end short of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_api::{self as api, ReadRequest, digest};
+use tidelog_core::{Position, Slot, ValidatorId};
+use tonic::Streaming;
+
+use crate::audit::Auditor;
+use crate::client::{TURN, answered};
+use crate::error::Lie;
+use crate::repeats::Repeats;
+use crate::{Client, Error, Page, SlotContent};
+
+/// How long a reader that follows waits after a failure.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// What to read.
+#[derive(Clone, Copy, Debug)]
+pub struct Read {
+    /// The first position. It need not exist yet.
+    pub from: Position,
+    /// The most transactions to return.
+    pub limit: Option<u64>,
+    /// Whether to wait for more at the end, and to outlast failures.
+    pub follow: bool,
+    /// Whether to cover all that was saved before the read began, or else fail.
+    pub current: bool,
+    /// If false, the read is raw: it shows what the validator serves, true or not.
+    pub verify: bool,
+    /// Marks each transaction whose bytes are also in this many slots before its own, or earlier
+    /// in its own. Those slots are read too, and remembered at 120 bytes a transaction.
+    pub mark_repeats: Option<u64>,
+}
+
+impl Default for Read {
+    fn default() -> Self {
+        Self {
+            from: Position::default(),
+            limit: None,
+            follow: false,
+            current: false,
+            verify: true,
+            mark_repeats: None,
+        }
+    }
+}
+
+/// One request to one validator.
+struct Answer {
+    pages: Streaming<api::Page>,
+    challenge: [u8; 32],
+    /// Only the first page may be empty, or a liar could hold the reader with empty ones for ever.
+    first: bool,
+}
+
+/// A read in progress.
+pub struct Reader {
+    client: Client,
+    read: Read,
+    auditor: Auditor,
+    repeats: Option<Repeats>,
+    /// Whom to ask, starting with the present one.
+    validators: Vec<ValidatorId>,
+    answer: Option<Answer>,
+    next: Slot,
+    remaining: u64,
+    /// The verified barrier's slot.
+    barrier: Option<Slot>,
+    /// Failures since the last slot was received: all, and those that count towards giving up.
+    interruptions: u32,
+    failures: usize,
+    ended: bool,
+}
+
+impl Reader {
+    pub(crate) fn new(client: Client, read: Read) -> Self {
+        Self {
+            auditor: Auditor::new(client.committee.clone()),
+            repeats: read.mark_repeats.map(Repeats::new),
+            validators: client.candidates(),
+            answer: None,
+            next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
+            remaining: read.limit.unwrap_or(u64::MAX),
+            barrier: None,
+            interruptions: 0,
+            failures: 0,
+            ended: false,
+            client,
+            read,
+        }
+    }
+
+    /// The next page, or `None` at the end and after an error. Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Option<Result<Page, Error>> {
+        while !self.ended {
+            let error = match self.receive().await {
+                Ok(page) => {
+                    self.ended = page.is_none() || self.remaining == 0;
+                    return page.map(Ok);
+                }
+                Err(error) => error,
+            };
+            tracing::debug!(%error, "a read was interrupted");
+            self.answer = None;
+            self.interruptions = self.interruptions.saturating_add(1);
+            self.validators.rotate_left(1);
+            let hopeless = matches!(error, Error::Denied { .. } | Error::FalseAnswer { .. });
+            self.failures += usize::from(hopeless || !self.read.follow);
+            let tries = if self.read.follow { self.validators.len() } else { self.client.tries() };
+            if self.failures >= tries {
+                self.ended = true;
+                return Some(Err(error));
+            }
+            if self.read.follow {
+                tokio::time::sleep(PAUSE).await;
+            }
+        }
+        None
+    }
+
+    async fn receive(&mut self) -> Result<Option<Page>, Error> {
+        let validator = self.validators[0];
+        // An idle log looks the same as a validator that withholds it, so a reader that may move
+        // does, though less and less hastily, since it may be its own link that is slow.
+        let patience = match (self.client.options.failover, self.read.follow) {
+            (true, _) => TURN * (1 + self.interruptions.min(3)),
+            (false, true) => Duration::MAX,
+            (false, false) => self.client.options.timeout,
+        };
+        let answer = match &mut self.answer {
+            Some(answer) => answer,
+            None => {
+                let challenge: [u8; 32] = rand::random();
+                let (mut stub, request) = (self.client.stub(validator), self.request(&challenge));
+                let pages = answered(validator, patience, stub.read(request)).await?.into_inner();
+                self.answer.insert(Answer { pages, challenge, first: true })
+            }
+        };
+        let page = answered(validator, patience, answer.pages.message()).await?;
+        let (challenge, first) = (answer.challenge, std::mem::take(&mut answer.first));
+        match page {
+            Some(page) if page.slots.is_empty() && !first => Err(Lie::Gap.by(validator)),
+            Some(page) => self.accept(page, &challenge).map(Some).map_err(|lie| lie.by(validator)),
+            None if self.read.follow => Err(Error::unavailable(validator, "it ended the stream")),
+            None if self.must_be_current() && self.barrier.is_none_or(|slot| self.next < slot) => {
+                Err(Lie::Stale.by(validator))
+            }
+            None => Ok(None),
+        }
+    }
+
+    fn must_be_current(&self) -> bool {
+        self.read.current && self.read.verify
+    }
+
+    fn request(&self, challenge: &[u8]) -> ReadRequest {
+        // How much comes before `from` is unknown while slots are read only to find repeats.
+        let limited = self.read.limit.is_some() && self.next >= self.read.from.slot;
+        ReadRequest {
+            from: self.next.0,
+            limit: if limited {
+                self.remaining.saturating_add(self.read.from.index.into())
+            } else {
+                0
+            },
+            follow: self.read.follow,
+            proofs: self.read.verify,
+            current: self.read.current,
+            challenge: Bytes::copy_from_slice(challenge),
+        }
+    }
+
+    fn accept(&mut self, mut page: api::Page, challenge: &[u8]) -> Result<Page, Lie> {
+        if self.read.verify {
+            self.verify(&mut page, challenge)?;
+        }
+        let headers = page.slots.iter().map(|content| digest(&content.header));
+        let headers = headers.collect::<Result<Vec<_>, _>>()?;
+        // Nothing fails from here on, so a page is taken whole or not at all.
+        let mut slots = Vec::new();
+        for (content, header) in page.slots.into_iter().zip(headers) {
+            let api::SlotContent { slot, valid, transactions, .. } = content;
+            let (slot, repeats) = (Slot(slot), Vec::new());
+            let mut content =
+                SlotContent { slot, header, valid, first_index: 0, transactions, repeats };
+            if let Some(repeats) = &mut self.repeats {
+                repeats.mark(&mut content);
+            }
+            (self.next, self.interruptions, self.failures) = (slot.next(), 0, 0);
+            if slot >= self.read.from.slot {
+                let from = if slot == self.read.from.slot { self.read.from.index } else { 0 };
+                content.trim(from, self.remaining);
+                self.remaining -= content.transactions.len() as u64;
+                slots.push(content);
+            }
+            if self.remaining == 0 {
+                break;
+            }
+        }
+        Ok(Page {
+            slots,
+            next: self.next.max(self.read.from.slot),
+            retrieved: Slot(page.retrieved),
+            current: if self.read.verify { self.barrier.is_some() } else { page.current },
+            validator: self.validators[0],
+        })
+    }
+
+    fn verify(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<(), Lie> {
+        if self.must_be_current() {
+            let barrier = match self.barrier {
+                Some(slot) => slot,
+                None => self.auditor.barrier(page.barrier.take().ok_or(Lie::Stale)?, challenge)?,
+            };
+            self.barrier = Some(barrier);
+            if page.retrieved < barrier.0 {
+                return Err(Lie::Stale);
+            }
+        }
+        let mut expected = self.next;
+        for content in &mut page.slots {
+            if content.slot != expected.0 {
+                return Err(Lie::Gap);
+            }
+            self.auditor.slot(content)?;
+            expected = expected.next();
+        }
+        Ok(())
+    }
+}

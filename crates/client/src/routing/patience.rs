@@ -1,0 +1,108 @@
+//! When to stop counting on a validator for a transaction that it may have taken.
+//!
+//! Age alone is no reason: if the whole cluster stalls, sending everything again only doubles the
+//! load and fills the log with repeats. So, like TCP's RACK, this waits for evidence. A transaction
+//! is *overtaken* once one that was sent well after it has been saved, and is sent elsewhere if it
+//! stays so for a while, which gives every validator time to answer when a stall ends. Where
+//! nothing at all is being saved, a single transaction goes elsewhere to look for that evidence.
+
+use std::time::{Duration, Instant};
+
+use super::route::{Attempt, Stream};
+use super::{Command, Router};
+
+/// The least head start that a transaction must have lost to count as overtaken.
+const HEAD_START: Duration = Duration::from_secs(1);
+/// How long it may stay overtaken.
+const GRACE: Duration = Duration::from_secs(1);
+/// The least time without any receipt after which a scout is sent.
+const SILENCE: Duration = Duration::from_secs(2);
+const LONGEST_SILENCE: Duration = Duration::from_secs(8);
+/// An honest validator accepts or refuses far sooner. After this its stream is opened afresh.
+const UNANSWERED: Duration = Duration::from_secs(20);
+/// Bounds what is kept for a validator that never answers what others have saved long since.
+const ABANDONED: Duration = Duration::from_secs(30);
+/// A stream that is not used for this long is closed.
+const IDLE: Duration = Duration::from_secs(30);
+
+pub(super) struct Patience {
+    /// When the youngest saved transaction had been sent.
+    youngest_saved: Instant,
+    /// When something was last saved, or a scout sent.
+    heard: Instant,
+    scouts: u32,
+}
+
+impl Patience {
+    pub fn new(now: Instant) -> Self {
+        Self { youngest_saved: now, heard: now, scouts: 0 }
+    }
+
+    pub fn saved(&mut self, now: Instant, sent: Instant) {
+        *self = Self { youngest_saved: self.youngest_saved.max(sent), heard: now, scouts: 0 };
+    }
+}
+
+impl Router {
+    pub(super) fn give_up_on_overdue(&mut self, now: Instant) {
+        if self.routes.len() == 1 {
+            return;
+        }
+        let best = self.best_delay();
+        let mut overdue = Vec::new();
+        for (run, attempt) in self.routes.iter_mut().flat_map(|route| route.owed.iter_mut()) {
+            let overtaken = self.patience.youngest_saved > attempt.sent + HEAD_START.max(best);
+            if overtaken && !attempt.abandoned {
+                attempt.abandoned = now - *attempt.overtaken.get_or_insert(now) >= GRACE;
+                overdue.extend(attempt.abandoned.then(|| (run.numbers(), attempt.sent)));
+            }
+        }
+        overdue.into_iter().for_each(|(numbers, sent)| self.requeue(numbers, sent));
+        self.send_scout(now, best);
+    }
+
+    fn send_scout(&mut self, now: Instant, best: Duration) {
+        let silence = (SILENCE * (1 + self.patience.scouts)).min(LONGEST_SILENCE).max(3 * best);
+        if now - self.patience.heard < silence {
+            return;
+        }
+        let owed = self.routes.iter().enumerate().flat_map(|(rank, route)| {
+            route.owed.iter().map(move |(run, attempt)| (rank, run, *attempt))
+        });
+        let oldest = owed
+            .filter(|(.., attempt)| !attempt.abandoned && now - attempt.sent >= silence)
+            .min_by_key(|(.., attempt)| attempt.sent);
+        let Some((rank, run, attempt)) = oldest else { return };
+        let scout = run.head(0);
+        self.requeue(scout.numbers(), now);
+        self.routes[rank].owed.insert(scout, Attempt { abandoned: true, ..attempt });
+        self.patience.heard = now;
+        self.patience.scouts += 1;
+    }
+
+    /// Reopens streams on which answers are owed, and closes those that are stuck or unused.
+    pub(super) fn tend_streams(&mut self, now: Instant) {
+        for rank in 0..self.routes.len() {
+            let route = &mut self.routes[rank];
+            let Stream::Open { since, used } = route.stream else {
+                route.owed.retain(|attempt| !attempt.abandoned);
+                if !route.owed.is_empty() && route.may_open(now) {
+                    self.open(now, rank);
+                }
+                continue;
+            };
+            let stuck = route.owed.iter().any(|(_, attempt)| {
+                let age = now - attempt.sent.max(since);
+                if attempt.abandoned {
+                    age > ABANDONED
+                } else {
+                    !attempt.accepted && age > UNANSWERED
+                }
+            });
+            if stuck || (route.owed.is_empty() && now - used > IDLE) {
+                route.close(now);
+                self.commands.push(Command::Close(self.validators[rank]));
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Transactions whose proof has been verified.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_core::merkle::Branch;
+use tidelog_core::{CheckpointProof, OrderProof, Position, Proof, Receipt, ValidatorId};
+
+use crate::routing::Run;
+
+/// The kind of a receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Order acks and the whole batch.
+    Batch,
+    /// Checkpoint acks and two Merkle paths.
+    Compact,
+}
+
+/// A verified proof, shared by all the transactions that it is about.
+#[derive(Debug)]
+pub(crate) enum Evidence {
+    Batch { order: Box<OrderProof>, batch: Bytes },
+    Compact { log: Arc<CheckpointProof>, branch: Branch },
+}
+
+/// Transactions with consecutive numbers, saved at consecutive positions.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// Their numbers, as [`Sender::send`](crate::Sender::send) gave them.
+    pub numbers: Range<u64>,
+    /// The position of the first.
+    pub position: Position,
+    /// The validator that proved it.
+    pub validator: ValidatorId,
+    pub(crate) run: Run,
+    pub(crate) evidence: Arc<Evidence>,
+}
+
+impl Saved {
+    /// The transactions.
+    pub fn transactions(&self) -> &[Bytes] {
+        self.run.transactions()
+    }
+
+    /// How many validators' acks the proof holds.
+    pub fn acks(&self) -> usize {
+        match &*self.evidence {
+            Evidence::Batch { order, .. } => order.acks.len(),
+            Evidence::Compact { log, .. } => log.acks.len(),
+        }
+    }
+
+    /// The kind of the proof.
+    pub fn kind(&self) -> Kind {
+        match *self.evidence {
+            Evidence::Batch { .. } => Kind::Batch,
+            Evidence::Compact { .. } => Kind::Compact,
+        }
+    }
+
+    /// A receipt for `transactions()[offset]` that stands on its own.
+    ///
+    /// # Panics
+    ///
+    /// If there is no such transaction.
+    pub fn receipt(&self, offset: usize) -> Receipt {
+        let transaction = self.transactions()[offset].clone();
+        let index = self.position.index + offset as u32;
+        let proof = match &*self.evidence {
+            Evidence::Batch { order, batch } => {
+                Proof::Batch { order: (**order).clone(), batch: batch.clone() }
+            }
+            Evidence::Compact { log, branch } => {
+                Proof::Compact { log: (**log).clone(), path: branch.path(index as usize) }
+            }
+        };
+        Receipt { slot: self.position.slot, index, transaction, proof }
+    }
+}
