@@ -1,0 +1,153 @@
+//! The life of one connection: reading, writing, and noticing that it is dead.
+//!
+//! Silence is counted in pulses and not on the clock, so that a process that was paused does not
+//! blame its peers. Heartbeats are messages, because TCP's own stop at the first proxy.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::handshake::Stream;
+use crate::link::Link;
+use crate::{Event, Urgency};
+
+/// A connection is dead after this many pulses without a byte. A live one has one in every two.
+const SILENT_PULSES: u32 = 5;
+/// The most that is gathered for one write. It is also what TLS will buffer.
+const WRITE_BYTES: usize = 64 << 10;
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+enum End {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the peer announced a message of {0} bytes, which is over the limit")]
+    Oversized(usize),
+    #[error("the peer has gone silent")]
+    Silent,
+    #[error("the peer does not keep up with what is sent to it")]
+    Overflow,
+}
+
+/// Closes the send queue however the connection ends, also when it is cancelled.
+struct Connection<'a> {
+    link: &'a Link,
+    /// Set while this side is not reading, when silence says nothing about the peer.
+    paused: AtomicBool,
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        self.link.queue.close();
+    }
+}
+
+/// Carries `link`'s messages over `stream` until it fails.
+pub(crate) async fn carry(link: &Link, mut stream: Stream) {
+    stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
+    link.meter.connections.fetch_add(1, Relaxed);
+    link.forget_mismatch();
+    link.queue.open();
+    let connection = Connection { link, paused: AtomicBool::new(false) };
+    let (reader, writer) = tokio::io::split(stream);
+    let end = tokio::select! {
+        Err(end) = connection.read(reader) => end,
+        Err(end) = connection.write(writer) => end,
+        end = connection.watch() => end,
+        () = link.queue.overflowed() => End::Overflow,
+    };
+    tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
+}
+
+impl Connection<'_> {
+    async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, End> {
+        let Link { peer, channel, .. } = *self.link;
+        let room = self.paused(self.link.admit(0)).await?;
+        self.link.inbox.push(Event::Connected { peer, channel }, room);
+        loop {
+            let length = reader.read_u32().await? as usize;
+            if length > self.link.limits.message_bytes {
+                return Err(End::Oversized(length));
+            }
+            let room = self.paused(self.link.admit(length)).await?;
+            if length > 0 {
+                let bytes = read_exactly(&mut reader, length).await?;
+                self.link.meter.messages_received.fetch_add(1, Relaxed);
+                self.link.inbox.push(Event::Message { peer, channel, bytes }, room);
+            }
+        }
+    }
+
+    async fn paused<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.paused.store(true, Relaxed);
+        let result = wait.await;
+        self.paused.store(false, Relaxed);
+        result
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, End> {
+        loop {
+            let messages = self.link.queue.take().await;
+            let total: usize = messages.iter().map(|message| 4 + message.len()).sum();
+            // Allocated for each write, so that an idle connection holds no buffer.
+            let mut gathered = Vec::with_capacity(total.min(WRITE_BYTES));
+            for message in messages {
+                let length = u32::try_from(message.len()).map_err(io::Error::other)?;
+                gather(&mut writer, &mut gathered, &length.to_be_bytes()).await?;
+                gather(&mut writer, &mut gathered, &message).await?;
+                self.link.queue.written(&message);
+                self.link.meter.messages_sent.fetch_add(u64::from(length > 0), Relaxed);
+            }
+            writer.write_all(&gathered).await?;
+            writer.flush().await?;
+        }
+    }
+
+    async fn watch(&self) -> End {
+        let Link { meter, queue, channel, .. } = self.link;
+        let mut silent = 0;
+        while silent < SILENT_PULSES {
+            let before = meter.read();
+            tokio::time::sleep(channel.pulse()).await;
+            let after = meter.read();
+            let idle = after.writes == before.writes && queue.bytes() == 0;
+            if idle && queue.push(Bytes::new(), Urgency::Prompt) {
+                queue.wake();
+            }
+            let heard = after.bytes_received != before.bytes_received;
+            silent = if heard || self.paused.load(Relaxed) { 0 } else { silent + 1 };
+        }
+        End::Silent
+    }
+}
+
+/// Appends `bytes` to `gathered`, and writes that out whenever it is full.
+async fn gather(
+    writer: &mut (impl AsyncWrite + Unpin),
+    gathered: &mut Vec<u8>,
+    mut bytes: &[u8],
+) -> io::Result<()> {
+    while let Some((fitting, rest)) = bytes.split_at_checked(WRITE_BYTES - gathered.len()) {
+        gathered.extend_from_slice(fitting);
+        writer.write_all(gathered).await?;
+        gathered.clear();
+        bytes = rest;
+    }
+    gathered.extend_from_slice(bytes);
+    Ok(())
+}
+
+/// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
+async fn read_exactly(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(length);
+    let mut reader = reader.take(length as u64);
+    while bytes.len() < length {
+        if reader.read_buf(&mut bytes).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(bytes.into())
+}

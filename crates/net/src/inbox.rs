@@ -1,0 +1,102 @@
+//! Where messages from all peers wait for one consumer, which takes them in turns.
+//!
+//! Each peer and channel has a line of its own, bounded by
+//! [`Limits::unprocessed_bytes`](crate::Limits). The consumer gets one event from each waiting line
+//! before it gets a second from any, so a flood only lengthens the flooder's own line.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidelog_core::ValidatorId;
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+
+use crate::Channel;
+
+/// Something that happened on the mesh.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A new connection is up. Anything sent to this peer on this channel before may be lost.
+    Connected {
+        /// The other end.
+        peer: ValidatorId,
+        /// Which of the pair's connections.
+        channel: Channel,
+    },
+    /// A peer sent a message.
+    Message {
+        /// The sender, as proven by TLS.
+        peer: ValidatorId,
+        /// The connection that it came on.
+        channel: Channel,
+        /// Never empty, and otherwise unchecked.
+        bytes: Bytes,
+    },
+}
+
+type Source = (ValidatorId, Channel);
+
+impl Event {
+    fn source(&self) -> Source {
+        let (Self::Connected { peer, channel } | Self::Message { peer, channel, .. }) = self;
+        (*peer, *channel)
+    }
+}
+
+/// The receiving end of some channels. It needs no particular runtime.
+pub struct Inbox(pub(crate) Arc<Lines>);
+
+impl Inbox {
+    /// The next event, if one is waiting.
+    pub fn try_recv(&mut self) -> Option<Event> {
+        let mut state = self.0.state.lock();
+        let source = state.turns.pop_front()?;
+        let line = state.lines.get_mut(&source)?;
+        let (event, _room) = line.pop_front()?;
+        if line.is_empty() {
+            state.lines.remove(&source);
+        } else {
+            state.turns.push_back(source);
+        }
+        Some(event)
+    }
+
+    /// Waits for the next event. Cancelling the wait loses nothing.
+    pub async fn recv(&mut self) -> Event {
+        loop {
+            if let Some(event) = self.try_recv() {
+                return event;
+            }
+            self.0.arrived.notified().await;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lines {
+    state: Mutex<State>,
+    arrived: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// The lines that are not empty.
+    lines: BTreeMap<Source, VecDeque<(Event, OwnedSemaphorePermit)>>,
+    /// The keys of `lines`, in the order in which they are served.
+    turns: VecDeque<Source>,
+}
+
+impl Lines {
+    /// Puts `event` at the end of its line. `room` goes back to its sender when it is taken.
+    pub fn push(&self, event: Event, room: OwnedSemaphorePermit) {
+        let source = event.source();
+        let mut state = self.state.lock();
+        if !state.lines.contains_key(&source) {
+            state.turns.push_back(source);
+        }
+        state.lines.entry(source).or_default().push_back((event, room));
+        drop(state);
+        self.arrived.notify_one();
+    }
+}

@@ -1,0 +1,35 @@
+//! The authenticated mesh between validators.
+//!
+//! Every pair of validators keeps one TCP connection per [`Channel`], so that a pause or a backlog
+//! on one never holds up another. The validator with the lower id dials. Both sides prove their
+//! Ed25519 key in TLS 1.3, and then exchange a hello that names the wire version, the cluster and
+//! the channel. After that a connection carries messages, each behind a four-byte big-endian
+//! length. A length of zero is a heartbeat.
+//!
+//! The mesh promises little, because the protocol needs little:
+//!
+//! - A message that arrives was sent by the peer it names. Within one connection, messages arrive
+//!   in order and without gaps.
+//! - Messages may be lost, but only together with their connection. The next connection begins with
+//!   [`Event::Connected`] on both sides, which is the cue to resend what the peer may lack.
+//! - Whatever a peer does, it costs no more than its [`Limits`], and delays another peer's message
+//!   by at most one of its own per channel.
+
+mod channel;
+mod connection;
+mod dial;
+mod door;
+mod handshake;
+mod inbox;
+mod link;
+mod mesh;
+mod outgoing;
+mod socket;
+mod tls;
+
+pub use channel::{Channel, Limits, PerChannel};
+pub use inbox::{Event, Inbox};
+pub use mesh::{Inboxes, Mesh, MeshConfig, Outbox, Peer};
+pub use outgoing::Urgency;
+pub use socket::Traffic;
+pub use tls::UnusableKey;

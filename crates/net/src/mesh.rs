@@ -1,0 +1,146 @@
+//! Starting the mesh, and sending through it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use tidelog_core::ValidatorId;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::dial::Dialer;
+use crate::door::Door;
+use crate::handshake::Identity;
+use crate::inbox::Lines;
+use crate::link::Link;
+use crate::tls::Tls;
+use crate::{Channel, Inbox, Limits, PerChannel, Traffic, UnusableKey, Urgency};
+
+/// A member of the committee, as the mesh knows it.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// Who it is.
+    pub key: VerifyingKey,
+    /// Where to dial it, as `host:port`. The name is looked up again at every attempt.
+    pub address: String,
+}
+
+/// All that one validator's end of the mesh needs to know.
+pub struct MeshConfig {
+    /// The cluster id, which peers must share.
+    pub cluster: [u8; 32],
+    /// This validator.
+    pub me: ValidatorId,
+    /// Its secret key.
+    pub key: SigningKey,
+    /// The whole committee in the order of ids, this validator included.
+    pub peers: Vec<Peer>,
+    /// What each peer may cost.
+    pub limits: PerChannel<Limits>,
+}
+
+/// What arrives, split so that downloads never stand in line with votes.
+pub struct Inboxes {
+    /// [`Channel::Control`] and [`Channel::Chunks`].
+    pub ordering: Inbox,
+    /// [`Channel::Bulk`].
+    pub bulk: Inbox,
+}
+
+/// One validator's end of the mesh. Any thread may send, and no method waits. The connections
+/// close when the last clone is dropped.
+#[derive(Clone)]
+pub struct Mesh(Arc<Running>);
+
+struct Running {
+    /// By validator id. Those to this validator itself never connect.
+    links: Vec<PerChannel<Arc<Link>>>,
+    _tasks: JoinSet<()>,
+}
+
+impl Mesh {
+    /// Starts dialing, and answering at `listener`, on the current Tokio runtime.
+    pub fn start(
+        config: MeshConfig,
+        listener: TcpListener,
+    ) -> Result<(Self, Inboxes), UnusableKey> {
+        let members = || (0..=u16::MAX).map(ValidatorId).zip(&config.peers);
+        let tls = Tls::new(&config.key, members().map(|(id, peer)| (id, peer.key)))?;
+        let identity = Arc::new(Identity { tls, cluster: config.cluster });
+        let (ordering, bulk) = (Arc::<Lines>::default(), Arc::<Lines>::default());
+
+        let mut tasks = JoinSet::new();
+        let mut door = Door::new(identity.clone());
+        let mut all_links = Vec::new();
+        for (id, peer) in members() {
+            let links = PerChannel::from_fn(|channel| {
+                let inbox = if channel == Channel::Bulk { &bulk } else { &ordering };
+                Arc::new(Link::new(id, channel, config.limits[channel], inbox.clone()))
+            });
+            if id < config.me {
+                door.expect(&links, &mut tasks);
+            } else if id > config.me {
+                let (identity, address) = (identity.clone(), peer.address.clone());
+                tasks.spawn(Arc::new(Dialer { identity, address, links: links.clone() }).run());
+            }
+            all_links.push(links);
+        }
+        tasks.spawn(Arc::new(door).run(listener));
+
+        let mesh = Self(Arc::new(Running { links: all_links, _tasks: tasks }));
+        Ok((mesh, Inboxes { ordering: Inbox(ordering), bulk: Inbox(bulk) }))
+    }
+
+    /// Sends one message promptly. It is dropped if there is no connection.
+    pub fn send(&self, peer: ValidatorId, channel: Channel, message: Bytes) {
+        self.outbox().send(peer, channel, message, Urgency::Prompt);
+    }
+
+    /// Starts sending several messages, so that those to one peer can share a packet.
+    pub fn outbox(&self) -> Outbox<'_> {
+        Outbox { mesh: self, to_wake: Vec::new() }
+    }
+
+    /// Whether there is a connection to `peer` on `channel`.
+    pub fn is_connected(&self, peer: ValidatorId, channel: Channel) -> bool {
+        self.link(peer, channel).is_some_and(|link| link.queue.is_open())
+    }
+
+    /// How much of [`Limits::queued_bytes`] is in use towards `peer`.
+    pub fn queued(&self, peer: ValidatorId, channel: Channel) -> usize {
+        self.link(peer, channel).map_or(0, |link| link.queue.bytes())
+    }
+
+    /// The traffic on `channel` with all peers together.
+    pub fn traffic(&self, channel: Channel) -> Traffic {
+        let links = self.0.links.iter();
+        links.fold(Traffic::default(), |sum, links| sum + links[channel].meter.read())
+    }
+
+    fn link(&self, peer: ValidatorId, channel: Channel) -> Option<&Link> {
+        Some(&self.0.links.get(peer.index())?[channel])
+    }
+}
+
+/// Messages being sent together. Idle connections learn of them when it is dropped.
+pub struct Outbox<'a> {
+    mesh: &'a Mesh,
+    to_wake: Vec<&'a Link>,
+}
+
+impl Outbox<'_> {
+    /// Queues a message. It is dropped if there is no connection.
+    pub fn send(&mut self, peer: ValidatorId, channel: Channel, message: Bytes, urgency: Urgency) {
+        if let Some(link) = self.mesh.link(peer, channel)
+            && link.queue.push(message, urgency)
+        {
+            self.to_wake.push(link);
+        }
+    }
+}
+
+impl Drop for Outbox<'_> {
+    fn drop(&mut self) {
+        self.to_wake.iter().for_each(|link| link.queue.wake());
+    }
+}

@@ -1,0 +1,120 @@
+//! The messages that wait to be written to one peer on one channel.
+//!
+//! The queue is open only while there is a connection, and holds at most
+//! [`Limits::queued_bytes`](crate::Limits). A message that does not fit closes it, and with it the
+//! connection: dropping one message silently would leave the protocol without a cue to resend.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::channel::MESSAGE_OVERHEAD;
+
+/// How long a lazy message waits for company.
+const LAZY_WAIT: Duration = Duration::from_millis(200);
+
+/// How soon a message must leave. Order is kept either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// With the next prompt message to that peer, or after 200 ms. It saves a packet.
+    Lazy,
+    /// As soon as the connection takes it.
+    Prompt,
+}
+
+pub(crate) struct SendQueue {
+    limit: usize,
+    state: Mutex<State>,
+    writer: Notify,
+    overflow: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    open: bool,
+    messages: Vec<Bytes>,
+    /// The highest urgency among `messages`.
+    urgency: Option<Urgency>,
+    /// The weight of `messages`, and of those taken but not yet written.
+    bytes: usize,
+}
+
+fn weight(message: &Bytes) -> usize {
+    message.len() + MESSAGE_OVERHEAD
+}
+
+impl SendQueue {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, state: Mutex::default(), writer: Notify::new(), overflow: Notify::new() }
+    }
+
+    pub fn open(&self) {
+        *self.state.lock() = State { open: true, ..State::default() };
+    }
+
+    pub fn close(&self) {
+        *self.state.lock() = State::default();
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.state.lock().open
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+
+    /// Adds a message, and says whether the caller must [`wake`](Self::wake) the writer for it.
+    #[must_use]
+    pub fn push(&self, message: Bytes, urgency: Urgency) -> bool {
+        let mut state = self.state.lock();
+        if !state.open {
+            return false;
+        }
+        if state.bytes + weight(&message) > self.limit {
+            *state = State::default();
+            self.overflow.notify_one();
+            return false;
+        }
+        state.bytes += weight(&message);
+        state.messages.push(message);
+        let raises = Some(urgency) > state.urgency;
+        state.urgency = state.urgency.max(Some(urgency));
+        raises
+    }
+
+    pub fn wake(&self) {
+        self.writer.notify_one();
+    }
+
+    /// Waits until a message is due, and takes all that are there.
+    pub async fn take(&self) -> Vec<Bytes> {
+        self.holds(Urgency::Lazy).await;
+        let _ = tokio::time::timeout(LAZY_WAIT, self.holds(Urgency::Prompt)).await;
+        let mut state = self.state.lock();
+        state.urgency = None;
+        mem::take(&mut state.messages)
+    }
+
+    /// Makes room for others, now that `message` has been written.
+    pub fn written(&self, message: &Bytes) {
+        let mut state = self.state.lock();
+        state.bytes = state.bytes.saturating_sub(weight(message));
+    }
+
+    /// Returns once a message has not fitted.
+    pub async fn overflowed(&self) {
+        while self.is_open() {
+            self.overflow.notified().await;
+        }
+    }
+
+    async fn holds(&self, urgency: Urgency) {
+        while self.state.lock().urgency < Some(urgency) {
+            self.writer.notified().await;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+use bytes::Bytes;
+use tidelog_net::{Channel, Event, Limits};
+
+use crate::pair::*;
+
+#[tokio::test]
+async fn an_oversized_message_costs_the_sender_its_connection() {
+    let strict = Limits { message_bytes: 10, ..GENEROUS };
+    let (dialer, mut listener) = pair(GENEROUS, strict).await;
+    dialer.mesh.send(LISTENER, Channel::Bulk, vec![0; 11].into());
+    let again = Event::Connected { peer: DIALER, channel: Channel::Bulk };
+    assert_eq!(listener.bulk.recv().await, again);
+}
+
+#[tokio::test]
+async fn a_full_send_queue_resets_the_connection_so_that_the_protocol_resends() {
+    let small = Limits { queued_bytes: 10_000, ..GENEROUS };
+    let (mut dialer, _listener) = pair(small, GENEROUS).await;
+    for _ in 0..100 {
+        dialer.mesh.send(LISTENER, Channel::Bulk, vec![0; 1000].into());
+        assert!(dialer.mesh.queued(LISTENER, Channel::Bulk) <= 10_000);
+    }
+    let again = Event::Connected { peer: LISTENER, channel: Channel::Bulk };
+    assert_eq!(dialer.bulk.recv().await, again);
+}
+
+#[tokio::test]
+async fn a_flood_waits_outside_and_takes_turns_with_other_traffic() {
+    let tight = Limits { unprocessed_bytes: 12_000, ..GENEROUS };
+    let (dialer, mut listener) = pair(GENEROUS, tight).await;
+    let received = |channel| listener.mesh.traffic(channel).messages_received;
+    let chunk = Bytes::from(vec![0; 1000]);
+    for _ in 0..1000 {
+        dialer.mesh.send(LISTENER, Channel::Chunks, chunk.clone());
+    }
+    until(|| received(Channel::Chunks) >= 10).await;
+    dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+    until(|| received(Channel::Control) == 1).await;
+    assert_eq!(received(Channel::Chunks), 10);
+
+    assert_eq!(next_message(&mut listener.ordering).await, chunk);
+    assert_eq!(next_message(&mut listener.ordering).await, "vote");
+    for _ in 1..1000 {
+        assert_eq!(next_message(&mut listener.ordering).await, chunk);
+    }
+}
+
+#[tokio::test]
+async fn a_peer_over_its_rate_is_paused_on_that_channel_alone() {
+    let slow = Limits { bytes_per_second: 10, ..GENEROUS };
+    let (dialer, mut listener) = pair(GENEROUS, slow).await;
+    dialer.mesh.send(LISTENER, Channel::Chunks, vec![0; 100_000].into());
+    dialer.mesh.send(LISTENER, Channel::Chunks, "hours later".into());
+    assert_eq!(next_message(&mut listener.ordering).await.len(), 100_000);
+
+    dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+    assert_eq!(next_message(&mut listener.ordering).await, "vote");
+    assert_eq!(listener.ordering.try_recv(), None);
+}

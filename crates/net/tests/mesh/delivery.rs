@@ -1,0 +1,91 @@
+use bytes::Bytes;
+use tidelog_net::{Channel, Event, Urgency};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+use crate::pair::*;
+
+#[tokio::test]
+async fn messages_of_every_size_arrive_whole_and_in_order() {
+    let (dialer, mut listener) = pair(GENEROUS, GENEROUS).await;
+    let sizes = [1, 100, 65_528, 65_532, 65_536, 1 << 20, 3];
+    let messages = sizes.map(|size| (0..size).map(|i| (i % 251) as u8).collect::<Bytes>());
+    for message in &messages {
+        dialer.mesh.send(LISTENER, Channel::Bulk, message.clone());
+    }
+    for message in messages {
+        let expected = Event::Message { peer: DIALER, channel: Channel::Bulk, bytes: message };
+        assert!(listener.bulk.recv().await == expected);
+    }
+}
+
+#[tokio::test]
+async fn lazy_messages_share_a_write_with_the_next_prompt_one() {
+    let (dialer, mut listener) = pair(GENEROUS, GENEROUS).await;
+    dialer.mesh.outbox().send(LISTENER, Channel::Control, "ack".into(), Urgency::Lazy);
+    tokio::task::yield_now().await;
+    dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+
+    assert_eq!(next_message(&mut listener.ordering).await, "ack");
+    assert_eq!(next_message(&mut listener.ordering).await, "vote");
+    let traffic = dialer.mesh.traffic(Channel::Control);
+    assert_eq!((traffic.messages_sent, traffic.writes), (2, 1));
+}
+
+#[tokio::test]
+async fn a_lazy_message_that_finds_no_company_leaves_alone() {
+    let (mut dialer, listener) = pair(GENEROUS, GENEROUS).await;
+    listener.mesh.outbox().send(DIALER, Channel::Control, "ack".into(), Urgency::Lazy);
+    assert_eq!(next_message(&mut dialer.ordering).await, "ack");
+}
+
+#[tokio::test]
+async fn a_restarted_peer_is_announced_again_on_every_channel() {
+    let (socket, address) = listen().await;
+    let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
+    for _ in 0..3 {
+        let mut dialer = End::dialing(config(DIALER, address, GENEROUS)).await;
+        dialer.connected().await;
+        listener.connected().await;
+        dialer.mesh.send(LISTENER, Channel::Chunks, "chunk".into());
+        assert_eq!(next_message(&mut listener.ordering).await, "chunk");
+    }
+}
+
+#[tokio::test]
+async fn connections_that_go_silent_without_closing_are_replaced() {
+    let (socket, address) = listen().await;
+    let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
+    let (relay, relay_address) = listen().await;
+    let (cut, _) = watch::channel(());
+    let cuts = cut.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = relay.accept().await {
+            let mut cut = cuts.subscribe();
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(address).await.unwrap();
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                    _ = cut.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    let mut dialer = End::dialing(config(DIALER, relay_address, GENEROUS)).await;
+    dialer.connected().await;
+    listener.connected().await;
+
+    cut.send_replace(());
+
+    dialer.connected().await;
+    listener.connected().await;
+}
+
+#[tokio::test]
+async fn an_idle_connection_outlives_the_silence_limit() {
+    let (dialer, listener) = pair(GENEROUS, GENEROUS).await;
+    // One heartbeat in two pulses makes four of them longer than the five pulses allowed.
+    until(|| dialer.mesh.traffic(Channel::Control).writes >= 4).await;
+    assert_eq!(listener.mesh.traffic(Channel::Control).connections, 1);
+    assert_eq!(listener.mesh.traffic(Channel::Control).messages_received, 0);
+}

@@ -1,0 +1,6 @@
+//! The mesh on real loopback sockets.
+
+mod budgets;
+mod delivery;
+mod intruders;
+mod pair;

@@ -1,0 +1,93 @@
+//! Validator 0, which dials, and validator 1, which listens.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use ed25519_dalek::SigningKey;
+use tidelog_core::ValidatorId;
+use tidelog_net::{Channel, Event, Inbox, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tokio::net::TcpListener;
+
+pub const DIALER: ValidatorId = ValidatorId(0);
+pub const LISTENER: ValidatorId = ValidatorId(1);
+
+pub const GENEROUS: Limits = Limits {
+    message_bytes: 1 << 20,
+    queued_bytes: 8 << 20,
+    unprocessed_bytes: 1 << 20,
+    bytes_per_second: 1 << 40,
+    messages_per_second: 1 << 30,
+};
+
+pub fn key(number: u8) -> SigningKey {
+    SigningKey::from_bytes(&[number; 32])
+}
+
+/// A member of a committee of three, all of whom it looks for at `address`.
+pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfig {
+    let peer = |number| Peer { key: key(number).verifying_key(), address: address.to_string() };
+    MeshConfig {
+        cluster: [1; 32],
+        me,
+        key: key(me.0 as u8),
+        peers: (0..3).map(peer).collect(),
+        limits: PerChannel::from_fn(|_| limits),
+    }
+}
+
+pub async fn listen() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+pub struct End {
+    pub mesh: Mesh,
+    pub ordering: Inbox,
+    pub bulk: Inbox,
+}
+
+impl End {
+    pub fn on(listener: TcpListener, config: MeshConfig) -> Self {
+        let (mesh, Inboxes { ordering, bulk }) = Mesh::start(config, listener).unwrap();
+        Self { mesh, ordering, bulk }
+    }
+
+    pub async fn dialing(config: MeshConfig) -> Self {
+        Self::on(listen().await.0, config)
+    }
+
+    /// Waits for one new connection on each channel.
+    pub async fn connected(&mut self) {
+        let events =
+            [self.ordering.recv().await, self.ordering.recv().await, self.bulk.recv().await];
+        let channels = events.map(|event| match event {
+            Event::Connected { channel, .. } => channel,
+            Event::Message { .. } => panic!("a message came before the connections"),
+        });
+        assert!(Channel::ALL.iter().all(|channel| channels.contains(channel)));
+    }
+}
+
+/// A connected dialer and listener, each with its own limits.
+pub async fn pair(dialer: Limits, listener: Limits) -> (End, End) {
+    let (socket, address) = listen().await;
+    let mut listener = End::on(socket, config(LISTENER, address, listener));
+    let mut dialer = End::dialing(config(DIALER, address, dialer)).await;
+    listener.connected().await;
+    dialer.connected().await;
+    (dialer, listener)
+}
+
+pub async fn next_message(inbox: &mut Inbox) -> Bytes {
+    match inbox.recv().await {
+        Event::Message { bytes, .. } => bytes,
+        other => panic!("expected a message, got {other:?}"),
+    }
+}
+
+pub async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+}
