@@ -1,0 +1,96 @@
+//! `node.toml` as it is written: one validator's own settings. Relative paths in it start at the
+//! folder that holds it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The contents of `node.toml`, not yet checked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    /// The cluster file.
+    pub cluster: PathBuf,
+    /// This validator's secret keys, which also tell it who it is.
+    pub key: PathBuf,
+    /// The folder for all that it stores.
+    pub data: PathBuf,
+    /// Its two ports.
+    pub listen: Listen,
+    /// By validator id, the `host:port` to dial instead of the one in the cluster file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<String, String>,
+    /// Budgets for the data folder.
+    #[serde(default)]
+    pub limits: Limits,
+    /// Where data goes that is over those budgets.
+    #[serde(default)]
+    pub archive: Archive,
+}
+
+impl NodeFile {
+    /// The defaults, for a folder whose parent holds `cluster.toml`.
+    pub fn new(listen: Listen) -> Self {
+        Self {
+            cluster: "../cluster.toml".into(),
+            key: "node.key".into(),
+            data: "data".into(),
+            listen,
+            dial: BTreeMap::new(),
+            limits: Limits::default(),
+            archive: Archive::default(),
+        }
+    }
+}
+
+/// The `[listen]` table.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    /// For other validators.
+    pub peers: SocketAddr,
+    /// For clients, probes and metrics.
+    pub clients: SocketAddr,
+}
+
+/// The `[limits]` table. A megabyte is 10^6 bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Limits {
+    /// The hard budget of the chunk store.
+    pub chunk_store_mb: u64,
+    /// The budget of the whole log. Without one, it keeps everything.
+    pub whole_log_mb: Option<u64>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { chunk_store_mb: 4096, whole_log_mb: None }
+    }
+}
+
+/// The `[archive]` table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Archive {
+    /// What is kept of batches that leave the whole log.
+    pub keep: Keep,
+    /// `s3://bucket/prefix`. Without it, the archive is a folder inside the data folder.
+    pub bucket: Option<String>,
+    /// Settings of the S3 client, such as `region` and `endpoint`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub options: BTreeMap<String, String>,
+}
+
+/// What the archive keeps of a batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Keep {
+    /// This validator's chunk. A read rebuilds the batch from peers.
+    #[default]
+    Chunk,
+    /// All of it.
+    Whole,
+}

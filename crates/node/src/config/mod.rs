@@ -1,0 +1,114 @@
+//! A validator's configuration: `node.toml`, and the cluster file and key file that it names.
+//!
+//! All three are checked against each other before anything starts, and a refusal names the file,
+//! the key and the remedy.
+
+mod file;
+mod secret;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use file::{Archive, Keep, Limits, Listen, NodeFile};
+pub use secret::{read_secret, write_secret};
+use tidelog_core::{
+    Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, is_host_and_port, read_toml,
+};
+
+/// Smaller stores could not hold one batch of the largest size beside what is being deleted.
+const LEAST_BUDGET_MB: u64 = 16;
+
+/// All that a validator needs to start, checked.
+pub struct Config {
+    #[expect(dead_code)]
+    pub(crate) path: PathBuf,
+    /// With every path anchored at the folder of `path`.
+    #[expect(dead_code)]
+    pub(crate) file: NodeFile,
+    /// With the addresses of `[dial]` in place.
+    pub(crate) cluster: Cluster,
+    #[expect(dead_code)]
+    pub(crate) secrets: SecretKeys,
+    pub(crate) keyring: Arc<Keyring>,
+}
+
+impl Config {
+    /// Reads and checks the `node.toml` at `path`.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let if_missing = "name a node.toml, as `tidelog dev` and `tidelog found` write them";
+        let mut file: NodeFile = read_toml(path, if_missing)?;
+        anchor(&mut file, path.parent().unwrap_or(Path::new("")));
+        check_settings(&file).map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?;
+        for (key, named) in [("cluster", &file.cluster), ("key", &file.key)] {
+            if !named.exists() {
+                let problem = format!("`{key}` names {}, which does not exist", named.display());
+                let remedy = "correct the path; a relative one starts at this file's folder";
+                return Err(FileError::new(path, problem, remedy));
+            }
+        }
+
+        let mut cluster = Cluster::load(&file.cluster)?;
+        redirect(&mut cluster, &file, path)?;
+        let secrets = read_secret(&file.key)?;
+        let keyring = Keyring::new(cluster.committee.clone(), &secrets).map_err(|error| {
+            let remedy = format!("make `key` and `cluster` in {} belong together", path.display());
+            FileError::new(&file.key, error, remedy)
+        })?;
+        Ok(Self { path: path.to_owned(), file, cluster, secrets, keyring: Arc::new(keyring) })
+    }
+
+    /// The validator that the keys belong to.
+    pub fn id(&self) -> ValidatorId {
+        self.keyring.id()
+    }
+
+    /// The cluster, with each peer at the address that this validator dials.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+}
+
+fn anchor(file: &mut NodeFile, folder: &Path) {
+    for path in [&mut file.cluster, &mut file.key, &mut file.data] {
+        *path = folder.join(&path);
+    }
+}
+
+/// The first problem and its remedy.
+fn check_settings(file: &NodeFile) -> Result<(), (String, String)> {
+    let NodeFile { listen, limits, archive, .. } = file;
+    if listen.peers == listen.clients {
+        let problem = "`listen.peers` and `listen.clients` are the same address";
+        return Err((problem.into(), "give each a port of its own".into()));
+    }
+    let budgets =
+        [("chunk_store_mb", Some(limits.chunk_store_mb)), ("whole_log_mb", limits.whole_log_mb)];
+    for (key, budget) in budgets {
+        if let Some(mb) = budget.filter(|mb| *mb < LEAST_BUDGET_MB) {
+            let remedy = format!("make it at least {LEAST_BUDGET_MB}, or leave it out");
+            return Err((format!("`limits.{key}` is only {mb}"), remedy));
+        }
+    }
+    if archive.bucket.as_ref().is_some_and(|bucket| !bucket.starts_with("s3://")) {
+        let remedy = "write it as \"s3://bucket/prefix\", or leave it out for a local folder";
+        return Err(("`archive.bucket` is not an S3 address".into(), remedy.into()));
+    }
+    Ok(())
+}
+
+fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), FileError> {
+    let last = cluster.addresses.len() - 1;
+    for (id, address) in &file.dial {
+        let peer = id.parse().ok().and_then(|id: usize| cluster.addresses.get_mut(id));
+        let peer = peer.ok_or_else(|| {
+            let problem = format!("`dial.{id}` names no validator");
+            FileError::new(path, problem, format!("use an id from 0 to {last}"))
+        })?;
+        if !is_host_and_port(address) {
+            let problem = format!("`dial.{id}` is no address");
+            return Err(FileError::new(path, problem, "write it as \"host:port\""));
+        }
+        peer.peer.clone_from(address);
+    }
+    Ok(())
+}

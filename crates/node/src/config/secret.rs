@@ -1,0 +1,39 @@
+//! Files that hold secrets: only their owner may read them, and no error quotes them.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidelog_core::FileError;
+
+/// Reads a TOML file of secrets, unless others can read it too.
+pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let restore = "restore it from the backup of this validator's keys";
+    let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), restore);
+    let mut file = File::open(path).map_err(unreadable)?;
+    let mode = file.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
+    if mode & 0o077 != 0 {
+        let problem = format!("it holds secrets, but its mode is {mode:04o}");
+        return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
+    }
+    let mut text = String::new();
+    file.read_to_string(&mut text).map_err(unreadable)?;
+    toml::from_str(&text).map_err(|_| FileError::new(path, "it is not a file of keys", restore))
+}
+
+/// Writes a new TOML file of secrets, durably and with mode 0600. It never replaces one.
+pub fn write_secret<T: Serialize>(path: &Path, secrets: &T) -> Result<(), FileError> {
+    let write = || {
+        let text = toml::to_string(secrets).map_err(io::Error::other)?;
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        write!(file, "# Secret. Back it up, and give it to nobody.\n{text}")?;
+        file.sync_all()
+    };
+    write().map_err(|error| {
+        let remedy = "use a writable folder that holds no keys yet";
+        FileError::new(path, format!("cannot create it: {error}"), remedy)
+    })
+}

@@ -1,0 +1,116 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+use tidelog_core::{Addresses, FileError, Rules, ValidatorId};
+use tidelog_node::Config;
+use tidelog_node::config::{Listen, NodeFile};
+use tidelog_node::found::Dealt;
+
+fn deal(seed: u8, host: &str) -> Dealt {
+    let addresses = (0..4).map(|id| Addresses {
+        peer: format!("{host}:750{id}"),
+        client: format!("http://{host}:740{id}"),
+    });
+    Dealt::new(addresses.collect(), Rules::for_size(4), [seed; 32]).unwrap()
+}
+
+/// Validator 2 of a cluster of four.
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        let folder = Self(TempDir::new().unwrap());
+        let dealt = deal(1, "localhost");
+        let [peers, clients] = [7502, 7402].map(|port| ([127, 0, 0, 1], port).into());
+        let file = NodeFile::new(Listen { peers, clients });
+        dealt.write_cluster_file(&folder.path("cluster.toml")).unwrap();
+        dealt.create_node(ValidatorId(2), &folder.path("node"), &file).unwrap();
+        folder
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn edit(self, name: &str, old: &str, new: &str) -> Self {
+        let text = fs::read_to_string(self.path(name)).unwrap();
+        assert!(text.contains(old), "{name} has no {old}");
+        fs::write(self.path(name), text.replacen(old, new, 1)).unwrap();
+        self
+    }
+
+    fn load(&self) -> Result<Config, FileError> {
+        Config::load(&self.path("node/node.toml"))
+    }
+
+    fn refusal(&self) -> FileError {
+        self.load().err().expect("the configuration was accepted")
+    }
+}
+
+#[test]
+fn a_validator_learns_who_it_is_from_its_keys() {
+    assert_eq!(Folder::new().load().unwrap().id(), ValidatorId(2));
+}
+
+#[test]
+fn a_cluster_is_known_by_its_keys_and_not_by_its_addresses() {
+    let id = |dealt: Dealt| dealt.cluster.committee.id();
+    assert_eq!(id(deal(1, "here")), id(deal(1, "there")));
+    assert_ne!(id(deal(1, "here")), id(deal(2, "here")));
+}
+
+#[test]
+fn a_peer_can_be_dialed_at_another_address() {
+    let folder = Folder::new().edit("node/node.toml", "[limits]", "[dial]\n3 = 'vpn:1'\n[limits]");
+    let config = folder.load().unwrap();
+    assert_eq!(config.cluster().addresses[3].peer, "vpn:1");
+    assert_eq!(config.cluster().addresses[1].peer, "localhost:7501");
+}
+
+#[test]
+fn each_mistake_is_refused_with_its_file_and_its_key() {
+    let mistakes = [
+        ("node/node.toml", "data =", "date =", "unknown field `date`"),
+        ("node/node.toml", "\"node.key\"", "\"lost.key\"", "`key` names"),
+        ("node/node.toml", "127.0.0.1:7502", "7502", "peers = "),
+        ("node/node.toml", "7502", "7402", "`listen.peers`"),
+        ("node/node.toml", "= 4096", "= 1", "`limits.chunk_store_mb`"),
+        ("node/node.toml", "[archive]", "[archive]\nbucket = '/mnt'", "`archive.bucket`"),
+        ("node/node.toml", "[limits]", "[dial]\n4 = 'vpn:1'\n[limits]", "`dial.4`"),
+        ("node/node.toml", "[limits]", "[dial]\n3 = 'vpn'\n[limits]", "`dial.3`"),
+        ("cluster.toml", "version = 1", "version = 2\nnovelty = 1", "`version` is 2"),
+        ("cluster.toml", "id = 1", "id = 3", "`id` is 3"),
+        ("cluster.toml", "localhost:7501", "localhost", "`peer` of validator 1"),
+        ("cluster.toml", "http://localhost:7403", "localhost:7403", "`client` of validator 3"),
+        ("cluster.toml", "window = ", "window = 9", "`window` must be"),
+        ("cluster.toml", "signing_key = \"", "signing_key = \"00", "64 hex digits"),
+    ];
+    for (name, old, new, named) in mistakes {
+        let refusal = Folder::new().edit(name, old, new).refusal();
+        assert!(refusal.path.ends_with(name) && refusal.problem.contains(named), "{refusal}");
+    }
+}
+
+#[test]
+fn keys_of_another_cluster_are_refused() {
+    let folder = Folder::new();
+    deal(2, "localhost").write_cluster_file(&folder.path("cluster.toml")).unwrap();
+    assert!(folder.refusal().problem.contains("not the keys of any validator"));
+}
+
+#[test]
+fn a_key_file_that_others_can_read_is_refused() {
+    let folder = Folder::new();
+    fs::set_permissions(folder.path("node/node.key"), Permissions::from_mode(0o644)).unwrap();
+    assert!(folder.refusal().remedy.starts_with("chmod 600 "));
+}
+
+#[test]
+fn a_broken_key_file_is_not_quoted() {
+    let folder = Folder::new().edit("node/node.key", "signing = \"", "signing = hush\"");
+    let refusal = folder.refusal();
+    assert!(refusal.path.ends_with("node.key") && !refusal.to_string().contains("hush"));
+}
