@@ -1,0 +1,41 @@
+//! The default archive: the folder `archive` of a disk.
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+
+use super::Archive;
+use crate::disk::{Disk, if_present, read_whole, replace};
+
+/// An [`Archive`] in a folder. It goes through [`Disk`], so that its objects are synced before the
+/// originals are deleted, and so that the simulator can cut its power too.
+pub struct FolderArchive(Arc<dyn Disk>);
+
+impl FolderArchive {
+    /// The archive in the folder `archive` of `disk`.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self(disk)
+    }
+}
+
+fn path(name: &str) -> String {
+    format!("archive/{name}")
+}
+
+impl Archive for FolderArchive {
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        replace(&*self.0, &path(name), &bytes)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        Ok(read_whole(&*self.0, &path(name))?.map(Bytes::from))
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.list(&path(folder))
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        if_present(self.0.remove(&path(name))).map(drop)
+    }
+}

@@ -1,0 +1,24 @@
+//! The archive: an object store for what no longer fits a budget, but must not be lost.
+
+mod folder;
+pub(crate) mod packs;
+
+use std::io;
+
+use bytes::Bytes;
+pub use folder::FolderArchive;
+
+/// Named objects, with `/` between the parts of a name. Calls may be slow, but must end.
+pub trait Archive: Send + Sync {
+    /// Stores an object whole or not at all, and returns once it is durable.
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+
+    /// An object, if there is one of this name.
+    fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
+
+    /// The last parts of the names of the objects and folders in a folder, sorted.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// Removes an object, if there is one of this name.
+    fn delete(&self, name: &str) -> io::Result<()>;
+}

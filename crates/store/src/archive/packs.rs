@@ -1,0 +1,244 @@
+//! How slots are laid out in the archive, so that they are found with no catalogue.
+//!
+//! A **pack** is an object with the bytes of a segment: a frame for each of some slots. Its name is
+//! `SHELF/AAAAAA/BBB/FIRST-LAST-SUM`, and each folder stands for 10,000 slots. To find a slot is to
+//! list one folder and fetch the packs whose range covers it. So memory does not grow with the
+//! archive, and an archive that outlives its validator's disk is of use at once.
+
+use std::{collections::BTreeMap, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tidelog_core::Slot;
+
+use super::Archive;
+use crate::{
+    Error, Result,
+    disk::Files,
+    format::{Draft, Frame, Scan},
+};
+
+pub(crate) const FOLDER_SLOTS: u64 = 10_000;
+/// A pack is fetched whole, which suits those who read the archive: they read on in slot order.
+const PACK_BYTES: u64 = 4_000_000;
+const CACHED_PACK_BYTES: u64 = 32_000_000;
+const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+const PROBE: &str = "probe";
+
+/// The two kinds of thing in the archive.
+#[derive(Clone, Copy)]
+pub(crate) enum Shelf {
+    /// Chunks that were pushed out of the chunk store. They stay until they are released.
+    Spilled,
+    /// The old end of the whole log, thinned or not. It stays for ever.
+    Log,
+}
+
+impl Shelf {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Spilled => "spilled",
+            Self::Log => "log",
+        }
+    }
+
+    fn folder(self, slot: Slot) -> String {
+        let number = slot.0 / FOLDER_SLOTS;
+        format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
+    }
+}
+
+type Listing = Vec<(RangeInclusive<Slot>, String)>;
+
+struct Pack {
+    frames: BTreeMap<Slot, Frame>,
+    memory: u64,
+}
+
+/// The archive, with bounded caches and an alarm.
+pub(crate) struct Packs {
+    archive: Arc<dyn Archive>,
+    files: Files,
+    seen: Mutex<Seen>,
+}
+
+struct Seen {
+    listings: LruCache<String, Arc<Listing>>,
+    packs: LruCache<String, Arc<Pack>>,
+    /// Rises with each put and delete, so that an answer that one overtook is not cached.
+    changes: u64,
+    bytes_put: u64,
+    read_fault: Option<String>,
+    write_fault: Option<String>,
+}
+
+impl Packs {
+    pub fn new(archive: Arc<dyn Archive>, files: &Files) -> Self {
+        let seen = Seen {
+            listings: LruCache::new(CACHED_LISTINGS),
+            packs: LruCache::unbounded(),
+            changes: 0,
+            bytes_put: 0,
+            read_fault: None,
+            write_fault: None,
+        };
+        Self { archive, files: files.clone(), seen: Mutex::new(seen) }
+    }
+
+    /// Makes the values durable. Putting the same slots again overwrites the same packs.
+    pub fn put<T: Serialize>(&self, shelf: Shelf, values: &BTreeMap<Slot, T>) -> Result<()> {
+        let mut values = values.iter().peekable();
+        while let Some(first) = values.next() {
+            let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
+            let same_folder = |slot: &Slot| slot.0 / FOLDER_SLOTS == first.0.0 / FOLDER_SLOTS;
+            while let Some(next) = values.next_if(|next| size < PACK_BYTES && same_folder(next.0)) {
+                size += Draft::size_of(&next);
+                pack.push(next);
+            }
+            let slots: Vec<_> = pack.iter().flat_map(|(slot, _)| slot.0.to_le_bytes()).collect();
+            let (first, last, sum) = (*first.0, *pack[pack.len() - 1].0, crc32fast::hash(&slots));
+            let name = format!("{}/{:013}-{:013}-{sum:08x}", shelf.folder(first), first.0, last.0);
+            let mut draft = Draft::new(&name);
+            pack.iter().for_each(|value| draft.push(value));
+            self.write("store", &name, || self.archive.put(&name, draft.into_file()))?;
+            self.seen.lock().bytes_put += size;
+        }
+        Ok(())
+    }
+
+    /// The value at `slot`. `None` means that the archive answered, and has no good copy.
+    pub fn find<T: DeserializeOwned>(&self, shelf: Shelf, slot: Slot) -> Result<Option<T>> {
+        let listing = self.listing(shelf.folder(slot))?;
+        for (_, name) in listing.iter().filter(|(slots, _)| slots.contains(&slot)) {
+            let value = self.pack(name)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
+            if let Some((_, value)) = value {
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.
+    pub fn sweep(&self, slot: Slot, released: Slot) -> Result<()> {
+        let listing = self.listing(Shelf::Spilled.folder(slot))?;
+        let mut spent = listing.iter().filter(|(slots, _)| *slots.end() < released);
+        spent.try_for_each(|(_, name)| self.write("delete", name, || self.archive.delete(name)))
+    }
+
+    /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
+    /// is `work_waiting`, only that work's success shows that the archive has room.
+    pub fn probe(&self, work_waiting: bool) -> Result<()> {
+        if self.seen.lock().read_fault.is_some() {
+            self.archive.get(PROBE).map_err(|cause| failure("read", PROBE, cause))?;
+            self.seen.lock().read_fault = None;
+            tracing::info!("the archive can be read again");
+        }
+        if !work_waiting && self.seen.lock().write_fault.is_some() {
+            self.write("store", PROBE, || self.archive.put(PROBE, Draft::new(PROBE).into_file()))?;
+        }
+        Ok(())
+    }
+
+    /// What is wrong with the archive, if anything.
+    pub fn alarm(&self) -> Option<String> {
+        let seen = self.seen.lock();
+        seen.write_fault.clone().or_else(|| seen.read_fault.clone())
+    }
+
+    pub fn bytes_put(&self) -> u64 {
+        self.seen.lock().bytes_put
+    }
+
+    fn listing(&self, folder: String) -> Result<Arc<Listing>> {
+        if let Some(listing) = self.seen.lock().listings.get(&folder) {
+            return Ok(listing.clone());
+        }
+        let (names, changes) = self.read("list", &folder, || self.archive.list(&folder))?;
+        let parse = |name: &String| {
+            let mut numbers = name.split('-').map(|part| part.parse().ok().map(Slot));
+            Some((numbers.next()??..=numbers.next()??, format!("{folder}/{name}")))
+        };
+        let listing = Arc::new(names.iter().filter_map(parse).collect::<Listing>());
+        let mut seen = self.seen.lock();
+        if seen.changes == changes {
+            seen.listings.put(folder, listing.clone());
+        }
+        Ok(listing)
+    }
+
+    fn pack(&self, name: &str) -> Result<Arc<Pack>> {
+        if let Some(pack) = self.seen.lock().packs.get(name) {
+            return Ok(pack.clone());
+        }
+        let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
+        let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
+        if bytes.is_some() && scan.is_damaged() {
+            self.files.report_damage(&format!("archive/{name}"));
+        }
+        let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + scan.frames.len()) * 200;
+        let frames = scan.frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
+        let pack = Arc::new(Pack { frames: frames.collect(), memory: memory as u64 });
+        let mut seen = self.seen.lock();
+        if seen.changes == changes {
+            seen.packs.put(name.to_owned(), pack.clone());
+            let mut cached: u64 = seen.packs.iter().map(|(_, pack)| pack.memory).sum();
+            while cached > CACHED_PACK_BYTES {
+                cached -= seen.packs.pop_lru().map_or(cached, |(_, oldest)| oldest.memory);
+            }
+        }
+        Ok(pack)
+    }
+
+    /// After a failure, reads fail at once until a probe succeeds: a dead archive must not cost
+    /// every request a timeout.
+    fn read<T>(
+        &self,
+        action: &'static str,
+        name: &str,
+        call: impl FnOnce() -> io::Result<T>,
+    ) -> Result<(T, u64)> {
+        let changes = match &*self.seen.lock() {
+            Seen { read_fault: Some(_), .. } => {
+                return Err(failure(action, name, io::Error::other("it has not answered lately")));
+            }
+            seen => seen.changes,
+        };
+        let answer = call().map_err(|cause| failure(action, name, cause));
+        if let Err(error) = &answer {
+            raise(&mut self.seen.lock().read_fault, error);
+        }
+        Ok((answer?, changes))
+    }
+
+    fn write(
+        &self,
+        action: &'static str,
+        name: &str,
+        call: impl FnOnce() -> io::Result<()>,
+    ) -> Result<()> {
+        let outcome = call().map_err(|cause| failure(action, name, cause));
+        let mut seen = self.seen.lock();
+        seen.changes += 1;
+        seen.packs.pop(name);
+        seen.listings.pop(name.rsplit_once('/').map_or("", |(folder, _)| folder));
+        match &outcome {
+            Err(error) => raise(&mut seen.write_fault, error),
+            Ok(()) if seen.write_fault.take().is_some() => {
+                tracing::info!("the archive can be written again");
+            }
+            Ok(()) => {}
+        }
+        outcome
+    }
+}
+
+fn failure(action: &'static str, name: &str, cause: io::Error) -> Error {
+    Error::Archive { action, name: name.to_owned(), cause }
+}
+
+fn raise(fault: &mut Option<String>, error: &Error) {
+    if fault.replace(error.to_string()).is_none() {
+        tracing::error!("{error}; nothing is lost, but the budgets will fill until it works again");
+    }
+}

@@ -1,0 +1,214 @@
+//! The block store: every block that the validator knows, by number and by slot.
+//!
+//! Blocks are appended to a series in whatever order they come, and a table leads from the number
+//! to the frame. A validator that jumped ahead has gaps. A block that turns out damaged becomes a
+//! gap too, so that one mechanism, backfilling, repairs both.
+
+use std::{num::NonZeroUsize, ops::Range, sync::Arc};
+
+use lru::LruCache;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{BlockNumber, FullBlock, Slot};
+
+use crate::{
+    Result, Settings,
+    disk::Files,
+    format::{Draft, Location, Series, Table},
+    writer::Writer,
+};
+
+pub(crate) const FOLDER: &str = "blocks";
+const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+
+/// The numbers of the blocks that are held: a range for each jump that is not yet backfilled.
+pub(crate) type Numbers = RangeSet<u64>;
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    location: Location,
+    end_slot: Slot,
+}
+
+/// The decided blocks. Block 0, which everybody can derive, need not be among them.
+pub struct Blocks {
+    files: Files,
+    segment_bytes: u64,
+    rows: Table<Row, 28>,
+    held: Mutex<Numbers>,
+    cache: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
+    writer: Writer<Series<Numbers>>,
+}
+
+impl Blocks {
+    pub(crate) fn new(files: &Files, settings: &Settings) -> Self {
+        Self {
+            files: files.clone(),
+            segment_bytes: settings.segment_bytes.into(),
+            rows: Table::new(files, "blocks/index"),
+            held: Mutex::default(),
+            cache: Mutex::new(LruCache::new(CACHED_BLOCKS)),
+            writer: Writer::new(),
+        }
+    }
+
+    pub(crate) fn reopen(&self) -> Result<()> {
+        self.writer.reset(|| self.recover())
+    }
+
+    fn recover(&self) -> Result<Series<Numbers>> {
+        let mut series = Series::<Numbers>::open(&self.files, FOLDER, self.segment_bytes)?;
+        let mut held = series.manifest.state.clone();
+        let rows_were_lost = self.rows.len()? < held.last().map_or(0, |range| range.end);
+        if rows_were_lost {
+            self.rows.report_damage();
+        }
+        let from_scratch = rows_were_lost || series.state_was_lost;
+        let first = if from_scratch { series.manifest.first } else { series.manifest.last };
+        for segment in first..=series.manifest.last {
+            let frames = Location::scan::<FullBlock>(&self.files, FOLDER, segment)?;
+            let rows: Vec<_> = frames.iter().map(|(location, full)| row(*location, full)).collect();
+            self.rows.put(&rows)?;
+            held.extend(rows.iter().map(|(number, _)| *number..number + 1));
+        }
+        *self.held.lock() = held;
+        self.cache.lock().clear();
+        if from_scratch {
+            self.roll(&mut series)?;
+        }
+        Ok(series)
+    }
+
+    /// Makes blocks durable that were learned after newer ones, in any order.
+    pub fn backfill(&self, blocks: &[Arc<FullBlock>]) -> Result<()> {
+        let news: Vec<_> = blocks.iter().filter(|full| self.is_news(full)).collect();
+        if news.is_empty() {
+            return Ok(());
+        }
+        let work = |series: &mut Series<Numbers>| {
+            let mut rows = Vec::new();
+            for full in news {
+                if series.is_full_for(Draft::size_of(full)) {
+                    self.publish(series, &mut rows)?;
+                    self.roll(series)?;
+                }
+                rows.push(row(series.push(full), full));
+            }
+            self.publish(series, &mut rows)
+        };
+        self.writer.with(|| self.recover(), work)
+    }
+
+    /// A block is written again only to add the proof of its decision.
+    fn is_news(&self, full: &FullBlock) -> bool {
+        let adds_proof =
+            |held: Arc<FullBlock>| held.decision.is_empty() && !full.decision.is_empty();
+        self.get(full.block.number).is_none_or(adds_proof)
+    }
+
+    fn publish(&self, series: &mut Series<Numbers>, rows: &mut Vec<(u64, Row)>) -> Result<()> {
+        series.sync()?;
+        self.rows.put(rows)?;
+        for (number, _) in rows.drain(..) {
+            self.cache.lock().pop(&BlockNumber(number));
+            self.held.lock().insert(number..number + 1);
+        }
+        Ok(())
+    }
+
+    fn roll(&self, series: &mut Series<Numbers>) -> Result<()> {
+        self.rows.sync()?;
+        series.manifest.state = self.held.lock().clone();
+        series.roll()
+    }
+
+    /// The block of this number, if it is held.
+    pub fn get(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
+        if let Some(full) = self.cache.lock().get(&number) {
+            return Some(full.clone());
+        }
+        let location = self.row(number.0)?.location;
+        let full = location.read::<Arc<FullBlock>>(&self.files, FOLDER);
+        let Some(full) = full.filter(|full| full.block.number == number) else {
+            location.report_damage(&self.files, FOLDER);
+            self.forget(number.0);
+            return None;
+        };
+        self.cache.lock().put(number, full.clone());
+        Some(full)
+    }
+
+    /// The held block of the highest number.
+    pub fn newest(&self) -> Option<Arc<FullBlock>> {
+        // Each miss forgets a damaged block, so this ends.
+        std::iter::from_fn(|| self.newest_number()).find_map(|number| self.get(number))
+    }
+
+    /// The block that gave out `slot`, if it is held.
+    pub fn containing(&self, slot: Slot) -> Option<Arc<FullBlock>> {
+        if let Some((_, full)) =
+            self.cache.lock().iter().find(|(_, full)| full.block.contains(slot))
+        {
+            return Some(full.clone());
+        }
+        // A binary search for the first block that ends after the slot, stepping over gaps.
+        let (mut unsearched, mut found) = (0..self.newest_number()?.0 + 1, None);
+        while !unsearched.is_empty() {
+            let middle = unsearched.start.midpoint(unsearched.end);
+            let Some(number) = self.first_held(middle..unsearched.end) else {
+                unsearched.end = middle;
+                continue;
+            };
+            match self.row(number) {
+                Some(row) if row.end_slot > slot => {
+                    (unsearched.end, found) = (middle, Some(number))
+                }
+                Some(_) => unsearched.start = number + 1,
+                None => {}
+            }
+        }
+        self.get(BlockNumber(found?)).filter(|full| full.block.contains(slot))
+    }
+
+    /// The oldest run of missing blocks below the newest. Damage shows here once it has been met.
+    pub fn first_gap(&self) -> Option<Range<BlockNumber>> {
+        let below_newest = 1..self.newest_number()?.0.max(1);
+        let gap = self.held.lock().gaps(&below_newest).next()?;
+        Some(BlockNumber(gap.start)..BlockNumber(gap.end))
+    }
+
+    /// The oldest held block that is newer than `number`.
+    pub(crate) fn after(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
+        std::iter::from_fn(|| self.first_held(number.next().0..u64::MAX))
+            .find_map(|next| self.get(BlockNumber(next)))
+    }
+
+    pub(crate) fn newest_number(&self) -> Option<BlockNumber> {
+        self.held.lock().last().map(|range| BlockNumber(range.end - 1))
+    }
+
+    fn first_held(&self, among: Range<u64>) -> Option<u64> {
+        self.held.lock().overlapping(&among).next().map(|range| range.start.max(among.start))
+    }
+
+    fn row(&self, number: u64) -> Option<Row> {
+        if !self.held.lock().contains(&number) {
+            return None;
+        }
+        let row = self.rows.get(number);
+        if row.is_none() {
+            self.rows.report_damage();
+            self.forget(number);
+        }
+        row
+    }
+
+    fn forget(&self, number: u64) {
+        self.held.lock().remove(number..number + 1);
+    }
+}
+
+fn row(location: Location, full: &FullBlock) -> (u64, Row) {
+    (full.block.number.0, Row { location, end_slot: full.block.end_slot() })
+}

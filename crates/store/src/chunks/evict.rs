@@ -1,0 +1,123 @@
+//! Freeing the oldest segment of the chunk store without dropping anything that was vouched for.
+//!
+//! | its batch is | the chunk is |
+//! | --- | --- |
+//! | void | deleted |
+//! | covered by a checkpoint with q signers | deleted: k honest validators can produce theirs |
+//! | valid and in the whole log | deleted: encoding the batch gives it back |
+//! | ordered, and invalid or not yet retrieved | spilled to the archive |
+//! | not known to be ordered | copied to the newest segment; lane quotas bound these |
+
+use std::collections::BTreeMap;
+
+use tidelog_core::{BlockNumber, Slot};
+
+use super::{
+    Chunks, FOLDER, Progress, Stored,
+    fate::{Fate, fates},
+};
+use crate::{
+    Result,
+    archive::packs::{FOLDER_SLOTS, Packs, Shelf},
+    blocks::Blocks,
+    format::{Location, Series},
+    log::WholeLog,
+};
+
+/// How many of the archive's folders one sweep looks into.
+const SWEPT_AT_ONCE: usize = 16;
+
+/// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
+/// pointless until a new block is known.
+#[derive(Default)]
+pub(super) struct Rounds {
+    fruitless: usize,
+    blocks: (Option<BlockNumber>, Option<BlockNumber>),
+}
+
+impl Chunks {
+    /// Evicts the oldest segment if the store is crowded, and says whether it did.
+    pub fn evict(&self, blocks: &Blocks, log: &WholeLog, packs: &Packs) -> Result<bool> {
+        let mut rounds = self.rounds.lock();
+        let known = (blocks.newest_number(), blocks.first_gap().map(|gap| gap.start));
+        if rounds.blocks != known {
+            *rounds = Rounds { fruitless: 0, blocks: known };
+        }
+        if !self.is_crowded() || rounds.fruitless >= self.index.lock().charges.len() {
+            return Ok(false);
+        }
+        let segment = self.writer.with(|| self.recover(), Series::seal_first)?;
+        let mut frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
+        frames.retain(|(location, stored)| {
+            let digest = stored.header.digest();
+            self.index.lock().locations.get(&digest) == Some(location)
+        });
+        let chunks: Vec<_> = frames.into_iter().map(|(_, stored)| stored).collect();
+        let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
+
+        let (mut copied, mut spilled, released) = (Vec::new(), BTreeMap::new(), self.released());
+        for (fate, stored) in fates(&chunks, blocks).into_iter().zip(chunks) {
+            match fate {
+                Fate::Void => {}
+                Fate::Ordered(slot) if slot < released || log.can_encode(slot) => {}
+                Fate::Ordered(slot) => drop(spilled.insert(slot, stored)),
+                Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
+            }
+        }
+        self.spill(spilled, &mut copied, packs)?;
+
+        let frees_some = self.charge_all(&copied) < held;
+        self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;
+        rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
+        Ok(true)
+    }
+
+    /// Copying stands in for the archive where that frees enough: a few chunks are not worth
+    /// waiting for it, and an archive that is down should not hold up deleting the others.
+    fn spill(
+        &self,
+        chunks: BTreeMap<Slot, Stored>,
+        copied: &mut Vec<Stored>,
+        packs: &Packs,
+    ) -> Result<()> {
+        let to_keep = self.charge_all(chunks.values().chain(&*copied));
+        if to_keep > self.segment_bytes / 4 {
+            match packs.put(Shelf::Spilled, &chunks) {
+                Ok(()) => return Ok(()),
+                Err(error) if to_keep > self.segment_bytes / 4 * 3 => return Err(error),
+                Err(_) => {}
+            }
+        }
+        copied.extend(chunks.into_values());
+        Ok(())
+    }
+
+    /// Deletes `segment` once `copied` are durable elsewhere.
+    fn replace(
+        &self,
+        series: &mut Series<Progress>,
+        segment: u32,
+        copied: &[Stored],
+    ) -> Result<()> {
+        self.append(series, copied)?;
+        let mut index = self.index.lock();
+        index.locations.retain(|_, location| location.segment != segment);
+        series.manifest.state = index.progress;
+        drop(index);
+        series.delete_first()?;
+        self.index.lock().charges.remove(&segment);
+        Ok(())
+    }
+
+    /// Deletes spilled chunks that have been released since, and says whether there is more to do.
+    pub fn sweep(&self, packs: &Packs) -> Result<bool> {
+        let Progress { released, swept } = self.index.lock().progress;
+        let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
+        for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
+            packs.sweep(folder, released)?;
+            // One folder behind, for the sake of an eviction that is under way.
+            self.index.lock().progress.swept = swept.max(folder.minus(FOLDER_SLOTS));
+        }
+        Ok(folders.next().is_some())
+    }
+}

@@ -1,0 +1,53 @@
+//! What became of a batch since its chunk was stored, as far as the held blocks can tell.
+//!
+//! A lane's ordered tip only rises. So the first block whose tip is at or past a batch settles it:
+//! that block orders it, or none ever will. But if blocks before that one are missing, one of them
+//! may have ordered it, and nothing can be said until they are backfilled.
+
+use std::collections::BTreeMap;
+
+use tidelog_core::{BlockNumber, FullBlock, Header, Slot};
+
+use super::Stored;
+use crate::blocks::Blocks;
+
+#[derive(Clone, Copy)]
+pub(super) enum Fate {
+    Ordered(Slot),
+    /// Never ordered, or ordered before this validator's vote could count.
+    Void,
+    /// Not ordered up to this block, and perhaps later.
+    Open(BlockNumber),
+}
+
+/// The fate of each of `chunks`, from one walk over the blocks.
+pub(super) fn fates(chunks: &[Stored], blocks: &Blocks) -> Vec<Fate> {
+    let mut fates: Vec<_> = chunks.iter().map(|stored| Fate::Open(stored.unordered_at)).collect();
+    // The chunks that are not settled, by the last block that they have been held against.
+    let mut waiting = BTreeMap::<BlockNumber, Vec<usize>>::new();
+    for (which, stored) in chunks.iter().enumerate() {
+        waiting.entry(stored.unordered_at).or_default().push(which);
+    }
+    while let Some((seen, group)) = waiting.pop_first() {
+        let Some(full) = blocks.after(seen) else { break };
+        let number = full.block.number;
+        for which in group {
+            let header = &chunks[which].header;
+            let missed_none = seen.next() == number;
+            if !has_reached(&full, header) {
+                // Not even a missing block can have ordered it, or this tip would show it.
+                fates[which] = Fate::Open(number);
+                waiting.entry(number).or_default().push(which);
+            } else if let Some((slot, _)) = full.slots().find(|(_, ordered)| *ordered == header) {
+                fates[which] = Fate::Ordered(slot);
+            } else if missed_none {
+                fates[which] = Fate::Void;
+            }
+        }
+    }
+    fates
+}
+
+fn has_reached(full: &FullBlock, header: &Header) -> bool {
+    full.tips.get(header.lane.index()).is_some_and(|tip| tip.id() >= header.id())
+}

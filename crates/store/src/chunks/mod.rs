@@ -1,0 +1,229 @@
+//! The chunk store: this validator's chunk of each batch that it voted for, within a hard budget.
+//!
+//! Chunks are appended to a series as they arrive, before their batches have slots, and are found
+//! through an index in memory that the budget bounds. The budget is spent like this:
+//!
+//! | up to | what happens past it |
+//! | --- | --- |
+//! | 10/16 | housekeeping [evicts](evict) the oldest segment |
+//! | 13/16 | the validator is told to take no more chunks |
+//! | all but one segment | commits with chunks are refused; the rest is for eviction's own copying |
+
+mod evict;
+mod fate;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
+
+use crate::{
+    Result, Settings,
+    disk::Files,
+    format::{Draft, Location, Series, segment_path},
+    writer::Writer,
+};
+
+pub(crate) const FOLDER: &str = "chunks";
+
+/// A frame of the chunk store.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub header: Header,
+    /// No block up to this one orders the batch on the strength of this validator's vote.
+    pub unordered_at: BlockNumber,
+    pub chunk: Chunk,
+}
+
+/// What is worth remembering over a restart, though forgetting it costs only time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// A checkpoint with q signers covers the slots below.
+    released: Slot,
+    /// The archive has no spilled chunks in the folders below.
+    swept: Slot,
+}
+
+pub(crate) struct Chunks {
+    files: Files,
+    budget: u64,
+    segment_bytes: u64,
+    index: Mutex<Index>,
+    writer: Writer<Series<Progress>>,
+    /// Held throughout an eviction.
+    rounds: Mutex<evict::Rounds>,
+}
+
+#[derive(Default)]
+struct Index {
+    locations: BTreeMap<Digest, Location>,
+    /// What each segment costs of the budget: never less than its size.
+    charges: BTreeMap<u32, u64>,
+    /// What a refused commit is waiting for.
+    wanted: u64,
+    progress: Progress,
+}
+
+impl Index {
+    fn used(&self) -> u64 {
+        self.charges.values().sum()
+    }
+}
+
+impl Chunks {
+    pub fn new(files: &Files, settings: &Settings) -> Self {
+        Self {
+            files: files.clone(),
+            budget: settings.chunk_budget,
+            segment_bytes: settings.segment_bytes_within(Some(settings.chunk_budget)),
+            index: Mutex::default(),
+            writer: Writer::new(),
+            rounds: Mutex::default(),
+        }
+    }
+
+    pub fn reopen(&self) -> Result<()> {
+        self.writer.reset(|| self.recover())
+    }
+
+    /// Indexes every segment, or after a failed write only those that it may have touched.
+    fn recover(&self) -> Result<Series<Progress>> {
+        let series = Series::<Progress>::open(&self.files, FOLDER, self.segment_bytes)?;
+        let (first, last) = (series.manifest.first, series.manifest.last);
+        let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
+        for segment in known.unwrap_or(0).clamp(first, last)..=last {
+            let frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
+            let size = self.files.size(&segment_path(FOLDER, segment))?;
+            let charges = frames.iter().map(|(location, _)| self.charge(location.size.into()));
+            let charge = charges.sum::<u64>().max(size);
+            let found: Vec<_> = frames
+                .iter()
+                .map(|(location, stored)| (stored.header.digest(), *location))
+                .collect();
+            let mut index = self.index.lock();
+            index.charges.insert(segment, charge);
+            index.locations.extend(found);
+        }
+        let mut index = self.index.lock();
+        index.charges.retain(|segment, _| (first..=last).contains(segment));
+        if known.is_none() {
+            index.progress = series.manifest.state;
+        }
+        Ok(series)
+    }
+
+    /// A tiny chunk is charged as a larger one, which holds the index to a few percent of the
+    /// budget. Each also pays for a segment's opening, since it may be the only one there.
+    fn charge(&self, size: u64) -> u64 {
+        (size + Draft::EMPTY).max((self.budget >> 14).min(4096))
+    }
+
+    /// The budget, less what the manifest and the file system's rounding may take.
+    fn ceiling(&self) -> u64 {
+        self.budget.saturating_sub(self.budget / 128 + 512)
+    }
+
+    /// Whether `charge` more bytes leave room to copy any one segment.
+    fn fits(&self, index: &Index, charge: u64) -> bool {
+        let largest = index.charges.values().copied().fold(self.segment_bytes, u64::max);
+        index.used() + charge + largest <= self.ceiling()
+    }
+
+    pub fn has_room(&self) -> bool {
+        let index = self.index.lock();
+        index.used() < self.budget / 16 * 13 && self.fits(&index, index.wanted)
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        let index = self.index.lock();
+        index.used() > self.budget / 16 * 10 || !self.fits(&index, index.wanted)
+    }
+
+    pub fn used(&self) -> u64 {
+        self.index.lock().used()
+    }
+
+    /// Makes the chunks durable, or writes nothing and says `false` if they do not fit.
+    pub fn put(&self, chunks: &[(Header, Chunk)], newest: BlockNumber) -> Result<bool> {
+        let mut digests = BTreeSet::new();
+        let mut is_new = |header: &Header| {
+            let digest = header.digest();
+            digests.insert(digest) && self.get(&digest).is_none()
+        };
+        let news = chunks.iter().filter(|(header, _)| is_new(header)).cloned();
+        let news: Vec<_> =
+            news.map(|(header, chunk)| Stored { header, unordered_at: newest, chunk }).collect();
+        if news.is_empty() {
+            return Ok(true);
+        }
+        let work = |series: &mut Series<Progress>| {
+            // A chunk that outgrows a segment also enlarges the room to keep for copying one.
+            let largest = news.iter().map(|stored| self.charge_all([stored])).max().unwrap_or(0);
+            let charge = self.charge_all(&news) + largest.saturating_sub(self.segment_bytes);
+            let mut index = self.index.lock();
+            let fits = self.fits(&index, charge);
+            index.wanted = if fits { 0 } else { charge };
+            drop(index);
+            if fits {
+                self.append(series, &news)?;
+            }
+            Ok(fits)
+        };
+        self.writer.with(|| self.recover(), work)
+    }
+
+    fn charge_all<'a>(&self, chunks: impl IntoIterator<Item = &'a Stored>) -> u64 {
+        chunks.into_iter().map(|stored| self.charge(Draft::size_of(stored))).sum()
+    }
+
+    fn append(&self, series: &mut Series<Progress>, chunks: &[Stored]) -> Result<()> {
+        let mut locations = Vec::with_capacity(chunks.len());
+        let mut in_last =
+            self.index.lock().charges.get(&series.manifest.last).copied().unwrap_or(0);
+        for stored in chunks {
+            let charge = self.charge(Draft::size_of(stored));
+            if in_last + charge > self.segment_bytes && series.last_size() > Draft::EMPTY {
+                series.roll()?;
+                in_last = 0;
+            }
+            in_last += charge;
+            locations.push((stored.header.digest(), series.push(stored)));
+        }
+        series.sync()?;
+        let mut index = self.index.lock();
+        for (digest, location) in locations {
+            *index.charges.entry(location.segment).or_default() +=
+                self.charge(location.size.into());
+            index.locations.insert(digest, location);
+        }
+        Ok(())
+    }
+
+    /// The chunk of the header with this digest, unless it has left for the archive or for good.
+    pub fn get(&self, digest: &Digest) -> Option<Chunk> {
+        loop {
+            let location = self.index.lock().locations.get(digest).copied()?;
+            let stored = location.read::<Stored>(&self.files, FOLDER);
+            if let Some(stored) = stored.filter(|stored| stored.header.digest() == *digest) {
+                return Some(stored.chunk);
+            }
+            // Unless an eviction has moved it meanwhile, it is damaged. It then comes back, as part
+            // of the whole log, when its batch is retrieved.
+            let mut index = self.index.lock();
+            if index.locations.get(digest) == Some(&location) {
+                index.locations.remove(digest);
+                location.report_damage(&self.files, FOLDER);
+            }
+        }
+    }
+
+    pub fn release(&self, slots: Slot) {
+        let progress = &mut self.index.lock().progress;
+        progress.released = progress.released.max(slots);
+    }
+
+    pub fn released(&self) -> Slot {
+        self.index.lock().progress.released
+    }
+}

@@ -1,0 +1,80 @@
+//! The little that the stores ask of a file system, and all that they assume of one.
+//!
+//! - A write or truncation is durable once [`Disk::sync`] of that file has succeeded. Until then a
+//!   power cut may keep it, drop it or leave garbage in its place, but harms no other bytes.
+//! - A new name, a rename or a removal is durable once [`Disk::sync_folder`] has succeeded. A
+//!   rename happens whole or not at all.
+//! - After a failed sync, what was written since the last good one may still be read back and yet
+//!   never reach the disk, however often the sync is repeated.
+
+mod files;
+mod folder;
+#[cfg(feature = "memory-disk")]
+mod memory;
+
+use std::io;
+
+pub(crate) use files::Files;
+pub use folder::FolderDisk;
+#[cfg(feature = "memory-disk")]
+pub use memory::MemoryDisk;
+
+/// A validator's data folder. Paths are relative to it, with `/` between their parts.
+///
+/// What reads, renames or removes a missing file fails with [`io::ErrorKind::NotFound`].
+pub trait Disk: Send + Sync {
+    /// Reads `length` bytes, or fewer if the file ends first.
+    fn read(&self, path: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// The length of a file in bytes.
+    fn size(&self, path: &str) -> io::Result<u64>;
+
+    /// The names of the files and folders in a folder, sorted. A missing folder is empty.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// Writes all of `bytes`, creating the file and its folders if need be.
+    fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Sets the length of a file, creating it and its folders if need be.
+    fn truncate(&self, path: &str, size: u64) -> io::Result<()>;
+
+    /// Makes the content of a file durable.
+    fn sync(&self, path: &str) -> io::Result<()>;
+
+    /// Renames a file within its folder, replacing any file of the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file.
+    fn remove(&self, path: &str) -> io::Result<()>;
+
+    /// Makes the names in a folder durable.
+    fn sync_folder(&self, folder: &str) -> io::Result<()>;
+}
+
+fn folder_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+/// Puts `bytes` in the place of a file, durably, so that a crash leaves the old or the new.
+pub(crate) fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<()> {
+    // One draft a folder, so that crashes leave no growing litter.
+    let draft = format!("{}/draft", folder_of(path));
+    disk.truncate(&draft, 0)?;
+    disk.write(&draft, 0, bytes)?;
+    disk.sync(&draft)?;
+    disk.rename(&draft, path)?;
+    disk.sync_folder(folder_of(path))
+}
+
+/// Turns "no such file" into `None`.
+pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Reads all of a file, if there is one.
+pub(crate) fn read_whole(disk: &dyn Disk, path: &str) -> io::Result<Option<Vec<u8>>> {
+    if_present(disk.size(path).and_then(|size| disk.read(path, 0, size as usize)))
+}

@@ -1,0 +1,56 @@
+//! What can go wrong, in words that tell an operator what to do.
+
+use std::{io, path::PathBuf};
+
+use tidelog_core::Slot;
+
+/// The result of anything that writes.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why a store could not do what was asked. Damage is not among these: it is repaired.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error("another process holds the data folder {}: stop it, or use another folder", .0.display())]
+    Locked(PathBuf),
+
+    #[error("cannot {action} {path}: {cause}{}", remedy(cause))]
+    Disk { action: &'static str, path: String, cause: io::Error },
+
+    #[error(
+        "{path} has disk format {found}, and this program reads only format {expected}: \
+         run the release that wrote it"
+    )]
+    Version { path: String, found: u32, expected: u32 },
+
+    #[error(
+        "the data folder belongs to another validator or cluster: check `data` in the configuration"
+    )]
+    Foreign,
+
+    #[error("the data folder already holds a validator: found a new one in an empty folder")]
+    AlreadyCreated,
+
+    #[error("an earlier write failed, so nothing more is committed until the store is reopened")]
+    Stopped,
+
+    #[error(
+        "the chunk store has used its budget of {budget} bytes on chunks that it must keep: \
+         see to the archive, or raise the budget"
+    )]
+    ChunksFull { budget: u64 },
+
+    #[error("the archive cannot {action} {name}: {cause}")]
+    Archive { action: &'static str, name: String, cause: io::Error },
+
+    #[error("the entry for slot {0} does not belong at that place in the whole log")]
+    Misplaced(Slot),
+}
+
+fn remedy(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ": make room on the disk",
+        io::ErrorKind::PermissionDenied => ": let this user write to the data folder",
+        _ => "",
+    }
+}

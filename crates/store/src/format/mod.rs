@@ -1,0 +1,41 @@
+//! The four shapes that bytes take on the disk. `docs/storage.md` has the layouts.
+//!
+//! - A **segment** is a file of checksummed frames that knows how much of it was synced.
+//! - A **note** is a segment that holds one small value twice, and is replaced whole.
+//! - A **series** is a folder of numbered segments, with a note that says which must exist.
+//! - A **table** is an array of checksummed rows: an index, which a series can rebuild.
+
+mod frame;
+pub(crate) mod note;
+mod segment;
+mod series;
+mod table;
+
+pub(crate) use frame::{Draft, Frame, Scan};
+pub(crate) use segment::Segment;
+pub(crate) use series::{Location, Series, segment_path};
+pub(crate) use table::Table;
+
+/// The version of everything that this crate writes.
+const VERSION: u32 = 1;
+
+/// A checksum that also covers where the bytes belong, so that a write or a file in the wrong place
+/// counts as damage.
+fn checksum(path: &str, place: u64, bytes: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(path.as_bytes());
+    hasher.update(&place.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+/// `bytes`, and their checksum after them.
+fn seal(path: &str, place: u64, bytes: &[u8]) -> Vec<u8> {
+    [bytes, &checksum(path, place, bytes)].concat()
+}
+
+/// What [`seal`] was given, if it is unchanged.
+fn unseal<'a>(path: &str, place: u64, sealed: &'a [u8]) -> Option<&'a [u8]> {
+    let (bytes, sum) = sealed.split_last_chunk()?;
+    (checksum(path, place, bytes) == *sum).then_some(bytes)
+}

@@ -1,0 +1,92 @@
+//! Appending to a segment, with one sync for any number of frames.
+
+use serde::Serialize;
+
+use super::{
+    Draft, Scan,
+    frame::{mark, opening},
+};
+use crate::{Result, disk::Files};
+
+/// The writing end of a segment. After an error it must be dropped, and the file reopened.
+pub(crate) struct Segment {
+    files: Files,
+    unwritten: Draft,
+    older_mark: usize,
+}
+
+impl Segment {
+    /// Starts an empty segment. Its name is durable only once its folder is synced.
+    pub fn create(files: &Files, path: &str) -> Result<Self> {
+        files.truncate(path, 0)?;
+        files.write(path, 0, &opening(path, Draft::EMPTY))?;
+        files.sync(path)?;
+        Ok(Self { files: files.clone(), unwritten: Draft::new(path), older_mark: 0 })
+    }
+
+    /// Puts a segment with the frames of `draft` in the place of the old one, atomically.
+    pub fn replace(files: &Files, draft: Draft) -> Result<Self> {
+        let unwritten = Draft { start: draft.end(), ..Draft::new(&draft.path) };
+        files.replace(&unwritten.path, &draft.into_file())?;
+        Ok(Self { files: files.clone(), unwritten, older_mark: 0 })
+    }
+
+    /// Cuts off the torn tail, and makes what is left durable.
+    pub fn reopen(files: &Files, path: &str) -> Result<Self> {
+        let file = files.read_whole(path)?.unwrap_or_default();
+        let scan = Scan::new(path, &file)?;
+        let end = scan.end();
+        files.truncate(path, end)?;
+        if scan.is_cut_short() || !scan.has_preamble {
+            files.report_damage(path);
+            files.write(path, 0, &opening(path, end.min(scan.synced.unwrap_or(0))))?;
+        }
+        // Good frames past the mark may be the cache's memory of a sync that failed. Syncing again
+        // would not write them; writing them again does.
+        let start = scan.synced.unwrap_or(0).clamp(Draft::EMPTY, end);
+        let bytes = file.get(start as usize..end as usize).unwrap_or_default().to_vec();
+        let unwritten = Draft { start, bytes, ..Draft::new(path) };
+        let mut segment = Self { files: files.clone(), unwritten, older_mark: scan.older_mark };
+        segment.write_and_sync()?;
+        Ok(segment)
+    }
+
+    /// Reads and walks a segment, and reports any damage in it.
+    pub fn scan(files: &Files, path: &str) -> Result<Scan> {
+        let scan = Scan::new(path, &files.read_whole(path)?.unwrap_or_default())?;
+        if scan.is_damaged() {
+            files.report_damage(path);
+        }
+        Ok(scan)
+    }
+
+    /// The size of the file, once all that was pushed is synced.
+    pub fn end(&self) -> u64 {
+        self.unwritten.end()
+    }
+
+    /// Adds a frame, which waits in memory for the next sync.
+    pub fn push(&mut self, value: &impl Serialize) {
+        self.unwritten.push(value);
+    }
+
+    /// Makes all that was pushed durable.
+    pub fn sync(&mut self) -> Result<()> {
+        if self.unwritten.bytes.is_empty() { Ok(()) } else { self.write_and_sync() }
+    }
+
+    fn write_and_sync(&mut self) -> Result<()> {
+        let end = self.end();
+        let Draft { path, start, bytes } = &mut self.unwritten;
+        self.files.write(path, *start, bytes)?;
+        self.files.sync(path)?;
+        // The mark needs no sync of its own: it outlives the process at once, and a power cut after
+        // the next sync. Without it the frames are still found; only their loss would go unnoticed.
+        let (offset, mark) = mark(path, self.older_mark, end);
+        self.files.write(path, offset, &mark)?;
+        self.older_mark ^= 1;
+        *start = end;
+        bytes.clear();
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! A folder of numbered segments that grows at one end and is deleted from the other.
+//!
+//! The manifest names the first and the last segment. So a deleted file is noticed, and opening
+//! needs no listing of a folder that may grow for years. It also carries the owner's state as of
+//! the start of the last segment: replaying that one segment brings the owner up to date.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Draft, Frame, Segment, note};
+use crate::{Result, disk::Files};
+
+/// Where a frame lies in a series. Later frames compare greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub segment: u32,
+    pub offset: u32,
+    pub size: u32,
+}
+
+impl Location {
+    /// What the frame holds, unless it is damaged, unreadable or gone. Takes no lock.
+    pub fn read<T: DeserializeOwned>(self, files: &Files, folder: &str) -> Option<T> {
+        let path = segment_path(folder, self.segment);
+        let bytes = files.read(&path, self.offset.into(), self.size as usize).ok()?;
+        Frame::parse(&path, self.offset.into(), &bytes)?.value()
+    }
+
+    pub fn report_damage(self, files: &Files, folder: &str) {
+        files.report_damage(&segment_path(folder, self.segment));
+    }
+
+    /// All good frames of one segment. Damage among the others is reported.
+    pub fn scan<T: DeserializeOwned>(
+        files: &Files,
+        folder: &str,
+        segment: u32,
+    ) -> Result<Vec<(Self, T)>> {
+        let scan = Segment::scan(files, &segment_path(folder, segment))?;
+        let locate =
+            |frame: &Frame| Self { segment, offset: frame.offset as _, size: frame.size as _ };
+        Ok(scan.untorn().filter_map(|frame| Some((locate(frame), frame.value()?))).collect())
+    }
+}
+
+pub(crate) fn segment_path(folder: &str, segment: u32) -> String {
+    format!("{folder}/{segment:010}")
+}
+
+/// Which segments exist, and what their owner knew when the last one began.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest<S> {
+    pub first: u32,
+    pub last: u32,
+    pub state: S,
+}
+
+impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
+    pub fn path(folder: &str) -> String {
+        format!("{folder}/manifest")
+    }
+
+    /// Reads the manifest, or makes one up from the files that are there and says `false`.
+    pub fn read(files: &Files, folder: &str) -> Result<(Self, bool)> {
+        if let Some(manifest) = note::read(files, &Self::path(folder))? {
+            return Ok((manifest, true));
+        }
+        let names = files.list(folder)?;
+        let segments = || names.iter().filter_map(|name| name.parse::<u32>().ok());
+        let (first, last) = (segments().min().unwrap_or(0), segments().max().unwrap_or(0));
+        if last > 0 || files.size(&segment_path(folder, 0))? > Draft::EMPTY {
+            files.report_damage(&Self::path(folder));
+        }
+        Ok((Self { first, last, state: S::default() }, false))
+    }
+}
+
+/// The writing end of a series. After an error it must be dropped, and opened again.
+pub(crate) struct Series<S> {
+    files: Files,
+    folder: &'static str,
+    segment_bytes: u64,
+    /// Changes to its state become durable at the next roll or deletion.
+    pub manifest: Manifest<S>,
+    /// Whether the state is the default one because the manifest was lost.
+    pub state_was_lost: bool,
+    last: Segment,
+}
+
+impl<S: Default + Serialize + DeserializeOwned> Series<S> {
+    pub fn open(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
+        let (manifest, found) = Manifest::read(files, folder)?;
+        let path = segment_path(folder, manifest.last);
+        let is_new = !found && manifest.last == 0 && files.size(&path)? <= Draft::EMPTY;
+        let last =
+            if is_new { Segment::create(files, &path)? } else { Segment::reopen(files, &path)? };
+        // A crash can come between a change of the manifest and the removal that goes with it.
+        for forgotten in manifest.first.saturating_sub(2)..manifest.first {
+            files.remove(&segment_path(folder, forgotten))?;
+        }
+        files.sync_folder(folder)?;
+        let (files, state_was_lost) = (files.clone(), !found && !is_new);
+        let series = Self { files, folder, segment_bytes, manifest, state_was_lost, last };
+        if is_new {
+            series.save()?;
+        }
+        Ok(series)
+    }
+
+    /// The size of the last segment.
+    pub fn last_size(&self) -> u64 {
+        self.last.end()
+    }
+
+    /// Whether a frame of this size belongs in a new segment.
+    pub fn is_full_for(&self, size: u64) -> bool {
+        self.last.end() > Draft::EMPTY && self.last.end() + size > self.segment_bytes
+    }
+
+    /// Adds a frame, which waits in memory for the next sync.
+    pub fn push(&mut self, value: &impl Serialize) -> Location {
+        let offset = self.last.end();
+        self.last.push(value);
+        let size = self.last.end() - offset;
+        Location { segment: self.manifest.last, offset: offset as u32, size: size as u32 }
+    }
+
+    /// Makes all that was pushed durable.
+    pub fn sync(&mut self) -> Result<()> {
+        self.last.sync()
+    }
+
+    /// Syncs the last segment and starts another.
+    pub fn roll(&mut self) -> Result<()> {
+        self.sync()?;
+        self.manifest.last += 1;
+        self.last = Segment::create(&self.files, &segment_path(self.folder, self.manifest.last))?;
+        self.save()
+    }
+
+    /// The number of the first segment, once it is no longer the one that is written.
+    pub fn seal_first(&mut self) -> Result<u32> {
+        if self.manifest.first == self.manifest.last {
+            self.roll()?;
+        }
+        Ok(self.manifest.first)
+    }
+
+    /// Deletes the first segment, which must not be the last.
+    pub fn delete_first(&mut self) -> Result<()> {
+        let path = segment_path(self.folder, self.manifest.first);
+        self.manifest.first += 1;
+        self.save()?;
+        self.files.remove(&path)
+    }
+
+    fn save(&self) -> Result<()> {
+        note::write(&self.files, &Manifest::<S>::path(self.folder), &self.manifest)
+    }
+}

@@ -1,0 +1,40 @@
+//! What a Tidelog validator keeps on disk. `docs/storage.md` is the long form of this.
+//!
+//! | folder | holds | bounded by |
+//! | --- | --- | --- |
+//! | `safety` | the records that forbid contradicting a signature | compaction |
+//! | `own` | batches that were accepted here | what is unordered, and some 64 MB more |
+//! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
+//! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
+//! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
+//! | `archive` | what the budgets pushed out, unless that goes to a bucket | nothing |
+//!
+//! Every byte is checksummed, damage is told from a torn tail, and nothing damaged is ever served.
+//! Neither memory nor the time to open grows with the log. The crate has no thread, clock or
+//! randomness, and meets the world only through [`Disk`] and [`Archive`], so the simulator runs it
+//! as it is.
+
+mod archive;
+mod blocks;
+mod chunks;
+mod commit;
+mod disk;
+mod error;
+mod format;
+mod log;
+mod safety;
+mod settings;
+mod store;
+mod writer;
+
+pub use archive::{Archive, FolderArchive};
+pub use blocks::Blocks;
+pub use commit::Commit;
+#[cfg(feature = "memory-disk")]
+pub use disk::MemoryDisk;
+pub use disk::{Disk, FolderDisk};
+pub use error::{Error, Result};
+pub use log::{Held, LogEntry, WholeLog};
+pub use safety::{Found, OwnBatch};
+pub use settings::{Retention, Settings};
+pub use store::{Chore, Health, Store};

@@ -1,0 +1,163 @@
+//! Writing the whole log, and finding its end again after a crash.
+//!
+//! The index and the tree are synced only when a segment is full. Recovery therefore does for the
+//! frames of the last segment just what appending did, and takes no longer for a long log.
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Leaf, Slot};
+
+use super::{FOLDER, LogEntry, Row, WholeLog, tree::Edge};
+use crate::{
+    Error, Result,
+    format::{Draft, Location, Series, segment_path},
+};
+
+/// While recovery walks a long run of slots, it holds no more tree nodes than these make.
+const SLOTS_AT_ONCE: u64 = 4096;
+
+/// The log as it was when its last segment began.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    len: Slot,
+    /// The size of the segments before the last.
+    bytes: u64,
+    thinned_below: Slot,
+}
+
+pub(super) struct Appender {
+    series: Series<Sealed>,
+    edge: Edge,
+    rows: Vec<(u64, Row)>,
+}
+
+impl Appender {
+    pub fn recover(log: &WholeLog) -> Result<Self> {
+        let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
+        let series = Series::<Sealed>::open(&log.files, FOLDER, segment_bytes)?;
+        let (first, last) = (series.manifest.first, series.manifest.last);
+        let sealed = series.manifest.state;
+        let rows_were_lost = log.rows.len()? < sealed.len.0;
+        if rows_were_lost {
+            log.rows.report_damage();
+        }
+        let edge = log.tree.edge(sealed.len).filter(|_| !rows_were_lost && !series.state_was_lost);
+        let from_scratch = edge.is_none();
+        let mut appender = Self { series, edge: edge.unwrap_or_default(), rows: Vec::new() };
+        log.extent.lock().first_segment = first;
+
+        for segment in if from_scratch { first } else { last }..=last {
+            for (location, leaf) in Location::scan::<Leaf>(&log.files, FOLDER, segment)? {
+                if appender.bridge(log, leaf.slot)? {
+                    appender.note(location, leaf);
+                }
+            }
+            appender.write_tables(log)?;
+        }
+        if from_scratch {
+            appender.bridge(log, sealed.len)?;
+            let sizes = (first..last).map(|segment| log.files.size(&segment_path(FOLDER, segment)));
+            let bytes = sizes.sum::<Result<u64>>()?;
+            let thinned_below = sealed.thinned_below.min(appender.len());
+            appender.series.manifest.state = Sealed { bytes, thinned_below, ..sealed };
+            appender.roll(log)?;
+        }
+        appender.publish(log)?;
+        Ok(appender)
+    }
+
+    /// Carries the log up to `slot` over slots whose frames are missing, so that one bad frame does
+    /// not cost all later ones. Says `false` if not even their hashes are left.
+    fn bridge(&mut self, log: &WholeLog, slot: Slot) -> Result<bool> {
+        while self.len() < slot {
+            let missing = self.len();
+            let Some(hash) = log.tree.leaf_hash(missing) else { return Ok(false) };
+            self.edge.push(hash);
+            let is_archived = missing < self.series.manifest.state.thinned_below
+                || log.rows.get(missing.0).is_some_and(|row| !log.is_local(&row.location));
+            if !is_archived {
+                log.damaged(missing);
+            }
+            if missing.0.is_multiple_of(SLOTS_AT_ONCE) {
+                log.tree.write(&mut self.edge)?;
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn len(&self) -> Slot {
+        self.edge.len()
+    }
+
+    /// Adds the next slot, or an old one again. Readers see it after [`Self::publish`].
+    pub fn push(&mut self, log: &WholeLog, entry: &LogEntry) -> Result<()> {
+        if entry.leaf.slot > self.len() {
+            return Err(Error::Misplaced(entry.leaf.slot));
+        }
+        if self.series.is_full_for(Draft::size_of(entry)) {
+            self.roll(log)?;
+        }
+        let location = self.series.push(entry);
+        self.note(location, entry.leaf);
+        Ok(())
+    }
+
+    fn note(&mut self, location: Location, leaf: Leaf) {
+        let repaired = leaf.slot < self.len();
+        if !repaired {
+            self.edge.push(leaf.hash());
+        }
+        self.rows.push((leaf.slot.0, Row { leaf, location, repaired }));
+    }
+
+    /// Makes all that was pushed durable, and then visible.
+    pub fn publish(&mut self, log: &WholeLog) -> Result<()> {
+        self.series.sync()?;
+        self.write_tables(log)?;
+        let sealed = self.series.manifest.state;
+        let mut extent = log.extent.lock();
+        extent.len = self.len();
+        extent.bytes = sealed.bytes + self.series.last_size();
+        extent.thinned_below = sealed.thinned_below;
+        Ok(())
+    }
+
+    fn write_tables(&mut self, log: &WholeLog) -> Result<()> {
+        log.rows.put(&self.rows)?;
+        log.tree.write(&mut self.edge)?;
+        for (slot, _) in self.rows.drain(..).filter(|(_, row)| row.repaired) {
+            log.extent.lock().damaged.remove(slot..slot + 1);
+        }
+        Ok(())
+    }
+
+    fn roll(&mut self, log: &WholeLog) -> Result<()> {
+        self.series.sync()?;
+        self.write_tables(log)?;
+        log.rows.sync()?;
+        log.tree.sync()?;
+        self.series.manifest.state.len = self.len();
+        self.series.manifest.state.bytes += self.series.last_size();
+        self.series.roll()
+    }
+
+    /// The number of the oldest segment, once it is no longer the one that is written.
+    pub fn seal_first(&mut self, log: &WholeLog) -> Result<u32> {
+        if self.series.manifest.first == self.series.manifest.last {
+            self.roll(log)?;
+        }
+        Ok(self.series.manifest.first)
+    }
+
+    /// Deletes the oldest segment, whose content is in the archive.
+    pub fn delete_first(&mut self, log: &WholeLog, thinned_below: Slot) -> Result<()> {
+        let manifest = &mut self.series.manifest;
+        let size = log.files.size(&segment_path(FOLDER, manifest.first))?;
+        // A damaged file may have another size than was counted; that is forgotten in the end.
+        let is_only = manifest.first + 1 == manifest.last;
+        manifest.state.bytes = if is_only { 0 } else { manifest.state.bytes.saturating_sub(size) };
+        manifest.state.thinned_below = thinned_below;
+        log.extent.lock().first_segment = manifest.first + 1;
+        self.series.delete_first()?;
+        self.publish(log)
+    }
+}

@@ -1,0 +1,94 @@
+//! Keeping the whole log within its budget, by moving its oldest segment to the archive.
+//!
+//! A validator that signed a checkpoint over a valid batch must be able to produce its chunk for
+//! ever. So the segment is deleted only once the archive holds, for each slot, the batch or that
+//! chunk.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Chunk, Encoding, Leaf, Slot};
+
+use super::{FOLDER, LogEntry, WholeLog};
+use crate::{
+    Result, Retention, Settings,
+    archive::packs::Shelf,
+    format::{Draft, Location},
+};
+
+/// A slot of the whole log as the archive has it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Archived {
+    Whole(LogEntry),
+    Thinned { leaf: Leaf, chunk: Chunk },
+}
+
+impl Archived {
+    fn of(entry: LogEntry, settings: &Settings) -> Self {
+        if settings.retention == Retention::Whole || entry.bytes.is_empty() {
+            return Self::Whole(entry);
+        }
+        Self::Thinned { leaf: entry.leaf, chunk: own_chunk(&entry.bytes, settings) }
+    }
+
+    pub fn leaf(&self) -> &Leaf {
+        match self {
+            Self::Whole(LogEntry { leaf, .. }) | Self::Thinned { leaf, .. } => leaf,
+        }
+    }
+
+    pub fn into_chunk(self, settings: &Settings) -> Option<Chunk> {
+        match self {
+            Self::Whole(entry) => entry.leaf.contents.map(|_| own_chunk(&entry.bytes, settings)),
+            Self::Thinned { chunk, .. } => Some(chunk),
+        }
+    }
+}
+
+fn own_chunk(batch: &[u8], settings: &Settings) -> Chunk {
+    let chunk = Encoding::of(settings.thresholds, batch).chunk(settings.me);
+    // A copy, or it would keep the other n − 1 in memory.
+    Chunk { data: Bytes::copy_from_slice(&chunk.data), ..chunk }
+}
+
+impl WholeLog {
+    /// Thinning starts at three quarters of the budget, so that retrieval seldom waits for it.
+    pub(crate) fn is_crowded(&self) -> bool {
+        let limit = |budget: u64| (budget / 4 * 3).max(Draft::EMPTY);
+        self.settings.log_budget.is_some_and(|budget| self.bytes() > limit(budget))
+    }
+
+    /// Moves the oldest segment to the archive if the log is crowded, and says whether it did.
+    pub(crate) fn thin(&self) -> Result<bool> {
+        let _alone = self.thinning.lock();
+        if !self.is_crowded() {
+            return Ok(false);
+        }
+        let segment = self.write(|appender| appender.seal_first(self))?;
+        let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
+            .into_iter()
+            .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
+            .collect();
+        self.packs.put(Shelf::Log, &archived)?;
+        let thinned_below = self.audit(segment, &archived);
+        self.write(|appender| appender.delete_first(self, thinned_below))?;
+        Ok(true)
+    }
+
+    /// Lists for repair the slots that `segment` should have held and did not, and returns the
+    /// first slot of the next one.
+    fn audit(&self, segment: u32, archived: &BTreeMap<Slot, Archived>) -> Slot {
+        let (mut slot, len) = (self.thinned_below(), self.len());
+        while slot < len {
+            match self.row(slot) {
+                Some(row) if row.location.segment > segment && !row.repaired => break,
+                Some(row) if row.location.segment != segment => {}
+                _ if archived.contains_key(&slot) => {}
+                _ => drop(self.damaged(slot)),
+            }
+            slot = slot.next();
+        }
+        slot
+    }
+}

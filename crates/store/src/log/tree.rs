@@ -1,0 +1,125 @@
+//! The RFC 6962 tree over the whole log, on disk.
+//!
+//! Only the roots of perfect subtrees are stored, since they never change. They lie in the order in
+//! which they are completed, so the file only grows at its end. Any other node, of the tree at any
+//! size, folds from at most 64 of them. A damaged node is computed again from its children.
+
+use std::ops::Range;
+
+use tidelog_core::{Digest, Slot, merkle};
+
+use super::Rows;
+use crate::{Result, disk::Files, format::Table};
+
+pub(crate) struct Tree {
+    nodes: Table<Digest, 32>,
+    rows: Rows,
+}
+
+/// The right edge of the tree, which is all that appending needs.
+#[derive(Default)]
+pub(crate) struct Edge {
+    len: u64,
+    /// The roots of the largest perfect subtrees, from left to right.
+    peaks: Vec<Digest>,
+    unwritten: Vec<(u64, Digest)>,
+}
+
+/// The row of the node `height` levels up whose leaves end before `end`.
+fn place(end: u64, height: u32) -> u64 {
+    2 * (end - 1) - u64::from((end - 1).count_ones()) + u64::from(height)
+}
+
+/// The largest perfect subtrees that make up `leaves`, from left to right, as (end, height).
+fn peaks(leaves: Range<u64>) -> impl Iterator<Item = (u64, u32)> {
+    let mut start = leaves.start;
+    std::iter::from_fn(move || {
+        let height = (leaves.end - start).checked_ilog2()?;
+        start += 1 << height;
+        Some((start, height))
+    })
+}
+
+impl Edge {
+    pub fn len(&self) -> Slot {
+        Slot(self.len)
+    }
+
+    pub fn push(&mut self, mut hash: Digest) {
+        self.len += 1;
+        self.unwritten.push((place(self.len, 0), hash));
+        let merged = self.peaks.len() - self.len.trailing_zeros() as usize;
+        for (left, height) in self.peaks.drain(merged..).rev().zip(1..) {
+            hash = merkle::node(&left, &hash);
+            self.unwritten.push((place(self.len, height), hash));
+        }
+        self.peaks.push(hash);
+    }
+}
+
+impl Tree {
+    pub fn new(files: &Files) -> Self {
+        Self { nodes: Table::new(files, "log/tree"), rows: super::rows(files) }
+    }
+
+    /// The edge of the tree at `len` leaves, unless it is damaged beyond repair.
+    pub fn edge(&self, len: Slot) -> Option<Edge> {
+        Some(Edge { len: len.0, peaks: self.peaks(0..len.0)?, unwritten: Vec::new() })
+    }
+
+    /// Writes the nodes that `edge` has completed.
+    pub fn write(&self, edge: &mut Edge) -> Result<()> {
+        self.nodes.put(&std::mem::take(&mut edge.unwritten))
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.nodes.sync()
+    }
+
+    pub fn leaf_hash(&self, slot: Slot) -> Option<Digest> {
+        self.node(slot.next().0, 0)
+    }
+
+    pub fn root(&self, size: Slot) -> Option<Digest> {
+        self.fold(0..size.0)
+    }
+
+    /// The siblings from the leaf of `slot` up to the root of the tree of `size` leaves.
+    pub fn path(&self, slot: Slot, size: Slot) -> Option<Vec<Digest>> {
+        let (mut leaves, mut path) = (0..size.0, Vec::new());
+        while leaves.end - leaves.start > 1 {
+            let split = leaves.start + (1 << (leaves.end - leaves.start - 1).ilog2());
+            let (left, right) = (leaves.start..split, split..leaves.end);
+            let (towards, sibling) = if slot.0 < split { (left, right) } else { (right, left) };
+            path.push(self.fold(sibling)?);
+            leaves = towards;
+        }
+        path.reverse();
+        Some(path)
+    }
+
+    fn fold(&self, leaves: Range<u64>) -> Option<Digest> {
+        let peaks = self.peaks(leaves)?.into_iter().rev();
+        Some(peaks.reduce(|right, left| merkle::node(&left, &right)).unwrap_or(Digest::of(&[])))
+    }
+
+    fn peaks(&self, leaves: Range<u64>) -> Option<Vec<Digest>> {
+        peaks(leaves).map(|(end, height)| self.node(end, height)).collect()
+    }
+
+    fn node(&self, end: u64, height: u32) -> Option<Digest> {
+        if let Some(hash) = self.nodes.get(place(end, height)) {
+            return Some(hash);
+        }
+        self.nodes.report_damage();
+        let hash = match height.checked_sub(1) {
+            None => self.rows.get(end - 1)?.leaf.hash(),
+            Some(below) => {
+                merkle::node(&self.node(end - (1 << below), below)?, &self.node(end, below)?)
+            }
+        };
+        // If the repair cannot be written, the next reader computes it again.
+        self.nodes.put(&[(place(end, height), hash)]).ok();
+        Some(hash)
+    }
+}

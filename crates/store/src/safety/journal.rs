@@ -1,0 +1,140 @@
+//! The one file that says what a validator has promised: a log of atomic changes to a small state.
+//!
+//! Each group of changes is written twice in a row, and synced once. A flipped bit therefore loses
+//! nothing, not even in the last group after a power cut, where no mark could have told it from a
+//! tear. What a scan finds:
+//!
+//! | found | means |
+//! | --- | --- |
+//! | no file | empty |
+//! | one good copy of a group | the group counts |
+//! | no good copy, past the mark | a torn tail: it never counted |
+//! | no good copy before the mark, no mark, or the file ends before it | damaged |
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{BlockNumber, Digest, Slot};
+
+use crate::{
+    Result,
+    disk::Files,
+    format::{Draft, Frame, Location, Scan, Segment},
+};
+
+pub(crate) const PATH: &str = "safety/journal";
+
+/// The journal is rewritten when it is this many times the size of its state.
+const GROWTH: u64 = 4;
+/// A small state is not rewritten more often than every so many bytes.
+const LEAST_WORTH_COMPACTING: u64 = 4_000_000;
+
+/// How earlier records came to be missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Loss {
+    Empty,
+    Damaged,
+}
+
+/// Where an own batch lies, and its slot once it has one.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub location: Location,
+    pub slot: Option<Slot>,
+}
+
+/// All that the journal says. With nothing but its owner, it is the genesis record.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub owner: Digest,
+    /// Stays until a record is put, lest a crash make a lost disk pass for a first start.
+    pub loss: Option<Loss>,
+    /// The newest block that may have been acked, whose loss is as bad as that of a record.
+    pub newest_block: BlockNumber,
+    pub records: BTreeMap<Vec<u8>, Bytes>,
+    pub own: BTreeMap<Digest, Kept>,
+}
+
+/// The first group of a journal is its whole state. The others are lists of these.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    Record(Vec<u8>, Option<Bytes>),
+    OwnBatch(Digest, Option<Kept>),
+    NewestBlock(BlockNumber),
+}
+
+impl State {
+    pub fn new(owner: Digest, loss: Option<Loss>) -> Self {
+        let (records, own) = Default::default();
+        Self { owner, loss, newest_block: BlockNumber(0), records, own }
+    }
+
+    /// Reads the journal, and changes nothing.
+    pub fn read(files: &Files) -> Result<Result<Self, Loss>> {
+        let Some(file) = files.read_whole(PATH)? else { return Ok(Err(Loss::Empty)) };
+        let scan = Scan::new(PATH, &file)?;
+        let state = Self::replay(&scan);
+        if scan.is_damaged() || state.is_none() {
+            files.report_damage(PATH);
+        }
+        Ok(state.ok_or(Loss::Damaged))
+    }
+
+    fn replay(scan: &Scan) -> Option<Self> {
+        let mut groups = scan.frames.chunks(2);
+        let mut state: Self = groups.next()?.iter().find_map(Frame::value)?;
+        for copies in groups {
+            match copies.iter().find_map(Frame::value) {
+                Some(changes) => state.apply(changes),
+                None if scan.was_synced(&copies[0]) => return None,
+                None => break,
+            }
+        }
+        (!scan.is_cut_short()).then_some(state)
+    }
+
+    pub fn apply(&mut self, changes: Vec<Change>) {
+        for change in changes {
+            match change {
+                Change::Record(key, Some(value)) => {
+                    self.records.insert(key, value);
+                    self.loss = None;
+                }
+                Change::Record(key, None) => drop(self.records.remove(&key)),
+                Change::OwnBatch(root, Some(kept)) => drop(self.own.insert(root, kept)),
+                Change::OwnBatch(root, None) => drop(self.own.remove(&root)),
+                Change::NewestBlock(number) => self.newest_block = self.newest_block.max(number),
+            }
+        }
+    }
+}
+
+/// The writing end of the journal.
+pub(crate) struct Journal {
+    segment: Segment,
+    compact_at: u64,
+}
+
+impl Journal {
+    /// Replaces the journal with one that says just `state`. Every start does this, which heals a
+    /// bad copy, and leaves nothing that only the page cache remembers.
+    pub fn rewrite(files: &Files, state: &State, segment_bytes: u64) -> Result<Self> {
+        let mut draft = Draft::new(PATH);
+        draft.push(state);
+        draft.push(state);
+        let compact_at = (GROWTH * draft.end()).max(LEAST_WORTH_COMPACTING.min(segment_bytes));
+        Ok(Self { segment: Segment::replace(files, draft)?, compact_at })
+    }
+
+    /// Makes the changes durable, all or none.
+    pub fn append(&mut self, changes: &[Change]) -> Result<()> {
+        self.segment.push(&changes);
+        self.segment.push(&changes);
+        self.segment.sync()
+    }
+
+    pub fn is_overgrown(&self) -> bool {
+        self.segment.end() > self.compact_at
+    }
+}

@@ -1,0 +1,213 @@
+//! What a validator must not forget: its safety records, and the batches that it has accepted.
+//!
+//! The records live in the [`journal`]. The bytes of own batches lie in a series beside it, and
+//! count only once the journal says where. So the two change atomically, and the journal stays small.
+
+pub(crate) mod journal;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tidelog_core::{BlockNumber, Digest, Slot};
+
+use self::journal::{Change, Journal, Kept, Loss, State};
+use crate::{
+    Commit, Error, Result, Settings,
+    blocks::Blocks,
+    commit::OwnChange,
+    disk::Files,
+    format::{Draft, Series},
+    writer::Writer,
+};
+
+pub(crate) const OWN_FOLDER: &str = "own";
+
+/// Retired own batches stay, so that a retry finds its position, until four segments of newer ones
+/// follow them. At the default size that is about 64 MB, or 8,192 small batches.
+const RETIRED_SEGMENTS: u32 = 4;
+const BATCHES_PER_SEGMENT: usize = 2048;
+
+/// What the disk had to say when it was opened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Found {
+    /// Every record that was committed to this disk: none, at a validator's first start. The disk
+    /// may still be an old copy, which only peers can tell.
+    Intact(BTreeMap<Vec<u8>, Bytes>),
+    /// No genesis record: the disk is new, but the validator is not.
+    Empty,
+    /// A record, an unordered own batch or the newest block was lost. No records are left.
+    Damaged,
+}
+
+/// A batch that this validator accepted, and still keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OwnBatch {
+    /// The root of its chunks.
+    pub root: Digest,
+    /// Its slot, once it is retired.
+    pub slot: Option<Slot>,
+}
+
+pub(crate) struct Safety {
+    files: Files,
+    settings: Settings,
+    state: RwLock<State>,
+    writer: Writer<Writing>,
+}
+
+struct Writing {
+    journal: Journal,
+    own: Series<()>,
+    batches_in_segment: usize,
+}
+
+impl Safety {
+    /// Writes the genesis record.
+    pub fn create(files: &Files, settings: &Settings) -> Result<()> {
+        if files.size(journal::PATH)? > 0 {
+            return Err(Error::AlreadyCreated);
+        }
+        Journal::rewrite(files, &State::new(settings.owner(), None), 0).map(drop)
+    }
+
+    /// Refuses a folder of another validator or version, before anything in it is touched.
+    pub fn new(files: &Files, settings: Settings) -> Result<Self> {
+        let state = State::read(files)?.unwrap_or_else(|_| State::new(settings.owner(), None));
+        if state.owner != settings.owner() {
+            return Err(Error::Foreign);
+        }
+        Ok(Self { files: files.clone(), settings, state: state.into(), writer: Writer::new() })
+    }
+
+    pub fn reopen(&self, blocks: &Blocks) -> Result<Found> {
+        self.writer.reset(|| {
+            let own = Series::open(&self.files, OWN_FOLDER, self.settings.segment_bytes.into())?;
+            let state = State::read(&self.files)?.and_then(|state| self.vouch_for(state, blocks));
+            let state = state.unwrap_or_else(|loss| State::new(self.settings.owner(), Some(loss)));
+            let journal = self.rewrite(&state)?;
+            let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
+            let batches_in_segment = state.own.values().filter(in_last).count();
+            *self.state.write() = state;
+            Ok(Writing { journal, own, batches_in_segment })
+        })?;
+        let state = self.state.read();
+        Ok(match state.loss {
+            None => Found::Intact(state.records.clone()),
+            Some(Loss::Empty) => Found::Empty,
+            Some(Loss::Damaged) => Found::Damaged,
+        })
+    }
+
+    /// Records are worth no more than what they refer to.
+    fn vouch_for(&self, state: State, blocks: &Blocks) -> Result<State, Loss> {
+        let newest = blocks.newest().map_or(BlockNumber(0), |newest| newest.block.number);
+        let mut unordered = state.own.iter().filter(|(_, kept)| kept.slot.is_none());
+        let has_batches = unordered.all(|(root, kept)| self.read_own(root, kept).is_some());
+        if newest >= state.newest_block && has_batches { Ok(state) } else { Err(Loss::Damaged) }
+    }
+
+    fn rewrite(&self, state: &State) -> Result<Journal> {
+        Journal::rewrite(&self.files, state, self.settings.segment_bytes.into())
+    }
+
+    /// Runs `first` and, unless that says `false`, commits the own batches and records. Any error,
+    /// also of `first`, refuses all later commits: they may rest on this one.
+    pub fn commit(&self, commit: &Commit, first: impl FnOnce() -> Result<bool>) -> Result<bool> {
+        let work = |writing: &mut Writing| {
+            let goes_on = first()?;
+            if goes_on {
+                self.write(writing, commit)?;
+            }
+            Ok(goes_on)
+        };
+        self.writer.with(|| Err(Error::Stopped), work)
+    }
+
+    fn write(&self, writing: &mut Writing, commit: &Commit) -> Result<()> {
+        let last_before = writing.own.manifest.last;
+        let own = self.write_own(writing, commit)?;
+        let own = own.into_iter().map(|(root, kept)| Change::OwnBatch(root, Some(kept)));
+        let records =
+            commit.records.iter().map(|(key, value)| Change::Record(key.clone(), value.clone()));
+        let newest = commit.blocks.iter().map(|full| full.block.number).max();
+        self.change(writing, own.chain(records).chain(newest.map(Change::NewestBlock)).collect())?;
+        if writing.own.manifest.last > last_before {
+            self.expire_own(writing)?;
+        }
+        Ok(())
+    }
+
+    fn change(&self, writing: &mut Writing, changes: Vec<Change>) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        writing.journal.append(&changes)?;
+        self.state.write().apply(changes);
+        if writing.journal.is_overgrown() {
+            writing.journal = self.rewrite(&self.state.read())?;
+        }
+        Ok(())
+    }
+
+    /// Syncs the bytes of new own batches, and says what the journal must learn.
+    fn write_own(&self, writing: &mut Writing, commit: &Commit) -> Result<BTreeMap<Digest, Kept>> {
+        let mut changed = BTreeMap::new();
+        for (root, change) in &commit.own {
+            let known = changed.get(root).copied().or(self.state.read().own.get(root).copied());
+            let kept = match (change, known) {
+                (OwnChange::Put(_), Some(Kept { slot: None, .. })) => continue,
+                (OwnChange::Put(bytes), _) => {
+                    let frame = (root, bytes);
+                    if writing.own.is_full_for(Draft::size_of(&frame))
+                        || writing.batches_in_segment >= BATCHES_PER_SEGMENT
+                    {
+                        writing.own.roll()?;
+                        writing.batches_in_segment = 0;
+                    }
+                    writing.batches_in_segment += 1;
+                    Kept { location: writing.own.push(&frame), slot: None }
+                }
+                (OwnChange::Retire(slot), Some(kept)) => Kept { slot: Some(*slot), ..kept },
+                (OwnChange::Retire(_), None) => continue,
+            };
+            changed.insert(*root, kept);
+        }
+        writing.own.sync()?;
+        Ok(changed)
+    }
+
+    /// Deletes the old segments that hold only retired batches.
+    fn expire_own(&self, writing: &mut Writing) -> Result<()> {
+        let own = self.state.read().own.clone();
+        let unordered = own.values().filter(|kept| kept.slot.is_none());
+        let recent = writing.own.manifest.last.saturating_sub(RETIRED_SEGMENTS);
+        let keep_from = unordered.map(|kept| kept.location.segment).fold(recent, u32::min);
+        let expired = own.into_iter().filter(|(_, kept)| kept.location.segment < keep_from);
+        self.change(writing, expired.map(|(root, _)| Change::OwnBatch(root, None)).collect())?;
+        while writing.own.manifest.first < keep_from {
+            writing.own.delete_first()?;
+        }
+        Ok(())
+    }
+
+    pub fn own_batches(&self) -> Vec<OwnBatch> {
+        let mut own: Vec<_> = self.state.read().own.clone().into_iter().collect();
+        own.sort_by_key(|(_, kept)| kept.location);
+        own.into_iter().map(|(root, kept)| OwnBatch { root, slot: kept.slot }).collect()
+    }
+
+    pub fn own_batch(&self, root: &Digest) -> Option<Bytes> {
+        let kept = self.state.read().own.get(root).copied()?;
+        self.read_own(root, &kept)
+    }
+
+    fn read_own(&self, root: &Digest, kept: &Kept) -> Option<Bytes> {
+        let frame: Option<(Digest, Bytes)> = kept.location.read(&self.files, OWN_FOLDER);
+        let bytes = frame.filter(|(found, _)| found == root).map(|(_, bytes)| bytes);
+        if bytes.is_none() && kept.slot.is_none() {
+            kept.location.report_damage(&self.files, OWN_FOLDER);
+        }
+        bytes
+    }
+}

@@ -1,0 +1,59 @@
+//! Whose store it is, and how much room it may take.
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Digest, Hasher, Thresholds, ValidatorId};
+
+/// What a store must be told. All but the first three fields may change between runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// The cluster's identity.
+    pub cluster: Digest,
+    /// The validator, which also says which chunk is its own.
+    pub me: ValidatorId,
+    /// The cluster's size.
+    pub thresholds: Thresholds,
+    /// The most bytes that the folder `chunks` ever holds.
+    pub chunk_budget: u64,
+    /// The bytes of whole batches to keep out of the archive, if not all.
+    pub log_budget: Option<u64>,
+    /// What goes to the archive when the whole log outgrows its budget.
+    pub retention: Retention,
+    /// The size at which a new file is begun, unless a small budget calls for smaller ones.
+    pub segment_bytes: u32,
+}
+
+/// How old batches are kept in the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Retention {
+    /// Only this validator's chunk, 1/k of the size. Reading the batch takes k validators.
+    #[default]
+    Thin,
+    /// All of the batch.
+    Whole,
+}
+
+impl Settings {
+    /// The defaults: 1,024 MB of chunks, and the whole log for ever.
+    pub fn new(cluster: Digest, me: ValidatorId, thresholds: Thresholds) -> Self {
+        Self {
+            cluster,
+            me,
+            thresholds,
+            chunk_budget: 1_024_000_000,
+            log_budget: None,
+            retention: Retention::default(),
+            segment_bytes: 16_000_000,
+        }
+    }
+
+    /// What the genesis record says, so that nobody votes on another's records.
+    pub(crate) fn owner(&self) -> Digest {
+        Hasher::new(b"tidelog/store/").digest(&self.cluster).number(self.me.0).finish()
+    }
+
+    /// Room is freed a segment at a time, so a budget must be good for many.
+    pub(crate) fn segment_bytes_within(&self, budget: Option<u64>) -> u64 {
+        u64::from(self.segment_bytes).min(budget.unwrap_or(u64::MAX) / 16)
+    }
+}

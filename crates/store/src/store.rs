@@ -1,0 +1,216 @@
+//! The stores of one validator, together.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidelog_core::{Chunk, Digest, Header, Slot, ValidatorId};
+
+use crate::{
+    Archive, Blocks, Commit, Disk, Error, Found, OwnBatch, Result, Settings, WholeLog,
+    archive::packs::{Packs, Shelf},
+    chunks::{Chunks, Stored},
+    disk::Files,
+    format::note,
+    log::Archived,
+    safety::Safety,
+};
+
+pub(crate) const EVIDENCE_FOLDER: &str = "evidence";
+
+/// Everything that a validator keeps. All methods block, and any thread may call them.
+pub struct Store {
+    files: Files,
+    settings: Settings,
+    safety: Safety,
+    chunks: Chunks,
+    blocks: Blocks,
+    log: WholeLog,
+    packs: Arc<Packs>,
+    writing_evidence: Mutex<()>,
+}
+
+/// The two kinds of housekeeping. Each wants a thread of its own, so that waiting for a slow
+/// archive does not hold up deleting chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Chore {
+    /// Keeps the chunk store within its budget.
+    Chunks,
+    /// Keeps the whole log within its budget, and the archive free of released chunks.
+    Archive,
+}
+
+/// How the stores are doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Health {
+    /// How much of its budget the chunk store has used.
+    pub chunk_bytes: u64,
+    /// How much of its budget the whole log has used.
+    pub log_bytes: u64,
+    /// How much has gone to the archive since the store was opened.
+    pub archived_bytes: u64,
+    /// Roughly where the slots begin that have not moved to the archive.
+    pub thinned_below: Slot,
+    /// What is wrong with the archive, if anything.
+    pub archive_alarm: Option<String>,
+    /// How often damage was met since the store was opened.
+    pub damage_found: u64,
+    /// The file in which damage was last met.
+    pub last_damaged: Option<String>,
+}
+
+impl Store {
+    /// Writes the genesis record of a validator that has never signed anything, by which its first
+    /// start differs from one on an empty disk. Never call it to replace a lost disk.
+    pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
+        Safety::create(&Files::new(disk), settings)
+    }
+
+    /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk
+    /// budget and not to the length of the log, and never waits for the archive.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        settings: Settings,
+    ) -> Result<(Self, Found)> {
+        let files = Files::new(disk);
+        let packs = Arc::new(Packs::new(archive, &files));
+        let store = Self {
+            safety: Safety::new(&files, settings)?,
+            chunks: Chunks::new(&files, &settings),
+            blocks: Blocks::new(&files, &settings),
+            log: WholeLog::open(&files, settings, packs.clone())?,
+            files,
+            settings,
+            packs,
+            writing_evidence: Mutex::default(),
+        };
+        let found = store.reopen()?;
+        Ok((store, found))
+    }
+
+    /// After a failed commit, finds out what the disk holds, which may or may not include that
+    /// commit. Fails while the disk still cannot be written. Other threads carry on meanwhile.
+    pub fn reopen(&self) -> Result<Found> {
+        self.chunks.reopen()?;
+        self.blocks.reopen()?;
+        self.safety.reopen(&self.blocks)
+    }
+
+    /// Makes `commit` durable, with one sync for each kind of thing in it.
+    ///
+    /// After [`Error::ChunksFull`] nothing was written, and the same commit can be tried again.
+    /// After any other error, commits are refused until [`Self::reopen`] has succeeded.
+    pub fn commit(&self, commit: &Commit) -> Result<()> {
+        let chunks_and_blocks = || {
+            let newest = self.blocks.newest_number().unwrap_or_default();
+            let fit = self.chunks.put(&commit.chunks, newest)?;
+            if fit {
+                self.blocks.backfill(&commit.blocks)?;
+            }
+            Ok(fit)
+        };
+        let fit = self.safety.commit(commit, chunks_and_blocks)?;
+        fit.then_some(()).ok_or(Error::ChunksFull { budget: self.settings.chunk_budget })
+    }
+
+    /// Whether to take more chunks. It turns `false` well before commits are refused, so that
+    /// agreement, which frees room, need not stop along with dispersal.
+    pub fn has_room_for_chunks(&self) -> bool {
+        self.chunks.has_room()
+    }
+
+    /// The own batches that are kept, oldest first: all that are not retired, and about the newest
+    /// 64 MB or 8,192 of those that are.
+    pub fn own_batches(&self) -> Vec<OwnBatch> {
+        self.safety.own_batches()
+    }
+
+    /// The bytes of an own batch that is kept.
+    pub fn own_batch(&self, root: &Digest) -> Option<Bytes> {
+        self.safety.own_batch(root)
+    }
+
+    /// The decided blocks.
+    pub fn blocks(&self) -> &Blocks {
+        &self.blocks
+    }
+
+    /// The retrieved prefix.
+    pub fn log(&self) -> &WholeLog {
+        &self.log
+    }
+
+    /// This validator's chunk of the batch at `slot`, from the chunk store or else the archive.
+    /// That of a batch which [`Self::log`] holds whole may be gone: encode the batch instead.
+    pub fn chunk(&self, header: &Header, slot: Slot) -> Option<Chunk> {
+        let digest = header.digest();
+        let spilled = || {
+            let stored: Stored = self.packs.find(Shelf::Spilled, slot).ok()??;
+            (stored.header == *header).then_some(stored.chunk)
+        };
+        let thinned = || {
+            let archived: Archived = self.packs.find(Shelf::Log, slot).ok()??;
+            (archived.leaf().header == digest).then(|| archived.into_chunk(&self.settings))?
+        };
+        self.chunks.get(&digest).or_else(spilled).or_else(thinned)
+    }
+
+    /// Notes that a checkpoint with q signers covers the first `slots`, which releases this
+    /// validator from keeping chunks that it merely voted for.
+    pub fn release(&self, slots: Slot) {
+        self.chunks.release(slots);
+    }
+
+    /// Does a bounded piece of a chore, and says whether to call again at once rather than after a
+    /// pause of some 100 ms. An error loses nothing, and the next call tries again.
+    pub fn housekeep(&self, chore: Chore) -> Result<bool> {
+        match chore {
+            Chore::Chunks => self.chunks.evict(&self.blocks, &self.log, &self.packs),
+            Chore::Archive => {
+                let probed = self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
+                // Sweeping may be what makes room in a full archive, so it must not wait for it.
+                let (swept, thinned) = (self.chunks.sweep(&self.packs), self.log.thin());
+                probed.and(Ok(swept? | thinned?))
+            }
+        }
+    }
+
+    /// Keeps proof that the owner of `lane` has lied, unless there is one already.
+    pub fn keep_evidence(&self, lane: ValidatorId, evidence: &[u8]) -> Result<()> {
+        let _alone = self.writing_evidence.lock();
+        match self.evidence(lane) {
+            Some(_) => Ok(()),
+            None => note::write(&self.files, &evidence_path(lane), &evidence),
+        }
+    }
+
+    /// The proof that was kept against the owner of `lane`.
+    pub fn evidence(&self, lane: ValidatorId) -> Option<Bytes> {
+        note::read(&self.files, &evidence_path(lane)).ok()?
+    }
+
+    /// The validators against whom proof was kept.
+    pub fn accused(&self) -> Vec<ValidatorId> {
+        let names = self.files.list(EVIDENCE_FOLDER).unwrap_or_default();
+        names.iter().filter_map(|name| name.parse().ok().map(ValidatorId)).collect()
+    }
+
+    /// The figures for `status` and the metrics. Waits for no disk.
+    pub fn health(&self) -> Health {
+        let damage = self.files.damage();
+        Health {
+            chunk_bytes: self.chunks.used(),
+            log_bytes: self.log.bytes(),
+            archived_bytes: self.packs.bytes_put(),
+            thinned_below: self.log.thinned_below(),
+            archive_alarm: self.packs.alarm(),
+            damage_found: damage.count,
+            last_damaged: damage.last_path,
+        }
+    }
+}
+
+fn evidence_path(lane: ValidatorId) -> String {
+    format!("{EVIDENCE_FOLDER}/{:04}", lane.0)
+}
