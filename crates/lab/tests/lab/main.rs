@@ -1,3 +1,5 @@
 //! The lab's tests, as one program.
 
+mod links;
 mod scenarios;
+mod wire;

@@ -28,18 +28,19 @@ mod timers;
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
+use super::Traffic;
 use crate::scenario::{Node, Scenario, Weather};
 use end::End;
 use packet::Body;
 pub use packet::{Dialer, EndId, Packet, Route};
 use queue::Queue;
-pub use queue::Traffic;
 use timers::{Stop, Timers};
 
 /// The most that is read from a socket at once.
@@ -175,7 +176,7 @@ impl Wire {
                 self.read(now, id, true, sockets);
             }
         }
-        for id in std::mem::take(&mut self.to_read) {
+        for id in take(&mut self.to_read) {
             self.read(now, id, false, sockets);
         }
         let overdue = self.timers.next().map_or(Duration::ZERO, |due| now.saturating_sub(due));
@@ -186,7 +187,7 @@ impl Wire {
                 Stop::Gap => self.send(time, id, body),
             }
         }
-        for id in std::mem::take(&mut self.to_write) {
+        for id in take(&mut self.to_write) {
             self.write(now, id, sockets);
         }
         overdue
@@ -205,8 +206,12 @@ impl Wire {
     }
 
     /// What has crossed the uplink and the downlink of `node` since this was last asked.
-    pub fn take_traffic(&mut self, node: Node) -> (Traffic, Traffic) {
+    pub fn take_traffic(&mut self, node: Node) -> Traffic {
         let link = &mut self.links[usize::from(node)];
-        (link.up.take_traffic(), link.down.take_traffic())
+        Traffic {
+            up_bytes: take(&mut link.up.carried_bytes),
+            down_bytes: take(&mut link.down.carried_bytes),
+            dropped_bytes: take(&mut link.down.dropped_bytes),
+        }
     }
 }

@@ -4,8 +4,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use super::packet::{HEADER_BYTES, PAYLOAD_BYTES};
 use crate::links::queue_bytes;
 
@@ -14,15 +12,6 @@ use crate::links::queue_bytes;
 const SEGMENT: Duration = Duration::from_millis(1);
 const MOST_SEGMENT_PACKETS: usize = 44;
 
-/// What a queue was given.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Traffic {
-    /// The bytes that it carried, headers included.
-    pub bytes: u64,
-    /// The bytes that it dropped.
-    pub dropped_bytes: u64,
-}
-
 #[derive(Default)]
 pub struct Queue {
     /// Zero without a cap.
@@ -30,7 +19,8 @@ pub struct Queue {
     /// How long it takes to drain when full.
     depth: Duration,
     empty_at: Duration,
-    traffic: Traffic,
+    pub carried_bytes: u64,
+    pub dropped_bytes: u64,
 }
 
 impl Queue {
@@ -75,7 +65,7 @@ impl Queue {
 
     /// Queues `bytes`, full or not, and says when the last of them has left.
     pub fn push(&mut self, now: Duration, bytes: usize) -> Duration {
-        self.traffic.bytes += bytes as u64;
+        self.carried_bytes += bytes as u64;
         self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
         self.empty_at
     }
@@ -83,13 +73,9 @@ impl Queue {
     /// Queues `bytes` if they fit.
     pub fn offer(&mut self, now: Duration, bytes: usize) -> Option<Duration> {
         if bytes > self.room(now) {
-            self.traffic.dropped_bytes += bytes as u64;
+            self.dropped_bytes += bytes as u64;
             return None;
         }
         Some(self.push(now, bytes))
-    }
-
-    pub fn take_traffic(&mut self) -> Traffic {
-        std::mem::take(&mut self.traffic)
     }
 }
