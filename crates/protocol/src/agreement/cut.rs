@@ -1,0 +1,56 @@
+//! What is agreed on (rule A1).
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{BatchId, Digest, Hasher, Thresholds, Tip, ValidatorId};
+
+use crate::lane::Lanes;
+use crate::message::Fits;
+
+/// One certified tip for each lane that its proposer wants to advance.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The tips, by rising lane.
+    pub tips: Vec<Tip>,
+}
+
+/// A cut as it travels: about 5 bytes a lane instead of 37, since the receiver has the digests.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// Where each tip is, by rising lane.
+    pub tips: Vec<(ValidatorId, BatchId)>,
+}
+
+impl Cut {
+    /// What ballots name it by. It covers each tip's digest, so that a forked lane cannot make
+    /// one cut mean two things.
+    pub fn digest(&self) -> Digest {
+        let hasher = Hasher::new(b"tidelog/cut/");
+        self.tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher)).finish()
+    }
+
+    /// Leaves out the digests.
+    pub fn outline(&self) -> Outline {
+        Outline { tips: self.tips.iter().map(|tip| (tip.lane, tip.id())).collect() }
+    }
+}
+
+impl Outline {
+    /// The cut with this outline and `digest`, if `lanes` knows its tips.
+    pub(crate) fn fill(&self, lanes: &Lanes, digest: &Digest) -> Option<Cut> {
+        let tips = self.tips.iter().map(|(lane, id)| lanes.guess(*lane, *id));
+        Some(Cut { tips: tips.collect::<Option<_>>()? }).filter(|cut| cut.digest() == *digest)
+    }
+}
+
+impl Fits for Cut {
+    fn fits(&self, thresholds: Thresholds) -> bool {
+        self.outline().fits(thresholds)
+    }
+}
+
+impl Fits for Outline {
+    fn fits(&self, thresholds: Thresholds) -> bool {
+        self.tips.is_sorted_by(|a, b| a.0 < b.0)
+            && self.tips.last().is_none_or(|(lane, _)| thresholds.contains(*lane))
+    }
+}

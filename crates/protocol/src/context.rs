@@ -1,0 +1,161 @@
+//! What every part of the orderer shares: who it is, what time it is, and the step being built.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier};
+
+use crate::pace::Allowance;
+use crate::record::{Key, Record};
+use crate::{Event, Message, Outgoing, Setup, Step, Tuning, Write};
+
+/// How long a peer goes unheard after it sent something that no honest validator sends. It bounds
+/// what false signatures can cost, and ends because a validator's fault may be repaired.
+const DISTRUST: Duration = Duration::from_secs(20);
+
+/// What each peer may make this validator look up, sign or send again, in requests a second.
+const REQUESTS_PER_S: f64 = 200.0;
+
+pub(crate) struct Context {
+    pub verifier: Arc<dyn Verifier>,
+    pub signer: Arc<dyn Signer>,
+    pub me: ValidatorId,
+    pub thresholds: Thresholds,
+    pub rules: Rules,
+    pub tuning: Tuning,
+    pub everyone: ValidatorSet,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub step: Step,
+    /// Whether `step` has a record that the counter must rise with.
+    pub promised: bool,
+    /// Messages to itself. It may act on them before the sync, since all that follows from them
+    /// leaves after it.
+    pub loopback: VecDeque<Message>,
+    pub wake: Duration,
+    distrusted_until: Vec<Duration>,
+    requests: Vec<Allowance>,
+}
+
+impl Context {
+    pub fn new(setup: &Setup, now: Duration) -> Self {
+        let thresholds = setup.verifier.thresholds();
+        Self {
+            verifier: setup.verifier.clone(),
+            signer: setup.signer.clone(),
+            me: setup.signer.id(),
+            thresholds,
+            rules: setup.verifier.rules(),
+            tuning: setup.tuning,
+            everyone: thresholds.validators().collect(),
+            now,
+            rng: ChaCha8Rng::seed_from_u64(setup.seed),
+            step: Step::default(),
+            promised: false,
+            loopback: VecDeque::new(),
+            wake: now,
+            distrusted_until: vec![Duration::ZERO; thresholds.n],
+            requests: vec![Allowance::new(REQUESTS_PER_S, Duration::from_secs(1)); thresholds.n],
+        }
+    }
+
+    /// W, the number of instances that may be open.
+    pub fn window(&self) -> u64 {
+        self.rules.window.into()
+    }
+
+    /// Sends once everything remembered so far is durable (rule K1), as do the next two.
+    pub fn send(&mut self, to: ValidatorId, message: impl Into<Message>) {
+        self.send_to([to].into_iter().collect(), message);
+    }
+
+    pub fn broadcast(&mut self, message: impl Into<Message>) {
+        self.send_to(self.everyone.clone(), message);
+    }
+
+    pub fn send_to(&mut self, mut to: ValidatorSet, message: impl Into<Message>) {
+        let message = message.into();
+        if to.contains(self.me) {
+            to.remove(self.me);
+            self.loopback.push_back(message.clone());
+        }
+        if !to.is_empty() {
+            self.step.after_sync.push(Outgoing { to, message, lazy: false });
+        }
+    }
+
+    /// Sends a question to other validators without waiting for the disk.
+    pub fn ask(
+        &mut self,
+        whom: impl IntoIterator<Item = ValidatorId>,
+        message: impl Into<Message>,
+    ) {
+        let to: ValidatorSet = whom.into_iter().filter(|peer| *peer != self.me).collect();
+        if !to.is_empty() {
+            self.step.now.push(Outgoing { to, message: message.into(), lazy: false });
+        }
+    }
+
+    /// Whom to ask on an `attempt`: two of `candidates` at first, and twice as many each time.
+    pub fn pick(
+        &mut self,
+        candidates: impl IntoIterator<Item = ValidatorId>,
+        attempt: usize,
+    ) -> Vec<ValidatorId> {
+        let others = candidates.into_iter().filter(|peer| *peer != self.me);
+        rand::seq::IteratorRandom::sample(others, &mut self.rng, 2 << attempt.min(9))
+    }
+
+    pub fn remember(&mut self, record: &Record) {
+        self.promised = true;
+        self.write(record.write());
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.write(key.forget());
+    }
+
+    pub fn write(&mut self, write: Write) {
+        self.step.writes.push(write);
+    }
+
+    pub fn announce(&mut self, event: Event) {
+        self.step.events.push(event);
+    }
+
+    pub fn wake_at(&mut self, time: Duration) {
+        self.wake = self.wake.min(time);
+    }
+
+    /// Whether `time` has come. If not, there will be a poll when it does.
+    pub fn reached(&mut self, time: Duration) -> bool {
+        if self.now < time {
+            self.wake_at(time);
+        }
+        self.now >= time
+    }
+
+    pub fn distrust(&mut self, peer: ValidatorId, sent: &'static str) {
+        if peer != self.me && self.listens_to(peer) {
+            tracing::warn!(%peer, "ignoring a validator for a while: it sent {sent}");
+            self.distrusted_until[peer.index()] = self.now + DISTRUST;
+        }
+    }
+
+    pub fn listens_to(&self, peer: ValidatorId) -> bool {
+        self.distrusted_until.get(peer.index()).is_some_and(|until| self.now >= *until)
+    }
+
+    /// Whether to do `peer` a favour that costs as much as `requests` small ones.
+    pub fn serves(&mut self, peer: ValidatorId, requests: usize) -> bool {
+        let allowance = &mut self.requests[peer.index()];
+        let open = allowance.open_at() <= self.now;
+        if open {
+            allowance.spend(self.now, requests);
+        }
+        open
+    }
+}

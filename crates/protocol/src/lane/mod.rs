@@ -1,0 +1,105 @@
+//! Lanes: each validator's own chain of batches, dispersed without waiting for agreement
+//! (rules L1 to L9).
+//!
+//! As the *owner* of its lane, a validator queues submissions, seals them into batches, offers
+//! every peer its chunk, and turns q votes into a certificate. As a *voter* on every lane, it
+//! checks offers against the lane's quota, keeps its chunk, and votes once for each height.
+
+mod certificates;
+mod dispersal;
+mod intake;
+mod owner;
+mod table;
+mod voter;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{
+    Aggregate, BatchId, Chunk, Header, Signature, Signer, Statement, Thresholds, Verifier, Vote,
+};
+
+use crate::message::Fits;
+pub(crate) use owner::Owner;
+pub(crate) use table::Lanes;
+
+/// What owners and voters say to each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LaneMessage {
+    /// From the owner: keep this chunk, and vote.
+    Offer(Box<Offer>),
+    /// To the owner: my chunk of that batch is durable.
+    Vote(BatchId, Vote),
+    /// To the owner: I will not vote, because you have signed this other header.
+    Conflict(SignedHeader),
+    /// A batch has its q votes.
+    Certified(Certificate),
+}
+
+/// One validator's part of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// The batch.
+    pub signed: SignedHeader,
+    /// The receiver's chunk of it.
+    pub chunk: Chunk,
+    /// The votes on its parent, for a receiver that may not have voted for that itself.
+    pub parent: Option<Aggregate>,
+}
+
+/// A header with its owner's signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHeader {
+    /// The header.
+    pub header: Header,
+    /// The signature of the owner of its lane.
+    pub signature: Signature,
+}
+
+impl SignedHeader {
+    /// Signs a header of the signer's own lane.
+    pub fn new(header: Header, signer: &dyn Signer) -> Self {
+        Self { header, signature: signer.sign(&Statement::Header(header.tip())) }
+    }
+
+    /// Whether its lane's owner signed it.
+    pub fn verify(&self, verifier: &dyn Verifier) -> bool {
+        verifier.verify(self.header.lane, &Statement::Header(self.header.tip()), &self.signature)
+    }
+}
+
+/// Proof that a batch, and all before it in its generation, can be rebuilt (rule L4).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The batch.
+    pub header: Header,
+    /// The votes of a quorum.
+    pub votes: Aggregate,
+}
+
+impl Certificate {
+    /// Whether all of `certificates` are true. Together they cost about half as much as singly.
+    pub fn verify_all<'a>(
+        verifier: &dyn Verifier,
+        certificates: impl IntoIterator<Item = &'a Self>,
+    ) -> bool {
+        let claim = |it: &'a Self| (Statement::Batch(it.header.tip()), &it.votes);
+        let claims: Vec<_> = certificates.into_iter().map(claim).collect();
+        claims.iter().all(|(_, votes)| votes.signers.len() >= verifier.thresholds().q)
+            && verifier.verify_aggregates(&claims)
+    }
+}
+
+impl Fits for Certificate {
+    fn fits(&self, thresholds: Thresholds) -> bool {
+        thresholds.contains(self.header.lane) && self.votes.fits(thresholds)
+    }
+}
+
+impl Fits for LaneMessage {
+    fn fits(&self, thresholds: Thresholds) -> bool {
+        match self {
+            Self::Offer(offer) => offer.parent.fits(thresholds),
+            Self::Vote(..) | Self::Conflict(_) => true,
+            Self::Certified(certificate) => certificate.fits(thresholds),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Voting on one lane (rules L3 and L7).
+//!
+//! An offer that is sound but early waits in a short queue: for its parent's certificate, for
+//! the lane's quota, or for a block that frees some allowance.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidelog_core::{
+    Aggregate, BatchId, Header, Height, Statement, Tip, VerifiedChunk, Vote, chunk_size,
+};
+
+use super::{LaneMessage, Offer, SignedHeader};
+use crate::Write;
+use crate::context::Context;
+use crate::pace::Allowance;
+use crate::record::{Key, Record};
+
+/// The most offers that wait in one lane. An honest owner has fewer than this in flight.
+const MOST_WAITING: usize = 4;
+const QUOTA_BURST: Duration = Duration::from_secs(2);
+
+pub(super) struct Voter {
+    /// The lane's tip after this validator's newest block.
+    pub ordered: Tip,
+    votes: BTreeMap<BatchId, Voted>,
+    waiting: VecDeque<Waiting>,
+    batch_quota: Allowance,
+    byte_quota: Allowance,
+    /// Whether proof that the owner signed two headers for one height is on disk.
+    pub accused: bool,
+}
+
+struct Voted {
+    signed: SignedHeader,
+    tip: Tip,
+    /// Kept so that a repeated offer costs no signing.
+    vote: Option<Vote>,
+}
+
+struct Waiting {
+    signed: SignedHeader,
+    chunk: VerifiedChunk,
+    parent: Option<Aggregate>,
+}
+
+impl Voter {
+    pub fn new(cx: &Context, ordered: Tip) -> Self {
+        let quota = cx.rules.quota;
+        Self {
+            ordered,
+            votes: BTreeMap::new(),
+            waiting: VecDeque::new(),
+            batch_quota: Allowance::new(quota.batches_per_s.into(), QUOTA_BURST),
+            byte_quota: Allowance::new(quota.bytes_per_s as f64, QUOTA_BURST),
+            accused: false,
+        }
+    }
+
+    pub fn restore(&mut self, signed: SignedHeader) {
+        self.votes
+            .insert(signed.header.id(), Voted { signed, tip: signed.header.tip(), vote: None });
+    }
+
+    /// The unordered batch that it voted for at `id`.
+    pub fn voted(&self, id: BatchId) -> Option<(&Tip, &Header)> {
+        self.votes.get(&id).map(|voted| (&voted.tip, &voted.signed.header))
+    }
+
+    pub fn highest(&self) -> Option<SignedHeader> {
+        self.votes.values().next_back().map(|voted| voted.signed)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn chunk_bytes(&self, cx: &Context) -> usize {
+        self.votes.values().map(|it| chunk_size(cx.thresholds, it.signed.header.length)).sum()
+    }
+
+    /// Forgets the votes that are now ordered or void, which frees their allowance.
+    pub fn on_ordered(&mut self, cx: &mut Context, ordered: Tip) {
+        self.ordered = ordered;
+        while let Some(entry) = self.votes.first_entry().filter(|it| *it.key() <= ordered.id()) {
+            cx.forget(Key::LaneVote(ordered.lane, entry.remove_entry().0));
+        }
+    }
+
+    /// Checks an offer from this lane's owner, and queues it.
+    pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) {
+        let Offer { signed, chunk, parent } = offer;
+        let (lane, header) = (self.ordered.lane, signed.header);
+        if self.waiting.len() >= MOST_WAITING && !cx.serves(lane, 4) {
+            return;
+        }
+        let well_formed = header.lane == lane
+            && header.generation.0 > 0
+            && match header.height.0 {
+                0 => false,
+                1 => header == Header::opening(lane, header.generation),
+                _ => header.length as usize <= cx.rules.quota.largest_batch(),
+            };
+        let chunk = (well_formed && signed.verify(&*cx.verifier))
+            .then(|| chunk.verify(cx.thresholds, &header, cx.me))
+            .flatten();
+        let Some(chunk) = chunk else { return cx.distrust(lane, "a false offer") };
+        // The lowest offers stay, since the others cannot be voted for before them, unless the
+        // owner has moved on: to a new generation, or past them with the votes of others.
+        self.waiting
+            .retain(|it| it.signed != signed && it.signed.header.generation >= header.generation);
+        if self.waiting.len() >= MOST_WAITING {
+            if parent.is_some() {
+                self.waiting.pop_front()
+            } else {
+                self.waiting.pop_back()
+            };
+        }
+        let place = self.waiting.partition_point(|it| it.signed.header.id() < header.id());
+        self.waiting.insert(place, Waiting { signed, chunk, parent });
+    }
+
+    /// Answers the offers that need wait no longer. `certified` says whether a tip is known to
+    /// have q votes. Returns whether it cast a new vote.
+    pub fn drive(
+        &mut self,
+        cx: &mut Context,
+        mut certified: impl FnMut(&mut Context, &Tip) -> bool,
+    ) -> bool {
+        let mut voted = false;
+        for mut offer in std::mem::take(&mut self.waiting) {
+            if self.answer_without_new_vote(cx, &offer.signed) {
+                continue;
+            }
+            let header = offer.signed.header;
+            if self.within_quota(cx, &header) && self.trusts_parent(cx, &mut offer, &mut certified)
+            {
+                self.vote(cx, offer);
+                voted = true;
+            } else {
+                self.waiting.push_back(offer);
+            }
+        }
+        voted
+    }
+
+    /// Deals with an offer that is late, repeated or in conflict, and says whether it was.
+    fn answer_without_new_vote(&mut self, cx: &mut Context, offered: &SignedHeader) -> bool {
+        let (lane, id) = (self.ordered.lane, offered.header.id());
+        if id <= self.ordered.id() {
+            return true;
+        }
+        if let Some(voted) = self.votes.get_mut(&id) {
+            if voted.signed.header == offered.header {
+                let vote =
+                    *voted.vote.get_or_insert_with(|| cx.signer.vote(&Statement::Batch(voted.tip)));
+                cx.send(lane, LaneMessage::Vote(id, vote));
+                return true;
+            }
+            if !std::mem::replace(&mut self.accused, true) {
+                tracing::warn!(validator = %lane, height = %id.height, "two headers for one height");
+                cx.write(Record::Equivocation(voted.signed, *offered).write());
+            }
+            cx.send(lane, LaneMessage::Conflict(voted.signed));
+            return true;
+        }
+        let newer = self.highest().filter(|it| it.header.generation > id.generation);
+        newer.inspect(|newer| cx.send(lane, LaneMessage::Conflict(*newer))).is_some()
+    }
+
+    /// An opening batch needs no allowance, or a lane that is full of forgotten batches could never
+    /// void them (rule L8).
+    fn within_quota(&self, cx: &mut Context, header: &Header) -> bool {
+        let quota = cx.rules.quota;
+        let lengths = self.votes.values().map(|voted| u64::from(voted.signed.header.length));
+        let has_allowance = self.votes.len() <= quota.unordered_batches()
+            && lengths.sum::<u64>() + u64::from(header.length) <= quota.unordered_bytes;
+        (header.height == Height(1) || has_allowance)
+            && cx.reached(self.batch_quota.open_at().max(self.byte_quota.open_at()))
+    }
+
+    /// Its own vote for the parent is as good as a certificate (rule L5), and far cheaper.
+    fn trusts_parent(
+        &self,
+        cx: &mut Context,
+        offer: &mut Waiting,
+        certified: &mut impl FnMut(&mut Context, &Tip) -> bool,
+    ) -> bool {
+        let parent = offer.signed.header.parent_tip();
+        let at_hand = match parent.height.0 {
+            0 => true,
+            1 => parent == Header::opening(parent.lane, parent.generation).tip(),
+            _ => {
+                parent.id() <= self.ordered.id()
+                    || self.voted(parent.id()).is_some_and(|it| *it.0 == parent)
+            }
+        };
+        at_hand
+            || offer.parent.take().is_some_and(|votes| {
+                let true_votes = cx.verifier.verify_quorum(Statement::Batch(parent), &votes);
+                if !true_votes {
+                    cx.distrust(parent.lane, "a false certificate");
+                }
+                true_votes
+            })
+            || certified(cx, &parent)
+    }
+
+    fn vote(&mut self, cx: &mut Context, offer: Waiting) {
+        let (signed, header) = (offer.signed, offer.signed.header);
+        let tip = header.tip();
+        if header.height == Height(1) {
+            // Anybody can derive an opening header, so one is enough to keep.
+            for (id, _) in self.votes.extract_if(.., |id, _| id.height == Height(1)) {
+                cx.forget(Key::LaneVote(tip.lane, id));
+            }
+        }
+        self.batch_quota.spend(cx.now, 1);
+        self.byte_quota.spend(cx.now, header.length as usize);
+        if header.length > 0 {
+            cx.write(Write::Chunk(header, offer.chunk.into_chunk()));
+        }
+        cx.remember(&Record::LaneVote(signed));
+        let vote = cx.signer.vote(&Statement::Batch(tip));
+        cx.send(tip.lane, LaneMessage::Vote(tip.id(), vote));
+        self.votes.insert(tip.id(), Voted { signed, tip, vote: Some(vote) });
+    }
+}

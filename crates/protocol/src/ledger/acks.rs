@@ -1,0 +1,130 @@
+//! Order acks (rule O3): how far each peer says it is, and f + 1 signatures for the blocks that
+//! somebody waits on. A signature is verified only if a proof will carry it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{Ack, BlockNumber, FullBlock, Signature, Slot, ValidatorId};
+
+use super::LedgerMessage;
+use crate::Event;
+use crate::context::Context;
+use crate::pace::Backoff;
+
+/// Acks are kept for this many blocks before and after the head.
+const NEARBY: u64 = 16;
+/// The most blocks that proofs are being collected for. Beyond that the oldest is given up.
+const MOST_WANTED: usize = 256;
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+pub(super) struct Acks {
+    /// The newest block of each validator, by its own word.
+    newest: Vec<BlockNumber>,
+    /// The same, highest first.
+    ranked: Vec<BlockNumber>,
+    nearby: BTreeMap<BlockNumber, BTreeMap<ValidatorId, Signature>>,
+    wanted: BTreeMap<BlockNumber, Wanted>,
+}
+
+struct Wanted {
+    block: Arc<FullBlock>,
+    slots: BTreeSet<Slot>,
+    acks: Vec<Ack>,
+    ask_again: Backoff,
+}
+
+impl Wanted {
+    fn add(&mut self, cx: &mut Context, signer: ValidatorId, signature: Signature) {
+        if self.acks.len() > cx.thresholds.f || self.acks.iter().any(|ack| ack.signer == signer) {
+            return;
+        }
+        match cx.verifier.verify(signer, &self.block.block.statement(), &signature) {
+            true => self.acks.push(Ack { signer, signature }),
+            false => cx.distrust(signer, "a false order ack"),
+        }
+    }
+}
+
+impl Acks {
+    pub fn new(cx: &Context) -> Self {
+        let newest = vec![BlockNumber(0); cx.thresholds.n];
+        Self { ranked: newest.clone(), newest, nearby: BTreeMap::new(), wanted: BTreeMap::new() }
+    }
+
+    /// The newest block that `count` validators say they have reached.
+    pub fn reached_by(&self, count: usize) -> BlockNumber {
+        self.ranked[count - 1]
+    }
+
+    /// The validators that say they have reached `number`.
+    pub fn holders(&self, number: BlockNumber) -> impl Iterator<Item = ValidatorId> {
+        (0..).map(ValidatorId).zip(&self.newest).filter(move |it| *it.1 >= number).map(|it| it.0)
+    }
+
+    pub fn on_newest(&mut self, from: ValidatorId, number: BlockNumber) {
+        let before = std::mem::replace(&mut self.newest[from.index()], number);
+        self.ranked.remove(self.ranked.partition_point(|other| *other > before));
+        self.ranked.insert(self.ranked.partition_point(|other| *other > number), number);
+    }
+
+    pub fn on_ack(&mut self, cx: &mut Context, head: BlockNumber, number: BlockNumber, ack: Ack) {
+        if (head.minus(NEARBY)..=head.plus(NEARBY)).contains(&number) {
+            self.nearby.entry(number).or_default().insert(ack.signer, ack.signature);
+        }
+        if let Some(wanted) = self.wanted.get_mut(&number) {
+            wanted.add(cx, ack.signer, ack.signature);
+        }
+    }
+
+    /// Starts on the proof of `slot`. Acks for an old block come only when asked for.
+    pub fn want(
+        &mut self,
+        cx: &mut Context,
+        head: BlockNumber,
+        block: &Arc<FullBlock>,
+        slot: Slot,
+    ) {
+        let number = block.block.number;
+        let wanted = self.wanted.entry(number).or_insert_with(|| {
+            let ask_again = Backoff::new(cx.now, ASK_AGAIN);
+            let mut wanted = Wanted {
+                block: block.clone(),
+                slots: BTreeSet::new(),
+                acks: Vec::new(),
+                ask_again,
+            };
+            wanted.add(cx, cx.me, cx.signer.sign(&block.block.statement()));
+            for (signer, signature) in self.nearby.get(&number).into_iter().flatten() {
+                wanted.add(cx, *signer, *signature);
+            }
+            if number < head && wanted.acks.len() <= cx.thresholds.f {
+                cx.ask(cx.thresholds.validators(), LedgerMessage::WantAck(number));
+            }
+            wanted
+        });
+        wanted.slots.insert(slot);
+        if self.wanted.len() > MOST_WANTED {
+            self.wanted.pop_first();
+        }
+    }
+
+    /// Announces the proofs that are complete, and asks again for the others.
+    pub fn drive(&mut self, cx: &mut Context, head: BlockNumber) {
+        self.nearby.retain(|number, _| *number >= head.minus(NEARBY));
+        self.wanted.retain(|number, Wanted { block, slots, acks, ask_again }| {
+            let complete = acks.len() > cx.thresholds.f;
+            if complete {
+                let proofs = slots.iter().filter_map(|slot| block.prove(*slot, acks.clone()));
+                proofs.for_each(|proof| cx.announce(Event::Saved(proof)));
+            } else if ask_again.due(cx) {
+                let silent = cx
+                    .thresholds
+                    .validators()
+                    .filter(|it| acks.iter().all(|ack| ack.signer != *it));
+                cx.ask(silent, LedgerMessage::WantAck(*number));
+            }
+            !complete
+        });
+    }
+}

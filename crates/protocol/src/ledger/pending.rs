@@ -1,0 +1,114 @@
+//! A decision on its way to being a block (rules O1 and O2).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::{Digest, FullBlock, Header, Tip, codec};
+
+use super::{Decision, LedgerMessage};
+use crate::agreement::{Cut, Elected};
+use crate::context::Context;
+use crate::lane::Lanes;
+use crate::pace::Backoff;
+
+const ASK_AGAIN: Duration = Duration::from_millis(250);
+
+pub(super) struct Pending {
+    pub proof: Elected,
+    pub cut: Option<Cut>,
+    /// Only headers that the cut's tips lead to, so no peer can make it grow.
+    headers: BTreeMap<Digest, Header>,
+    asked: Option<Backoff>,
+}
+
+impl Pending {
+    pub fn new(proof: Elected) -> Self {
+        Self { proof, cut: None, headers: BTreeMap::new(), asked: None }
+    }
+
+    pub fn offer_cut(&mut self, cut: &Cut) {
+        if self.cut.is_none() && cut.digest() == self.proof.ballot().cut {
+            self.cut = Some(cut.clone());
+            self.asked = None;
+        }
+    }
+
+    pub fn offer_headers(&mut self, head: &FullBlock, lanes: &Lanes, headers: &[Header]) {
+        let offered: BTreeMap<_, _> =
+            headers.iter().map(|header| (header.digest(), header)).collect();
+        self.gather(head, |tip| {
+            offered.get(&tip.digest).map(|it| **it).or_else(|| lanes.header(tip))
+        });
+    }
+
+    /// Follows parent digests from each tip down to what `head` has ordered. Returns, for each
+    /// lane where that fails, the tip whose header is missing.
+    fn gather(&mut self, head: &FullBlock, find: impl Fn(&Tip) -> Option<Header>) -> Vec<Tip> {
+        let mut missing = Vec::new();
+        for mut tip in self.cut.iter().flat_map(|cut| cut.tips.iter().copied()) {
+            while is_new(&tip, head) {
+                let Some(header) = self.headers.get(&tip.digest).copied().or_else(|| find(&tip))
+                else {
+                    missing.push(tip);
+                    break;
+                };
+                self.headers.insert(tip.digest, header);
+                tip = header.parent_tip();
+            }
+        }
+        missing
+    }
+
+    /// The block after `head`, or else `None` and a request for what is missing.
+    pub fn assemble(
+        &mut self,
+        cx: &mut Context,
+        head: &FullBlock,
+        lanes: &Lanes,
+    ) -> Option<FullBlock> {
+        let ballot = *self.proof.ballot();
+        let missing = self.gather(head, |tip| lanes.header(tip));
+        let (owners, request) = match &self.cut {
+            Some(cut) if missing.is_empty() => return Some(self.block(head, cut)),
+            Some(_) => (
+                missing.first().map(|it| it.lane),
+                LedgerMessage::WantHeaders(ballot.instance, missing),
+            ),
+            None => (None, LedgerMessage::WantCut(ballot.instance, ballot.cut)),
+        };
+        let first = self.asked.is_none();
+        let asked = self.asked.get_or_insert(Backoff::new(cx.now, ASK_AGAIN));
+        if asked.due(cx) || first {
+            let others = cx.pick(cx.thresholds.validators(), asked.attempts);
+            cx.ask(others.into_iter().chain(owners).chain([ballot.runner]), request);
+        }
+        None
+    }
+
+    /// Each lane moves to the cut's tip if that is higher. The new batches take their slots lane
+    /// after lane, and the first lane rotates so that none is always first.
+    fn block(&self, head: &FullBlock, cut: &Cut) -> FullBlock {
+        let first = (head.block.number.next().0 % head.tips.len() as u64) as usize;
+        let (last_lanes, first_lanes) =
+            cut.tips.split_at(cut.tips.partition_point(|it| it.lane.index() < first));
+        let (mut headers, mut tips) = (Vec::new(), head.tips.clone());
+        for tip in first_lanes.iter().chain(last_lanes).filter(|tip| is_new(tip, head)) {
+            let (start, mut next) = (headers.len(), *tip);
+            while let Some(header) = self.headers.get(&next.digest).filter(|_| is_new(&next, head))
+            {
+                headers.push(*header);
+                next = header.parent_tip();
+            }
+            headers[start..].reverse();
+            tips[tip.lane.index()] = *tip;
+        }
+        let decision = codec::encode(&Decision { proof: self.proof.clone(), cut: cut.clone() });
+        head.child(self.proof.ballot().cut, headers, tips, decision)
+    }
+}
+
+/// Whether `tip` is a batch beyond what `head` has ordered of its lane. A tie keeps the old tip.
+fn is_new(tip: &Tip, head: &FullBlock) -> bool {
+    tip.height.0 > 0
+        && head.tips.get(tip.lane.index()).is_some_and(|ordered| tip.id() > ordered.id())
+}

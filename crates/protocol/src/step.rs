@@ -1,0 +1,223 @@
+//! What goes into the [`Orderer`](crate::Orderer), and what it asks of the world in return.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::{
+    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, OrderProof, Slot,
+    ValidatorId, ValidatorSet,
+};
+
+use crate::Message;
+
+/// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
+pub trait Ordering: Send {
+    /// Takes one input. Hand over all that are ready, then call [`Ordering::poll`] once.
+    fn handle(&mut self, now: Duration, input: Input);
+
+    /// Does what is due, and returns all that has been asked of the world since the last poll.
+    fn poll(&mut self, now: Duration) -> Step;
+
+    /// When to poll again if no input comes.
+    fn deadline(&self) -> Duration;
+
+    /// How things stand, for operators.
+    fn summary(&self) -> Summary;
+}
+
+/// What the orderer reads back from disk. `None` stands for missing and damaged alike.
+pub trait Shelf: Send {
+    /// A block that was written or backfilled.
+    fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>>;
+
+    /// The bytes of an own batch that has not been retired.
+    fn own_batch(&self, root: &Digest) -> Option<Bytes>;
+}
+
+/// The caller's name for a submission or a barrier, which events hand back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// Something that happened.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A message came over an authenticated connection.
+    Message {
+        /// The peer at the other end.
+        from: ValidatorId,
+        /// What it sent.
+        message: Message,
+    },
+    /// A connection to the peer is new, so that what was sent before may be lost.
+    Connected(ValidatorId),
+    /// A client wants these in the log. They stay together, in order, in one batch.
+    Submit {
+        /// Comes back in [`Event::Accepted`] or [`Event::Refused`].
+        ticket: Ticket,
+        /// Up to 2 MB in all, counting [`Batch::LENGTH_BYTES`] for each.
+        transactions: Vec<Bytes>,
+    },
+    /// A reader wants to know a slot that lies after all that is saved by now (rule O6).
+    Barrier {
+        /// Comes back in [`Event::BarrierPassed`] or [`Event::Refused`].
+        ticket: Ticket,
+        /// Fresh and unforeseeable. It becomes the nonce of a new header.
+        nonce: Digest,
+    },
+    /// Asks for an [`Event::Saved`] about any ordered slot. Ask again if none comes.
+    Prove {
+        /// The slot.
+        slot: Slot,
+        /// The block that holds it.
+        block: BlockNumber,
+    },
+}
+
+/// What one poll asks of the world. Steps take effect in the order in which they were made.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// To make durable: chunks, batches and blocks first, then all records at once or not at all.
+    pub writes: Vec<Write>,
+    /// To send only once `writes`, and those of all earlier steps, are durable.
+    pub after_sync: Vec<Outgoing>,
+    /// To send at once. None of these commits the sender to anything.
+    pub now: Vec<Outgoing>,
+    /// To announce together with `after_sync`.
+    pub events: Vec<Event>,
+}
+
+/// One change to the disk.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Sets a safety record.
+    Record {
+        /// Its name.
+        key: Vec<u8>,
+        /// Its new value.
+        value: Bytes,
+    },
+    /// Deletes a safety record.
+    Forget {
+        /// Its name.
+        key: Vec<u8>,
+    },
+    /// Keeps this validator's chunk of a batch that it votes for.
+    Chunk(Header, Chunk),
+    /// Keeps a block. It need not follow the last one written.
+    Block(Arc<FullBlock>),
+    /// Keeps an own batch that is not empty, under the root in its header.
+    OwnBatch(Header, Bytes),
+    /// An own batch has its slot. Its bytes may go once this step's records are durable.
+    Retire {
+        /// The batch's root.
+        root: Digest,
+        /// Its slot.
+        slot: Slot,
+    },
+}
+
+/// A message for some peers.
+#[derive(Clone, Debug)]
+pub struct Outgoing {
+    /// Who gets it. The sender is never among them.
+    pub to: ValidatorSet,
+    /// The message, which knows its own [`Channel`](crate::Channel).
+    pub message: Message,
+    /// Whether it may wait a moment to share a packet with the next message.
+    pub lazy: bool,
+}
+
+/// News for the client port and for retrieval.
+///
+/// An own batch is named by its root, because a void one is proposed again with the same bytes.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// A submission or barrier was not taken, and is certainly not in the log.
+    Refused {
+        /// Which one.
+        ticket: Ticket,
+        /// Why not.
+        why: Refusal,
+    },
+    /// An own batch is durable. It comes before the `Accepted` events of its submissions.
+    Sealed(Header, Batch),
+    /// A submission is on disk, and will be ordered even after a restart.
+    Accepted {
+        /// Which one.
+        ticket: Ticket,
+        /// The root of its batch.
+        root: Digest,
+        /// The index of its first transaction there.
+        first_index: u32,
+    },
+    /// An own batch has its slot.
+    Ordered {
+        /// The batch's root.
+        root: Digest,
+        /// Its slot.
+        slot: Slot,
+    },
+    /// f + 1 order acks are in for an own batch, or for a slot named by [`Input::Prove`].
+    Saved(OrderProof),
+    /// A barrier has its slot.
+    BarrierPassed {
+        /// Which one.
+        ticket: Ticket,
+        /// Every transaction that was saved before the barrier was asked for lies before this.
+        slot: Slot,
+    },
+    /// A block is durable. After a jump, it does not follow the last one announced.
+    Block(Arc<FullBlock>),
+}
+
+/// Why a submission or barrier was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// More is waiting than this validator can soon disperse.
+    #[error("this validator is overloaded")]
+    Overloaded,
+    /// It is making sure of its disk, or catching up with the order.
+    #[error("this validator is starting or recovering")]
+    Recovering,
+    /// The submission is empty or too large, or holds a transaction that is.
+    #[error("a submission holds 1 byte to 2 MB, in transactions of 1 byte to 1 MB")]
+    Malformed,
+}
+
+/// Whether a validator votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It is asking its peers whether its disk is old.
+    Checking,
+    /// Its disk was old, empty or damaged, and it abstains from agreement.
+    Recovering {
+        /// The last instance that it abstains from, once its peers have told it.
+        horizon: Option<BlockNumber>,
+    },
+    /// It takes a full part.
+    Voting,
+}
+
+/// How things stand, for operators and tests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Whether it votes.
+    pub standing: Standing,
+    /// Its newest block.
+    pub block: BlockNumber,
+    /// The length of the log that ends with that block.
+    pub ordered: Slot,
+    /// The newest block that f + 1 validators say they have.
+    pub cluster_block: BlockNumber,
+    /// The generation of its own lane.
+    pub generation: Generation,
+    /// Submitted bytes that are not yet in a batch.
+    pub queued_bytes: usize,
+    /// The chunk bytes that it holds for batches that are not yet ordered.
+    pub unordered_chunk_bytes: usize,
+    /// How long it has had something to order without a new block. Zero when idle.
+    pub stalled: Duration,
+    /// Validators of whom it keeps two signed headers for one height.
+    pub accused: Vec<ValidatorId>,
+}

@@ -1,0 +1,74 @@
+//! Collects votes on one statement. They are added up and verified once, and looked at more
+//! closely only if that fails.
+
+use std::collections::BTreeMap;
+
+use tidelog_core::{Aggregate, Statement, ValidatorId, ValidatorSet, Vote};
+
+use crate::context::Context;
+
+#[derive(Debug)]
+pub(crate) struct Tally {
+    statement: Statement,
+    votes: BTreeMap<ValidatorId, Vote>,
+}
+
+impl Tally {
+    pub fn new(statement: Statement) -> Self {
+        Self { statement, votes: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, voter: ValidatorId, vote: Vote) {
+        self.votes.entry(voter).or_insert(vote);
+    }
+
+    pub fn len(&self) -> usize {
+        self.votes.len()
+    }
+
+    pub fn has(&self, voter: ValidatorId) -> bool {
+        self.votes.contains_key(&voter)
+    }
+
+    /// Those of `validators` whose vote is not in.
+    pub fn missing(&self, validators: &ValidatorSet) -> ValidatorSet {
+        validators.iter().filter(|voter| !self.has(*voter)).collect()
+    }
+
+    /// The verified sum, once a quorum's true votes are in.
+    pub fn quorum(&mut self, cx: &mut Context) -> Option<Aggregate> {
+        let q = cx.thresholds.q;
+        (self.len() >= q).then(|| self.sum(cx))?.filter(|sum| sum.signers.len() >= q)
+    }
+
+    /// The verified sum of the true votes, if there are any. False ones are thrown out.
+    pub fn sum(&mut self, cx: &mut Context) -> Option<Aggregate> {
+        let all: Vec<_> = self.votes.iter().map(|(voter, vote)| (*voter, *vote)).collect();
+        self.sift(cx, &all).or_else(|| {
+            let rest: Vec<_> = self.votes.iter().map(|(voter, vote)| (*voter, *vote)).collect();
+            (!rest.is_empty()).then(|| cx.verifier.aggregate(&rest))?
+        })
+    }
+
+    /// The sum of `votes` if it verifies. Otherwise finds the culprits by halving.
+    fn sift(&mut self, cx: &mut Context, votes: &[(ValidatorId, Vote)]) -> Option<Aggregate> {
+        if votes.is_empty() {
+            return None;
+        }
+        let sum = cx.verifier.aggregate(votes);
+        let sum = sum.filter(|sum| cx.verifier.verify_aggregates(&[(self.statement, sum)]));
+        match (&sum, votes) {
+            (Some(_), _) => {}
+            (None, [(culprit, _)]) => {
+                self.votes.remove(culprit);
+                cx.distrust(*culprit, "a false vote");
+            }
+            (None, _) => {
+                let (left, right) = votes.split_at(votes.len() / 2);
+                self.sift(cx, left);
+                self.sift(cx, right);
+            }
+        }
+        sum
+    }
+}
