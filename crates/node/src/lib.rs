@@ -2,5 +2,6 @@
 
 pub mod config;
 pub mod found;
+pub mod reading;
 
 pub use config::Config;

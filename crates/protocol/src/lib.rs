@@ -13,6 +13,7 @@ mod orderer;
 mod pace;
 mod record;
 pub mod recovery;
+pub mod retrieval;
 mod step;
 mod tally;
 

@@ -1,0 +1,94 @@
+//! The thread that runs retrieval's state machine against the real clock and the mesh.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use tidelog_core::{FullBlock, codec};
+use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency};
+use tidelog_protocol::retrieval::{Input, Retrieving};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use super::Shelves;
+use super::reader::Shared;
+use super::workers::Workers;
+
+/// How many inputs of each kind are taken before the state machine is polled.
+const BURST: usize = 64;
+
+pub(super) struct Driver {
+    pub retriever: Box<dyn Retrieving>,
+    pub shelves: Shelves,
+    pub shared: Arc<Shared>,
+    pub mesh: Mesh,
+    pub inbox: Inbox,
+    pub blocks: watch::Receiver<Option<Arc<FullBlock>>>,
+    pub wishes: mpsc::Receiver<Input>,
+    /// Before `workers`, so that they find it closed and leave their queued tasks undone.
+    pub outcomes: mpsc::UnboundedReceiver<Input>,
+    pub workers: Workers,
+}
+
+impl Driver {
+    /// Runs until the sender of `stopped` is dropped.
+    pub fn spawn(mut self, stopped: oneshot::Receiver<()>) -> io::Result<JoinHandle<()>> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let run = move || runtime.block_on(self.run(stopped));
+        thread::Builder::new().name("retrieval".into()).spawn(run)
+    }
+
+    async fn run(&mut self, mut stopped: oneshot::Receiver<()>) {
+        let start = Instant::now();
+        self.blocks.mark_changed();
+        loop {
+            let first = tokio::select! {
+                biased;
+                _ = &mut stopped => return,
+                Ok(()) = self.blocks.changed() => {
+                    self.blocks.borrow_and_update().clone().map(Input::Block)
+                }
+                Some(outcome) = self.outcomes.recv() => Some(outcome),
+                event = self.inbox.recv() => input(event),
+                Some(wish) = self.wishes.recv() => Some(wish),
+                () = sleep_until(start + self.retriever.deadline()) => None,
+            };
+            let messages = std::iter::from_fn(|| self.inbox.try_recv()).take(BURST);
+            let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
+            let wishes = std::iter::from_fn(|| self.wishes.try_recv().ok()).take(BURST);
+            let now = start.elapsed();
+            for input in first.into_iter().chain(messages.filter_map(input)) {
+                self.retriever.handle(now, input);
+            }
+            outcomes.chain(wishes).for_each(|input| self.retriever.handle(now, input));
+            self.step(start);
+        }
+    }
+
+    fn step(&mut self, start: Instant) {
+        let step = self.retriever.poll(start.elapsed(), &self.shelves);
+        let mut outbox = self.mesh.outbox();
+        for (peer, envelope) in &step.sends {
+            outbox.send(*peer, Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
+        }
+        drop(outbox);
+        step.tasks.into_iter().for_each(|task| self.workers.give(task));
+        for event in step.events {
+            self.shelves.note(&event);
+            self.shared.publish(event);
+        }
+        let behind_since = self.retriever.behind_since().map(|since| (start + since).into_std());
+        self.shared.set_progress(self.retriever.retrieved(), behind_since);
+    }
+}
+
+fn input(event: Event) -> Option<Input> {
+    match event {
+        Event::Connected { peer, .. } => Some(Input::Connected(peer)),
+        Event::Message { peer, bytes, .. } => {
+            let envelope = codec::decode(&bytes)
+                .inspect_err(|error| tracing::debug!(%peer, %error, "dropped a bulk message"));
+            Some(Input::Message { from: peer, envelope: envelope.ok()? })
+        }
+    }
+}

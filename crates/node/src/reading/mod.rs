@@ -1,0 +1,137 @@
+//! Reading the log: [retrieval](tidelog_protocol::retrieval) joined to the stores, the mesh and the
+//! client port.
+//!
+//! [`Shelves`] is all that lies between the state machine and the stores. It is synchronous, so the
+//! simulator runs it too. A real validator runs it on these threads, none of which a vote waits for:
+//!
+//! | threads | do |
+//! | --- | --- |
+//! | `retrieval` | run the state machine, and talk to peers |
+//! | `keeping` | rebuild and check batches, and write them |
+//! | `serving` | read the stores and the archive for peers, and for the own chunks |
+//! | `chores` | keep the stores within their budgets |
+//!
+//! The client port sees only the [`Reader`].
+
+mod cache;
+mod driver;
+mod reader;
+mod shelves;
+mod workers;
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use tidelog_core::{FullBlock, Signer, Verifier};
+use tidelog_net::{Inbox, Mesh};
+pub use tidelog_protocol::retrieval::Entry;
+use tidelog_protocol::retrieval::{Retriever, Retrieving};
+use tidelog_store::Store;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::driver::Driver;
+use self::reader::Shared;
+pub use self::reader::{Progress, Reader, ReadingStatus, Restoring, Stopped};
+pub use self::shelves::Shelves;
+use self::workers::Workers;
+
+/// How many wishes of readers may wait for the state machine. A reader whose wish is lost repeats it.
+const WISHES: usize = 1024;
+
+/// What reading is made of.
+pub struct Setup {
+    /// The committee.
+    pub verifier: Arc<dyn Verifier>,
+    /// This validator's keys.
+    pub signer: Arc<dyn Signer>,
+    /// Its stores.
+    pub store: Arc<Store>,
+    /// Its end of the mesh.
+    pub mesh: Mesh,
+    /// What arrives on the Bulk channel.
+    pub inbox: Inbox,
+}
+
+/// The running threads. Dropping this stops them, and waits until they have let go of the stores.
+pub struct Reading {
+    reader: Reader,
+    inlet: Inlet,
+    driver: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+/// Starts the threads. An honest validator's `wrap` is `|retriever| Box::new(retriever)`.
+pub fn start(
+    setup: Setup,
+    wrap: impl FnOnce(Retriever) -> Box<dyn Retrieving>,
+) -> io::Result<Reading> {
+    let Setup { verifier, signer, store, mesh, inbox } = setup;
+    let shelves = Shelves::new(store.clone(), signer.id(), verifier.thresholds());
+    let retriever = wrap(Retriever::new(verifier, signer, store.log().len()));
+
+    let (wish, wishes) = mpsc::channel(WISHES);
+    let (done, outcomes) = mpsc::unbounded_channel();
+    let (stop, stopped) = oneshot::channel();
+    let (newest, blocks) = watch::channel(store.blocks().newest());
+    let shared = Arc::new(Shared::new(shelves.clone(), wish));
+    let workers = Workers::start(&shelves, &done)?;
+    let driver = Driver {
+        retriever,
+        shelves,
+        workers,
+        shared: shared.clone(),
+        mesh,
+        inbox,
+        blocks,
+        outcomes,
+        wishes,
+    };
+    Ok(Reading {
+        reader: Reader::new(shared.clone()),
+        inlet: Inlet { newest, shared },
+        driver: Some((stop, driver.spawn(stopped)?)),
+    })
+}
+
+impl Reading {
+    /// The handle for the client port.
+    pub fn reader(&self) -> Reader {
+        self.reader.clone()
+    }
+
+    /// The handle for ordering.
+    pub fn inlet(&self) -> Inlet {
+        self.inlet.clone()
+    }
+}
+
+impl Drop for Reading {
+    fn drop(&mut self) {
+        if let Some((stop, driver)) = self.driver.take() {
+            drop(stop);
+            // A thread that panicked has said so already.
+            let _ = driver.join();
+        }
+    }
+}
+
+/// How ordering tells reading what there is to read. No method waits.
+#[derive(Clone)]
+pub struct Inlet {
+    newest: watch::Sender<Option<Arc<FullBlock>>>,
+    shared: Arc<Shared>,
+}
+
+impl Inlet {
+    /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
+    pub fn block(&self, full: Arc<FullBlock>) {
+        self.shared.saw_block(full.block.end_slot());
+        self.newest.send_replace(Some(full));
+    }
+
+    /// This validator has lost its disk or part of it, and with it perhaps chunks that it voted for,
+    /// up to the next block. [`ReadingStatus::restoring`] shows how far it has got them back.
+    pub fn recovering(&self) {
+        self.shared.restore_to_next_block();
+    }
+}

@@ -1,0 +1,301 @@
+//! The retrieved log as the client port sees it.
+//!
+//! A reader first looks in memory and on the local disk. What is not there it *wishes* for from the
+//! state machine, and then looks again whenever there is news. It repeats its wish while it waits,
+//! so a wish may be dropped anywhere, and a reader that goes away leaves nothing behind.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidelog_core::{CheckpointProof, Slot, ValidatorId};
+use tidelog_protocol::retrieval::{Certified, Entry, Event, Input};
+use tokio::sync::{mpsc, watch};
+
+use super::Shelves;
+use super::cache::Cache;
+
+/// The newest entries stay in memory, where followers and receipts want them.
+const RECENT_BYTES: usize = 16 << 20;
+/// Room for all that retrieval recalls at once, so that nothing is pushed out before it is read.
+const RECALLED_BYTES: usize = 48 << 20;
+/// What an entry weighs beyond its batch.
+const ENTRY_BYTES: usize = 1024;
+/// How many proofs from peers are kept.
+const PROOFS: usize = 1024;
+/// How often a wish is repeated.
+const REPEAT: Duration = Duration::from_millis(250);
+
+/// How far the log can be read here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// This many slots are checked and durable.
+    pub retrieved: Slot,
+    /// This many of those are covered by a checkpoint with f + 1 acks. It moves only while somebody
+    /// waits in [`Reader::certified`] or [`Reader::prove`], and otherwise now and then.
+    pub certified: Slot,
+}
+
+/// The figures for `status` and the metrics. Counts are since the start of the process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReadingStatus {
+    /// The length of the retrieved prefix.
+    pub retrieved: Slot,
+    /// The age of the oldest ordered batch that is not retrieved.
+    pub lag: Duration,
+    /// The bytes of the transactions that were added to the prefix.
+    pub bytes_read: u64,
+    /// The batches that were found invalid.
+    pub invalid_batches: u64,
+    /// The validators whose lanes have had an invalid batch, rising. The proof is in the store.
+    pub accused: Vec<ValidatorId>,
+    /// How far the chunks are back after a lost disk, until they all are.
+    pub restoring: Option<Restoring>,
+}
+
+/// Retrieving a batch gives this validator its chunk back, so restoring is reading up to a mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Restoring {
+    /// This many slots are restored.
+    pub done: Slot,
+    /// Out of this many.
+    pub total: Slot,
+}
+
+/// Reading has stopped, because the validator is shutting down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the validator is stopping")]
+pub struct Stopped;
+
+struct State {
+    recent: Cache<Entry>,
+    recalled: Cache<Entry>,
+    proofs: Cache<CheckpointProof>,
+    certified: Option<Arc<Certified>>,
+    behind_since: Option<Instant>,
+    bytes_read: u64,
+    invalid_batches: u64,
+    accused: Vec<ValidatorId>,
+    restore_to: Slot,
+    restore_to_next_block: bool,
+}
+
+/// What the state machine's thread and the readers share.
+pub(super) struct Shared {
+    shelves: Shelves,
+    wishes: mpsc::Sender<Input>,
+    progress: watch::Sender<Progress>,
+    /// Changes when a wish may have come true.
+    news: watch::Sender<()>,
+    state: Mutex<State>,
+}
+
+impl Shared {
+    pub fn new(shelves: Shelves, wishes: mpsc::Sender<Input>) -> Self {
+        let state = State {
+            recent: Cache::new(RECENT_BYTES),
+            recalled: Cache::new(RECALLED_BYTES),
+            proofs: Cache::new(PROOFS),
+            certified: None,
+            behind_since: None,
+            bytes_read: 0,
+            invalid_batches: 0,
+            accused: shelves.store().accused(),
+            restore_to: Slot(0),
+            restore_to_next_block: false,
+        };
+        let progress = Progress { retrieved: shelves.store().log().len(), certified: Slot(0) };
+        let (progress, news) = (watch::Sender::new(progress), watch::Sender::new(()));
+        Self { shelves, wishes, progress, news, state: Mutex::new(state) }
+    }
+
+    pub fn publish(&self, event: Event) {
+        let mut state = self.state.lock();
+        match event {
+            Event::Retrieved(entries) => {
+                for entry in entries {
+                    state.count(&entry);
+                    remember(&mut state.recent, entry);
+                }
+                return;
+            }
+            Event::Recalled(entries) => {
+                entries.into_iter().for_each(|entry| remember(&mut state.recalled, entry));
+            }
+            Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
+            Event::Proved(proof) => state.proofs.put(proof.leaf.slot, proof, 1),
+            Event::Released(_) => return,
+        }
+        self.news.send_replace(());
+    }
+
+    pub fn set_progress(&self, retrieved: Slot, behind_since: Option<Instant>) {
+        let mut state = self.state.lock();
+        state.behind_since = behind_since;
+        let certified = state.certified.as_ref().map_or(Slot(0), |it| it.checkpoint.slots);
+        let new = Progress { retrieved, certified: certified.min(retrieved) };
+        self.progress.send_if_modified(|progress| std::mem::replace(progress, new) != new);
+    }
+
+    pub fn restore_to_next_block(&self) {
+        self.state.lock().restore_to_next_block = true;
+    }
+
+    pub fn saw_block(&self, end: Slot) {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.restore_to_next_block) {
+            state.restore_to = end;
+        }
+    }
+}
+
+impl State {
+    fn count(&mut self, entry: &Entry) {
+        match &entry.batch {
+            Some(batch) => {
+                let lengths = batch.count() as usize * tidelog_core::Batch::LENGTH_BYTES;
+                self.bytes_read += (batch.bytes().len() - lengths) as u64;
+            }
+            None => self.invalid_batches += 1,
+        }
+        if entry.evidence.is_some()
+            && let Err(place) = self.accused.binary_search(&entry.header.lane)
+        {
+            let (validator, slot) = (entry.header.lane, entry.slot());
+            tracing::warn!(%validator, %slot, "a validator proposed an invalid batch; the proof is kept");
+            self.accused.insert(place, validator);
+        }
+    }
+
+    fn entry(&self, slot: Slot) -> Option<Entry> {
+        self.recent.get(slot).or_else(|| self.recalled.get(slot))
+    }
+}
+
+fn remember(cache: &mut Cache<Entry>, entry: Entry) {
+    let weight = entry.header.length as usize + ENTRY_BYTES;
+    cache.put(entry.slot(), Entry { evidence: None, ..entry }, weight);
+}
+
+/// A cheap handle on the retrieved log. Its futures need a Tokio runtime, may wait for as long as
+/// the network is away, and can be dropped at any time.
+#[derive(Clone)]
+pub struct Reader(Arc<Shared>);
+
+impl Reader {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self(shared)
+    }
+
+    /// How far the log can be read, now and as it changes.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.0.progress.subscribe()
+    }
+
+    /// Waits until `slot` is retrieved and covered by a checkpoint with f + 1 acks.
+    pub async fn certified(&self, slot: Slot) -> Result<Progress, Stopped> {
+        let mut progress = self.progress();
+        loop {
+            let now = *progress.borrow_and_update();
+            if now.certified > slot {
+                return Ok(now);
+            }
+            // A wish for a slot in the far future would keep acks coming long after its reader left.
+            self.wish(Input::Certify(slot.min(now.retrieved)))?;
+            let _ = tokio::time::timeout(REPEAT, progress.changed()).await;
+        }
+    }
+
+    /// The entries from slot `from` on: about `max_bytes` of them, at least one, and none only at
+    /// the end of the retrieved prefix. What is thinned or damaged here is rebuilt from peers.
+    pub async fn read(&self, from: Slot, max_bytes: usize) -> Result<Vec<Entry>, Stopped> {
+        let mut news = self.0.news.subscribe();
+        loop {
+            let end = self.0.progress.borrow().retrieved;
+            if from >= end {
+                return Ok(Vec::new());
+            }
+            let mut entries = run(from..end, max_bytes, |slot| self.0.state.lock().entry(slot));
+            if entries.is_empty() {
+                let read =
+                    move |shelves: &Shelves| run(from..end, max_bytes, |at| shelves.read(at));
+                entries = self.on_disk(read).await?;
+            }
+            if !entries.is_empty() {
+                return Ok(entries);
+            }
+            self.wish(Input::Recall(from))?;
+            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
+        }
+    }
+
+    /// Waits for the proof of what is at `slot`. That takes f + 1 validators that have retrieved it,
+    /// and this one need not be among them.
+    pub async fn prove(&self, slot: Slot) -> Result<CheckpointProof, Stopped> {
+        let mut news = self.0.news.subscribe();
+        loop {
+            let (proof, certified) = {
+                let state = self.0.state.lock();
+                (state.proofs.get(slot), state.certified.clone())
+            };
+            let proof = match certified.filter(|certified| certified.checkpoint.slots > slot) {
+                Some(certified) if proof.is_none() => {
+                    self.on_disk(move |shelves| shelves.prove(slot, &certified)).await?
+                }
+                _ => proof,
+            };
+            if let Some(proof) = proof {
+                return Ok(proof);
+            }
+            self.wish(Input::Prove(slot))?;
+            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
+        }
+    }
+
+    /// How reading is doing. It waits for nothing.
+    pub fn status(&self) -> ReadingStatus {
+        let retrieved = self.0.progress.borrow().retrieved;
+        let state = self.0.state.lock();
+        let restoring = Restoring { done: retrieved, total: state.restore_to };
+        ReadingStatus {
+            retrieved,
+            lag: state.behind_since.map_or(Duration::ZERO, |since| since.elapsed()),
+            bytes_read: state.bytes_read,
+            invalid_batches: state.invalid_batches,
+            accused: state.accused.clone(),
+            restoring: (restoring.done < restoring.total).then_some(restoring),
+        }
+    }
+
+    fn wish(&self, input: Input) -> Result<(), Stopped> {
+        match self.0.wishes.try_send(input) {
+            Err(mpsc::error::TrySendError::Closed(_)) => Err(Stopped),
+            _ => Ok(()),
+        }
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Shelves) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let shelves = self.0.shelves.clone();
+        tokio::task::spawn_blocking(move || read(&shelves)).await.map_err(|_| Stopped)
+    }
+}
+
+/// The entries at the start of `slots`, until one is missing or they weigh `max_bytes`.
+fn run(
+    slots: std::ops::Range<Slot>,
+    max_bytes: usize,
+    entry: impl Fn(Slot) -> Option<Entry>,
+) -> Vec<Entry> {
+    let (mut entries, mut bytes) = (Vec::new(), 0);
+    for entry in (slots.start.0..slots.end.0).map_while(|slot| entry(Slot(slot))) {
+        bytes += entry.header.length as usize + size_of::<Entry>();
+        entries.push(entry);
+        if bytes >= max_bytes {
+            break;
+        }
+    }
+    entries
+}

@@ -1,0 +1,209 @@
+//! Retrieval's view of the stores: its quick reads, its tasks, and what its events mean to them.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tidelog_core::{
+    Batch, BlockNumber, CheckpointProof, Digest, Encoding, FullBlock, Header, Slot, Thresholds,
+    ValidatorId, codec,
+};
+use tidelog_protocol::retrieval::{
+    ANSWER_BYTES, Answer, Certified, Entry, Event, Holding, Input, Outcome, Question, Shelf, Task,
+    weight,
+};
+use tidelog_store::{Held, LogEntry, Store};
+
+/// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
+#[derive(Clone)]
+pub struct Shelves {
+    store: Arc<Store>,
+    me: ValidatorId,
+    thresholds: Thresholds,
+    /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
+    failing: Arc<AtomicBool>,
+}
+
+impl Shelves {
+    /// The stores of validator `me`.
+    pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
+        Self { store, me, thresholds, failing: Arc::default() }
+    }
+
+    /// The stores themselves.
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    /// Does `task`, and returns what retrieval must be told.
+    pub fn perform(&self, task: Task) -> Input {
+        Input::Done(match task {
+            Task::Serve(peer, question) => {
+                Outcome::Served(peer, self.answer(question).unwrap_or(Answer::Nothing))
+            }
+            Task::LookUp(wanted) => {
+                let look_up = |(slot, header)| (slot, self.look_up(slot, &header));
+                Outcome::LookedUp(wanted.into_iter().map(look_up).collect())
+            }
+            Task::Judge(gathered) => {
+                Outcome::Judged(gathered.into_iter().map(|it| it.judge(self.thresholds)).collect())
+            }
+            Task::Append(entries) => Outcome::Appended(self.append(&entries)),
+            Task::Repair(entries) => {
+                self.repair(&entries);
+                Outcome::Repaired(entries.iter().map(Entry::slot).collect())
+            }
+            Task::Backfill(blocks) => {
+                Outcome::Backfilled(self.wrote(self.store.blocks().backfill(&blocks)))
+            }
+        })
+    }
+
+    /// Tells the stores what they need to know of `event`. It waits for no disk.
+    pub fn note(&self, event: &Event) {
+        if let Event::Released(slots) = event {
+            self.store.release(*slots);
+        }
+    }
+
+    /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
+    /// [`Input::Recall`] brings it back.
+    pub fn read(&self, slot: Slot) -> Option<Entry> {
+        let Held::Whole(LogEntry { leaf, header, bytes }) = self.store.log().read(slot)? else {
+            return None;
+        };
+        let batch = if leaf.contents.is_some() { Some(Batch::parse(bytes)?) } else { None };
+        Some(Entry { header, leaf, batch, evidence: None })
+    }
+
+    /// The proof of `slot`, if `certified` covers it and lies within the whole log.
+    pub fn prove(&self, slot: Slot, certified: &Certified) -> Option<CheckpointProof> {
+        let (log, checkpoint) = (self.store.log(), certified.checkpoint);
+        let (path, leaf) = (log.path(slot, checkpoint.slots)?, log.leaf(slot)?);
+        Some(CheckpointProof { checkpoint, acks: certified.acks.clone(), leaf, path })
+    }
+
+    fn answer(&self, question: Question) -> Option<Answer> {
+        let log = self.store.log();
+        Some(match question {
+            Question::Chunks { slots, bytes } => {
+                let mut room = bytes as usize;
+                let holding = |slot| {
+                    let header = *self.block_of(slot)?.header(slot)?;
+                    room = room.checked_sub(weight(self.thresholds, &header))?;
+                    Some(self.own_chunk(slot, &header))
+                };
+                let holdings = slots.into_iter().map(holding);
+                Answer::Holdings(holdings.map(|held| held.unwrap_or(Holding::Missing)).collect())
+            }
+            Question::Blocks { first, last } => {
+                let (mut blocks, mut bytes) = (Vec::new(), 0);
+                for full in (first.0..=last.0).rev().map_while(|n| self.block(BlockNumber(n))) {
+                    let FullBlock { block, headers, tips, .. } = (*full).clone();
+                    let full = FullBlock { block, headers, tips, decision: Default::default() };
+                    bytes += codec::encode(&full).len();
+                    blocks.push(full);
+                    if bytes >= ANSWER_BYTES / 2 {
+                        break;
+                    }
+                }
+                (!blocks.is_empty()).then_some(Answer::Blocks(blocks))?
+            }
+            Question::BlockHash(number) => Answer::BlockHash(self.block(number)?.block.hash()),
+            Question::Leaf { slot, slots } => {
+                let path = log.path(slot, slots)?;
+                Answer::Leaf(log.leaf(slot)?, path)
+            }
+        })
+    }
+
+    /// Keeps the promise of rule S1: the chunk as it was stored, or else coded again from the batch.
+    fn own_chunk(&self, slot: Slot, header: &Header) -> Holding {
+        if let Some(chunk) = self.store.chunk(header, slot) {
+            return Holding::Chunk(chunk);
+        }
+        match self.store.log().read(slot) {
+            Some(Held::Whole(LogEntry { leaf, .. }) | Held::Thinned(leaf))
+                if leaf.contents.is_none() =>
+            {
+                Holding::Invalid
+            }
+            Some(Held::Whole(entry)) => {
+                let mut chunk = Encoding::of(self.thresholds, &entry.bytes).chunk(self.me);
+                // Otherwise it would keep all n alive while it waits to be sent.
+                chunk.data = chunk.data.to_vec().into();
+                Holding::Chunk(chunk)
+            }
+            _ => Holding::Missing,
+        }
+    }
+
+    fn look_up(&self, slot: Slot, header: &Header) -> Holding {
+        let own = (header.lane == self.me).then(|| self.store.own_batch(&header.root)).flatten();
+        let whole = own.or_else(|| Some(self.read(slot)?.batch?.bytes().clone()));
+        let chunk = || self.store.chunk(header, slot).map(Holding::Chunk);
+        whole.map(Holding::Whole).or_else(chunk).unwrap_or(Holding::Missing)
+    }
+
+    fn append(&self, entries: &[Entry]) -> Slot {
+        let log = self.store.log();
+        let keep_evidence = || {
+            entries.iter().filter_map(|entry| entry.evidence.as_ref()).try_for_each(|evidence| {
+                self.store.keep_evidence(evidence.header.lane, &codec::encode(evidence))
+            })
+        };
+        if log.has_room() {
+            let entries: Vec<_> = entries.iter().map(log_entry).collect();
+            self.wrote(keep_evidence().and_then(|()| log.append(&entries)));
+        }
+        log.len()
+    }
+
+    fn repair(&self, entries: &[Entry]) {
+        let log = self.store.log();
+        let Some(first) = log.first_damaged() else { return };
+        let is_damaged = |slot| first.contains(&slot) || log.read(slot) == Some(Held::Damaged);
+        let damaged = entries.iter().filter(|entry| is_damaged(entry.slot()));
+        let damaged: Vec<_> = damaged.map(log_entry).collect();
+        if !damaged.is_empty() && self.wrote(log.repair(&damaged)) {
+            tracing::info!(slots = damaged.len(), "repaired the whole log from peers");
+        }
+    }
+
+    fn wrote(&self, result: tidelog_store::Result<()>) -> bool {
+        let was_failing = self.failing.swap(result.is_err(), Ordering::Relaxed);
+        match &result {
+            Err(error) if !was_failing => tracing::warn!("reading waits for the disk: {error}"),
+            Ok(()) if was_failing => tracing::info!("reading goes on: the disk takes writes again"),
+            _ => {}
+        }
+        result.is_ok()
+    }
+}
+
+fn log_entry(entry: &Entry) -> LogEntry {
+    let bytes = entry.batch.as_ref().map(|batch| batch.bytes().clone()).unwrap_or_default();
+    LogEntry { leaf: entry.leaf, header: entry.header, bytes }
+}
+
+impl Shelf for Shelves {
+    fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
+        self.store.blocks().get(number)
+    }
+
+    fn block_of(&self, slot: Slot) -> Option<Arc<FullBlock>> {
+        self.store.blocks().containing(slot)
+    }
+
+    fn first_gap(&self) -> Option<Range<BlockNumber>> {
+        self.store.blocks().first_gap()
+    }
+
+    fn first_damaged(&self) -> Option<Range<Slot>> {
+        self.store.log().first_damaged()
+    }
+
+    fn root(&self, slots: Slot) -> Option<Digest> {
+        self.store.log().root(slots)
+    }
+}

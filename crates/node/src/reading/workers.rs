@@ -1,0 +1,99 @@
+//! The threads that wait for disks and the archive, or hash, so that the state machine never does.
+
+use std::io;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use tidelog_protocol::retrieval::{Input, Task};
+use tidelog_store::Chore;
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::Shelves;
+
+/// One may wait for a sync while two judge.
+const KEEPING_THREADS: usize = 3;
+/// A peer occupies one at most, so a few laggards that reach into a slow archive stop nobody else.
+const SERVING_THREADS: usize = 4;
+/// The pause of a chore that found nothing to do.
+const CHORE_PAUSE: Duration = Duration::from_millis(100);
+
+/// The queues are bounded by retrieval itself: by its window, and by one task a peer.
+pub(super) struct Workers {
+    keeping: Sender<Task>,
+    serving: Sender<Task>,
+    /// Never used: that it closes tells the chores to end.
+    _chores: Sender<()>,
+    /// Last, so that the queues are closed before the threads are waited for.
+    _threads: Threads,
+}
+
+impl Workers {
+    pub fn start(shelves: &Shelves, done: &UnboundedSender<Input>) -> io::Result<Self> {
+        let mut threads = Threads(Vec::new());
+        let mut pool = |name: &str, size: usize| {
+            let (queue, tasks) = crossbeam_channel::unbounded();
+            for _ in 0..size {
+                let (tasks, shelves, done) = (tasks.clone(), shelves.clone(), done.clone());
+                threads.spawn(name, move || work(&tasks, &shelves, &done))?;
+            }
+            io::Result::Ok(queue)
+        };
+        let (keeping, serving) =
+            (pool("keeping", KEEPING_THREADS)?, pool("serving", SERVING_THREADS)?);
+        let (chores, ended) = crossbeam_channel::bounded(0);
+        for chore in [Chore::Chunks, Chore::Archive] {
+            let (shelves, ended) = (shelves.clone(), ended.clone());
+            threads.spawn("chores", move || keep_house(chore, &shelves, &ended))?;
+        }
+        Ok(Self { keeping, serving, _chores: chores, _threads: threads })
+    }
+
+    pub fn give(&self, task: Task) {
+        let queue = match task {
+            Task::Serve(..) | Task::LookUp(_) => &self.serving,
+            Task::Judge(_) | Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => &self.keeping,
+        };
+        // The workers outlive their queue.
+        let _ = queue.send(task);
+    }
+}
+
+fn work(tasks: &Receiver<Task>, shelves: &Shelves, done: &UnboundedSender<Input>) {
+    for task in tasks {
+        if done.send(shelves.perform(task)).is_err() {
+            break;
+        }
+    }
+}
+
+fn keep_house(chore: Chore, shelves: &Shelves, ended: &Receiver<()>) {
+    let (mut pause, mut was_failing) = (CHORE_PAUSE, false);
+    while ended.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
+        let result = shelves.store().housekeep(chore);
+        match &result {
+            Err(error) if !was_failing => tracing::warn!("old data cannot be moved out: {error}"),
+            Ok(_) if was_failing => tracing::info!("old data is being moved out again"),
+            _ => {}
+        }
+        was_failing = result.is_err();
+        pause = if matches!(result, Ok(true)) { Duration::ZERO } else { CHORE_PAUSE };
+    }
+}
+
+/// Waits for its threads when it is dropped.
+struct Threads(Vec<JoinHandle<()>>);
+
+impl Threads {
+    fn spawn(&mut self, name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        self.0.push(thread::Builder::new().name(name.into()).spawn(work)?);
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        // A thread that panicked has said so already.
+        self.0.drain(..).for_each(|thread| _ = thread.join());
+    }
+}

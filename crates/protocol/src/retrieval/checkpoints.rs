@@ -1,0 +1,173 @@
+//! Collecting checkpoint acks (rules C2 to C4).
+//!
+//! Acks from everybody to everybody for every block would be most of a large committee's packets.
+//! So a validator opens a *collection* only when it has a use for one: for f + 1 acks when a client
+//! waits, and now and then for q acks, which release chunks. A collection stays open until it is
+//! full, however far behind the signers are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{
+    Ack, Checkpoint, Digest, Signature, Slot, Thresholds, ValidatorId, ValidatorSet, Verifier,
+};
+
+use super::{Certified, Event, Message, Step, Timer};
+
+/// How many collections may be open. A shorter prefix is signed sooner, so it displaces a longer.
+const OPEN: usize = 16;
+/// How many certified checkpoints are kept that lie beyond the retrieved prefix.
+const AHEAD: usize = 64;
+
+#[derive(Default)]
+struct Collection {
+    heard: ValidatorSet,
+    /// One ack a signer, so at most n.
+    acks: BTreeMap<Digest, Vec<Ack>>,
+    resend_at: Duration,
+}
+
+pub(super) struct Checkpoints {
+    verifier: Arc<dyn Verifier>,
+    thresholds: Thresholds,
+    open: BTreeMap<Slot, Collection>,
+    open_after: Duration,
+    /// The open collection that goes on to q acks.
+    releasing: Option<Slot>,
+    release_after: Duration,
+    released: Slot,
+    /// The length of the last [`Event::Certified`], and the certified checkpoints beyond it.
+    announced: Slot,
+    ahead: BTreeMap<Slot, Certified>,
+}
+
+impl Checkpoints {
+    pub fn new(verifier: Arc<dyn Verifier>) -> Self {
+        Self {
+            thresholds: verifier.thresholds(),
+            verifier,
+            open: BTreeMap::new(),
+            open_after: Duration::ZERO,
+            releasing: None,
+            release_after: Duration::ZERO,
+            released: Slot(0),
+            announced: Slot(0),
+            ahead: BTreeMap::new(),
+        }
+    }
+
+    /// How much of the retrieved prefix a certified checkpoint within it covers.
+    pub fn announced(&self) -> Slot {
+        self.announced
+    }
+
+    /// The shortest certified checkpoint beyond the retrieved prefix that covers `slot`.
+    pub fn covering(&self, slot: Slot) -> Option<&Certified> {
+        self.ahead.range(slot.next()..).next().map(|(_, certified)| certified)
+    }
+
+    /// Sees to it that f + 1 acks are collected on the first `slots` slots, a block boundary. A
+    /// collection costs 2n messages, so they are spaced out: call again until it has taken.
+    pub fn collect(&mut self, slots: Slot, timer: &mut Timer, step: &mut Step) {
+        let is_new = !self.open.contains_key(&slots) && !self.ahead.contains_key(&slots);
+        let longest = self.open.keys().copied().rfind(|open| Some(*open) != self.releasing);
+        let displaced = longest.filter(|_| self.open.len() >= OPEN);
+        if is_new
+            && slots > self.announced
+            && displaced.is_none_or(|longest| slots < longest)
+            && timer.reached(self.open_after)
+        {
+            self.open.retain(|open, _| Some(*open) != displaced);
+            self.open_after = timer.now + Duration::from_millis(4) * self.thresholds.n as u32;
+            self.open.insert(slots, Collection::default());
+            self.ask(timer, step);
+        }
+    }
+
+    pub fn handle_ack(
+        &mut self,
+        signer: ValidatorId,
+        checkpoint: Checkpoint,
+        signature: Signature,
+        step: &mut Step,
+    ) {
+        let Checkpoint { slots, root } = checkpoint;
+        let Some(collection) = self.open.get_mut(&slots) else { return };
+        if !collection.heard.insert(signer)
+            || !self.verifier.verify(signer, &checkpoint.statement(), &signature)
+        {
+            return;
+        }
+        let acks = collection.acks.entry(root).or_default();
+        acks.push(Ack { signer, signature });
+        let (count, releasing) = (acks.len(), self.releasing == Some(slots));
+        if count == self.thresholds.f + 1 {
+            self.ahead.insert(slots, Certified { checkpoint, acks: acks.clone() });
+            if self.ahead.len() > AHEAD
+                && let Some(middle) = self.ahead.keys().nth(AHEAD / 2).copied()
+            {
+                self.ahead.remove(&middle);
+            }
+        }
+        if count == if releasing { self.thresholds.q } else { self.thresholds.f + 1 } {
+            self.open.remove(&slots);
+            if releasing {
+                (self.releasing, self.released) = (None, slots);
+                step.events.push(Event::Released(slots));
+            }
+        }
+    }
+
+    pub fn handle_connected(&self, peer: ValidatorId, step: &mut Step) {
+        self.open.keys().for_each(|slots| self.ask_one(peer, *slots, step));
+    }
+
+    /// `ordered` is the end of the newest block.
+    pub fn poll(&mut self, ordered: Slot, retrieved: Slot, timer: &mut Timer, step: &mut Step) {
+        if self.releasing.is_none() && ordered > self.released && timer.reached(self.release_after)
+        {
+            self.releasing = Some(ordered);
+            self.release_after = timer.now + 2 * self.tick();
+            self.open.entry(ordered).or_default();
+        }
+        self.ask(timer, step);
+
+        let beyond = self.ahead.split_off(&retrieved.next());
+        if let Some((slots, certified)) = std::mem::replace(&mut self.ahead, beyond).pop_last()
+            && slots > self.announced
+        {
+            self.announced = slots;
+            step.events.push(Event::Certified(certified));
+        }
+    }
+
+    /// Asks all who have not signed, for each collection that is new or has waited a tick.
+    fn ask(&mut self, timer: &mut Timer, step: &mut Step) {
+        let (resend_at, mut due) = (timer.now + self.tick(), Vec::new());
+        for (slots, collection) in &mut self.open {
+            if timer.reached(collection.resend_at) {
+                collection.resend_at = resend_at;
+                timer.reached(resend_at);
+                due.push(*slots);
+            }
+        }
+        for slots in due {
+            self.thresholds.validators().for_each(|peer| self.ask_one(peer, slots, step));
+        }
+    }
+
+    fn ask_one(&self, peer: ValidatorId, slots: Slot, step: &mut Step) {
+        let mut unsigned = self.open.iter().filter(|(_, open)| !open.heard.contains(peer));
+        if self.open.get(&slots).is_some_and(|open| !open.heard.contains(peer))
+            && let Some((&oldest, _)) = unsigned.next()
+        {
+            step.send(peer, Message::WantAck { slots, oldest });
+        }
+    }
+
+    /// Long enough that asking everybody this often costs about 8 messages a second.
+    fn tick(&self) -> Duration {
+        Duration::from_millis(125) * self.thresholds.n.max(8) as u32
+    }
+}

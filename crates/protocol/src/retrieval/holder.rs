@@ -1,0 +1,106 @@
+//! What this validator has learned about one peer as a source (rule R4).
+//!
+//! A peer is *suspect* from when it lies or is late until it next gives a good answer in time.
+//! Suspects are asked only when nobody else is left, and now and then for something that another is
+//! asked for too. The wait for that second chance doubles each time that the trust was misplaced.
+
+use std::time::Duration;
+
+/// What is assumed of a peer that has not answered yet: little, so that each gets tried.
+const FIRST_GUESS: f64 = 0.05;
+/// A slow answer is half forgotten after this long, since links recover.
+const HALF_LIFE: f64 = 4.0;
+/// What a missing chunk costs: another round trip, to a worse peer.
+const MISS_COST: f64 = 0.6;
+const SUSPECT_COST: f64 = 1000.0;
+/// How long a busy peer is left alone.
+const REST: Duration = Duration::from_millis(200);
+/// One strike is forgotten after this long without another.
+const PARDON: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default)]
+pub(super) struct Holder {
+    /// In seconds: the time to an answer, on average lately and at its best.
+    latency: Option<(f64, f64)>,
+    /// The share of chunks that it lacked lately.
+    misses: f64,
+    measured: Duration,
+    resting_until: Duration,
+    /// For a suspect, when it gets its next chance.
+    next_chance: Option<Duration>,
+    strikes: u32,
+    struck: Duration,
+    /// Requests that it has not finished, and the bytes that they are for.
+    pub open: usize,
+    pub owed: usize,
+}
+
+impl Holder {
+    /// In seconds, how long one more request would probably take.
+    pub fn cost(&self, now: Duration, rate: f64) -> f64 {
+        let (usual, best) = self.latency.unwrap_or((FIRST_GUESS, FIRST_GUESS));
+        let trouble = (usual - best + self.misses * MISS_COST) * self.memory(now);
+        let suspicion = if self.is_suspect() { SUSPECT_COST } else { 0.0 };
+        best + trouble + 2.0 * self.owed as f64 / rate + suspicion
+    }
+
+    /// Its quickest answer, which is about a round trip.
+    pub fn round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.latency.map_or(0.3, |(_, best)| best))
+    }
+
+    pub fn is_available(&self, now: Duration) -> bool {
+        now >= self.resting_until && self.open < super::message::OPEN_REQUESTS
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.next_chance.is_some()
+    }
+
+    /// Whether it is a suspect that should be tried now. It then waits for the chance after.
+    pub fn take_chance(&mut self, now: Duration) -> bool {
+        let due = self.next_chance.is_some_and(|at| now >= at) && self.is_available(now);
+        if due {
+            self.next_chance = Some(now + self.probation());
+        }
+        due
+    }
+
+    /// It gave a good answer after `took`, in which it lacked the share `misses`.
+    pub fn answered(&mut self, now: Duration, took: Duration, misses: f64, in_time: bool) {
+        let (took, memory) = (took.as_secs_f64(), self.memory(now));
+        let (usual, best) = self.latency.unwrap_or((took, took));
+        let usual = best + (usual - best) * memory;
+        self.latency = Some((0.7 * usual + 0.3 * took, best.min(took)));
+        self.misses = 0.7 * self.misses * memory + 0.3 * misses;
+        self.measured = now;
+        if in_time {
+            self.next_chance = None;
+        }
+    }
+
+    /// It declined, which is honest, but makes it as poor a choice as one that lacks the chunks.
+    pub fn was_busy(&mut self, now: Duration) {
+        self.misses = 0.5 * self.misses * self.memory(now) + 0.5;
+        self.measured = now;
+        self.resting_until = now + REST;
+    }
+
+    /// It lied, or was late.
+    pub fn failed(&mut self, now: Duration) {
+        if !self.is_suspect() {
+            let pardons = now.saturating_sub(self.struck).as_secs() / PARDON.as_secs();
+            self.strikes = u64::from(self.strikes).saturating_sub(pardons).min(4) as u32 + 1;
+            self.struck = now;
+            self.next_chance = Some(now + self.probation());
+        }
+    }
+
+    fn probation(&self) -> Duration {
+        Duration::from_secs(1 << self.strikes)
+    }
+
+    fn memory(&self, now: Duration) -> f64 {
+        HALF_LIFE / (HALF_LIFE + now.saturating_sub(self.measured).as_secs_f64())
+    }
+}

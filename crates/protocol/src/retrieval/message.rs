@@ -1,0 +1,157 @@
+//! What travels on the Bulk channel.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{
+    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Signature, Slot, Thresholds,
+    chunk_size,
+};
+
+/// The most that one request may ask for, unless a single chunk or block is larger.
+pub const ANSWER_BYTES: usize = 512 << 10;
+/// The most slots that one request may name.
+pub const REQUEST_SLOTS: usize = 1024;
+/// The most bytes of an answer that travel in one message.
+pub const PART_BYTES: usize = 512 << 10;
+/// How many of a validator's requests one peer takes on at a time.
+pub(super) const OPEN_REQUESTS: usize = 16;
+
+/// One message as it goes on the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Envelope {
+    /// What it says.
+    pub message: Message,
+}
+
+impl From<Message> for Envelope {
+    fn from(message: Message) -> Self {
+        Self { message }
+    }
+}
+
+/// All that one validator's retrieval says to another's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks for something that the peer stores.
+    Request(Request),
+    /// The next piece of an encoded [`Answer`].
+    Part(Part),
+    /// The peer could not answer this request in time, and will not.
+    Busy(RequestId),
+    /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
+    WantAck {
+        /// The length of the prefix.
+        slots: Slot,
+        /// Acks on prefixes shorter than this are no longer wanted.
+        oldest: Slot,
+    },
+    /// The sender's checkpoint ack.
+    Ack(Checkpoint, Signature),
+}
+
+/// Names a request among those of its sender.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// A question, with the terms on which the answer is wanted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// What the parts of the answer will carry.
+    pub id: RequestId,
+    /// What is wanted.
+    pub question: Question,
+    /// The answer should come no faster than this.
+    pub bytes_per_s: u32,
+    /// If the answer would be held up for longer, the asker prefers to hear [`Message::Busy`].
+    pub patience_ms: u32,
+}
+
+/// What a validator can be asked for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Its own chunk of the batch at each of these slots.
+    Chunks {
+        /// The slots, rising.
+        slots: Vec<Slot>,
+        /// The [`weight`] of those chunks together. The answer is no heavier.
+        bytes: u32,
+    },
+    /// Blocks from `last` back towards `first`, as many as fit one answer.
+    Blocks {
+        /// The oldest that is wanted.
+        first: BlockNumber,
+        /// The newest, with which the answer begins.
+        last: BlockNumber,
+    },
+    /// The hash of a block.
+    BlockHash(BlockNumber),
+    /// A slot's leaf, with its path in the tree of a prefix.
+    Leaf {
+        /// The slot.
+        slot: Slot,
+        /// The length of the prefix.
+        slots: Slot,
+    },
+}
+
+impl Question {
+    /// About how long the answer is.
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Chunks { bytes, .. } => *bytes as usize,
+            Self::Blocks { first, last } => {
+                let blocks = last.next().minus(first.0).0;
+                blocks.saturating_mul(4096).min(ANSWER_BYTES as u64) as usize
+            }
+            Self::BlockHash(_) => 64,
+            Self::Leaf { .. } => 2200,
+        }
+    }
+}
+
+/// A piece of an encoded [`Answer`]. Answers are cut up so that both ends can pace them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// The request that is answered.
+    pub id: RequestId,
+    /// How many bytes came before.
+    pub offset: u32,
+    /// Whether the answer ends here.
+    pub last: bool,
+    /// The piece.
+    pub bytes: Bytes,
+}
+
+/// What a peer claims to store. None of it is believed before it is checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// One holding for each slot that was named.
+    Holdings(Vec<Holding>),
+    /// Consecutive blocks, newest first.
+    Blocks(Vec<FullBlock>),
+    /// The hash of the block.
+    BlockHash(Digest),
+    /// The leaf and its path.
+    Leaf(Leaf, Vec<Digest>),
+    /// It does not have that.
+    Nothing,
+}
+
+/// What a validator has of one batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    /// Nothing.
+    Missing,
+    /// Its own chunk.
+    Chunk(Chunk),
+    /// All its bytes.
+    Whole(Bytes),
+    /// No chunk any more, only its verdict that the batch is invalid.
+    Invalid,
+}
+
+/// An upper bound on the encoded size of a [`Holding`] with one chunk of this batch.
+pub fn weight(thresholds: Thresholds, header: &Header) -> usize {
+    let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
+    chunk_size(thresholds, header.length) + path + 8
+}

@@ -1,0 +1,127 @@
+//! What goes into retrieval, and what it asks of the world.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidelog_core::{
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, FullBlock, Header, Slot, ValidatorId,
+};
+
+use super::{Answer, Entry, Envelope, Gathered, Holding, Message, Question};
+
+/// Something that happened.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A peer sent a message.
+    Message {
+        /// The authenticated sender.
+        from: ValidatorId,
+        /// What it sent.
+        envelope: Envelope,
+    },
+    /// A new connection to this peer is up, and what was under way on the old one is lost.
+    Connected(ValidatorId),
+    /// A block is decided and on the [`Shelf`]. There may be a gap before it.
+    Block(Arc<FullBlock>),
+    /// Somebody waits for an [`Event::Certified`] that covers this slot.
+    Certify(Slot),
+    /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
+    Prove(Slot),
+    /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.
+    Recall(Slot),
+    /// A [`Task`] is finished.
+    Done(Outcome),
+}
+
+/// What one step asks of the world.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// Messages to send at once.
+    pub sends: Vec<(ValidatorId, Envelope)>,
+    /// Slow work, to be done on any thread and in any order.
+    pub tasks: Vec<Task>,
+    /// News for readers.
+    pub events: Vec<Event>,
+}
+
+impl Step {
+    pub(super) fn send(&mut self, to: ValidatorId, message: Message) {
+        self.sends.push((to, message.into()));
+    }
+}
+
+/// Work that waits for a disk or hashes much. Each comes back as the [`Outcome`] of its name.
+#[derive(Clone, Debug)]
+pub enum Task {
+    /// Find the answer to a peer's question. Each peer has one of these at a time.
+    Serve(ValidatorId, Question),
+    /// Find what this validator itself has of these batches.
+    LookUp(Vec<(Slot, Header)>),
+    /// Call [`Gathered::judge`] on each.
+    Judge(Vec<Gathered>),
+    /// Add these to the end of the whole log, durably. There is one of these at a time.
+    Append(Vec<Entry>),
+    /// These were rebuilt for slots already in the whole log. Write those that are damaged there.
+    Repair(Vec<Entry>),
+    /// Store these blocks, durably.
+    Backfill(Vec<Arc<FullBlock>>),
+}
+
+/// The result of a [`Task`].
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// The answer for this peer.
+    Served(ValidatorId, Answer),
+    /// What this validator has at each slot.
+    LookedUp(Vec<(Slot, Holding)>),
+    /// The entry for each slot, or `None` if what was gathered proved nothing.
+    Judged(Vec<(Slot, Option<Entry>)>),
+    /// How many slots of the whole log are durable now. If that has not moved, the write failed.
+    Appended(Slot),
+    /// The repair of these slots was tried.
+    Repaired(Vec<Slot>),
+    /// Whether the blocks are stored.
+    Backfilled(bool),
+}
+
+/// News for readers and for the stores.
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// These are the next slots of the retrieved prefix, and they are durable.
+    Retrieved(Vec<Entry>),
+    /// These slots were rebuilt after an [`Input::Recall`] or because of damage.
+    Recalled(Vec<Entry>),
+    /// The longest checkpoint so far that has f + 1 acks and lies within the retrieved prefix.
+    Certified(Certified),
+    /// A peer has shown the leaf of a slot that no [`Event::Certified`] covers yet.
+    Proved(CheckpointProof),
+    /// A checkpoint with q signers covers this many slots, which releases their chunks (rule C4).
+    Released(Slot),
+}
+
+/// A checkpoint with f + 1 verified acks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certified {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The acks.
+    pub acks: Vec<Ack>,
+}
+
+/// The quick reads that retrieval makes of the local disk. What is damaged reads as absent.
+pub trait Shelf {
+    /// A block by its number.
+    fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>>;
+
+    /// The block that gave out `slot`.
+    fn block_of(&self, slot: Slot) -> Option<Arc<FullBlock>>;
+
+    /// The oldest run of blocks that is missing before the newest.
+    fn first_gap(&self) -> Option<Range<BlockNumber>>;
+
+    /// The oldest run of retrieved slots that is known to be damaged.
+    fn first_damaged(&self) -> Option<Range<Slot>>;
+
+    /// The root of the tree over the first `slots` slots.
+    fn root(&self, slots: Slot) -> Option<Digest>;
+}

@@ -1,0 +1,120 @@
+//! One slot on its way from a header to an entry.
+
+use std::mem;
+use std::time::Duration;
+
+use tidelog_core::{Chunk, Header, Thresholds, ValidatorId, ValidatorSet, VerifiedChunk};
+
+use super::Entry;
+use super::calls::PATIENCE;
+use super::judge::Material;
+
+/// The first pause after everybody has been asked in vain. It doubles up to 32 times this.
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) struct Want {
+    pub header: Header,
+    pub stage: Stage,
+}
+
+pub(super) enum Stage {
+    Gathering(Box<Search>),
+    Gathered(Material),
+    /// With a [`Task`](super::Task) that judges or writes it.
+    Away,
+    Judged(Box<Entry>),
+}
+
+impl Stage {
+    pub fn search(&mut self) -> Option<&mut Search> {
+        match self {
+            Self::Gathering(search) => Some(search),
+            _ => None,
+        }
+    }
+}
+
+/// The search for k chunks. It goes in rounds, in each of which a peer is asked at most once.
+#[derive(Default)]
+pub(super) struct Search {
+    chunks: Vec<VerifiedChunk>,
+    /// Whose chunks those are.
+    held: ValidatorSet,
+    /// Who has been asked in this round.
+    tried: ValidatorSet,
+    /// Who has not answered yet, and those of them that are counted on.
+    open: ValidatorSet,
+    awaited: ValidatorSet,
+    round: u32,
+    /// Whether somebody was busy in this round, and in how many earlier ones.
+    met_busy: bool,
+    busy_rounds: u32,
+}
+
+impl Search {
+    /// How many more peers should be asked.
+    pub fn shortfall(&self, thresholds: Thresholds) -> usize {
+        thresholds.k.saturating_sub(self.chunks.len() + self.awaited.len())
+    }
+
+    pub fn may_ask(&self, peer: ValidatorId) -> bool {
+        !self.held.contains(peer) && !self.tried.contains(peer) && !self.open.contains(peer)
+    }
+
+    /// Whether any peer has been asked.
+    pub fn is_under_way(&self) -> bool {
+        self.round > 0 || !self.tried.is_empty()
+    }
+
+    /// It grows until even the slowest holder takes the request, for when that one is needed.
+    pub fn patience(&self) -> Duration {
+        PATIENCE * (1 << self.busy_rounds.min(9))
+    }
+
+    pub fn asked(&mut self, peer: ValidatorId, counted_on: bool) {
+        self.tried.insert(peer);
+        self.open.insert(peer);
+        if counted_on {
+            self.awaited.insert(peer);
+        }
+    }
+
+    pub fn late(&mut self, peer: ValidatorId) {
+        self.awaited.remove(peer);
+    }
+
+    pub fn ended(&mut self, peer: ValidatorId, busy: bool) {
+        self.awaited.remove(peer);
+        self.open.remove(peer);
+        self.met_busy |= busy;
+    }
+
+    /// Makes everybody worth asking again, and says how long to wait before doing so.
+    pub fn next_round(&mut self) -> Duration {
+        let pause = PAUSE * (1 << self.round.min(5));
+        self.tried = ValidatorSet::default();
+        self.round = self.round.saturating_add(1);
+        self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
+        pause
+    }
+
+    /// Keeps `chunk` if it is `holder`'s chunk of the batch, and says whether it is.
+    pub fn add(
+        &mut self,
+        thresholds: Thresholds,
+        header: &Header,
+        holder: ValidatorId,
+        chunk: Chunk,
+    ) -> bool {
+        let Some(chunk) = chunk.verify(thresholds, header, holder) else { return false };
+        if self.held.insert(holder) {
+            self.chunks.push(chunk);
+        }
+        true
+    }
+
+    /// The chunks, once there are k.
+    pub fn complete(&mut self, thresholds: Thresholds) -> Option<Material> {
+        (self.chunks.len() >= thresholds.k).then(|| Material::Chunks(mem::take(&mut self.chunks)))
+    }
+}
