@@ -67,6 +67,27 @@ pub enum Metric {
 }
 
 impl Metric {
+    /// Every one of them.
+    pub const ALL: [Self; 17] = [
+        Self::SavedTxPerS,
+        Self::SavedP50Ms,
+        Self::SavedP99Ms,
+        Self::SavedMaxMs,
+        Self::WorstNodeP99Ms,
+        Self::RepeatedShare,
+        Self::LongestStallMs,
+        Self::CurrentReadsAnswered,
+        Self::ReadableP99Ms,
+        Self::ReadMbps,
+        Self::ReadLinkShare,
+        Self::LagSeconds,
+        Self::RssMb,
+        Self::ChunkStoreMb,
+        Self::DiskMb,
+        Self::CpuCores,
+        Self::InvalidBatchesPerS,
+    ];
+
     /// Whether it is measured for each node, rather than over the clients.
     pub fn is_per_node(self) -> bool {
         !matches!(

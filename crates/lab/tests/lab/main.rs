@@ -1,5 +1,10 @@
 //! The lab's tests, as one program.
 
 mod links;
+mod made_up;
+mod metrics;
+mod promises;
+mod report;
 mod scenarios;
+mod traffic;
 mod wire;

@@ -1,0 +1,99 @@
+//! A reader that follows one node's log from its start.
+//!
+//! Like the audit, it reads raw. A verifying reader would throw away a wrong answer and ask again,
+//! and a wrong answer from an honest node is just what the lab is looking for.
+
+use std::time::Duration;
+
+use tidelog_client::{Client, Read, SlotContent};
+use tidelog_core::Slot;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::Scene;
+use super::tally::second;
+use crate::record::{Reading, STRETCH_SLOTS, grown};
+use crate::scenario::Node;
+
+/// How long a follower of an honest node may go on once the nodes have caught up.
+const GRACE: Duration = Duration::from_secs(30);
+
+/// Follows `node` until `end` says where the log ends, and the follower has got there.
+pub async fn follow(
+    scene: &Scene,
+    node: Node,
+    client: Client,
+    mut end: watch::Receiver<Option<Slot>>,
+) -> Reading {
+    let mut follower = Follower {
+        scene,
+        reading: Reading { node, ..Reading::default() },
+        met: Vec::new(),
+        met_again: Vec::new(),
+    };
+    let (next, mut reached) = watch::channel(Slot(0));
+    let finished = async {
+        let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
+        if let Some(end) = end.filter(|_| !scene.stage.scenario.liars.contains(&node)) {
+            // If it does not get there, the report says how much was covered.
+            let _ = timeout(GRACE, reached.wait_for(|next| *next >= end)).await;
+        }
+    };
+    tokio::select! {
+        () = follower.read(client, next) => {}
+        () = finished => {}
+    }
+    follower.reading
+}
+
+struct Follower<'a> {
+    scene: &'a Scene,
+    reading: Reading,
+    /// For each client, a bit for each of its transactions.
+    met: Vec<Vec<u64>>,
+    met_again: Vec<Vec<u64>>,
+}
+
+impl Follower<'_> {
+    async fn read(&mut self, client: Client, next: watch::Sender<Slot>) {
+        let mut reader = client.read(Read { follow: true, verify: false, ..Read::default() });
+        while let Some(page) = reader.next().await {
+            let page = match page {
+                Ok(page) => page,
+                Err(error) => return self.scene.reader_failed(self.reading.node, &error),
+            };
+            for content in page.slots {
+                let due = next.send_replace(content.slot.next());
+                if content.slot != due {
+                    self.reading.disorder = Some((due, content.slot));
+                    return;
+                }
+                self.take(&content);
+            }
+        }
+    }
+
+    fn take(&mut self, content: &SlotContent) {
+        let SlotContent { slot, header, valid, transactions, .. } = content;
+        let stretch = self.reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
+        stretch.add(*slot, header, *valid, transactions);
+
+        let (traffic, now_ms) = (&self.scene.traffic, self.scene.now_ms());
+        for label in transactions.iter().filter_map(|bytes| traffic.recognise(bytes)) {
+            let (client, second) = (label.client as usize, second(label.due_ms));
+            if set(grown(&mut self.met, client), label.number) {
+                grown(&mut self.reading.readable, second)
+                    .record(now_ms.saturating_sub(label.due_ms));
+            } else if set(grown(&mut self.met_again, client), label.number) {
+                let load = traffic.sources()[client].load;
+                *grown(grown(&mut self.reading.repeated, load), second) += 1;
+            }
+        }
+    }
+}
+
+/// Sets one of `bits`, and says whether it was clear.
+fn set(bits: &mut Vec<u64>, number: u32) -> bool {
+    let (word, bit) = (grown(bits, (number / u64::BITS) as usize), 1 << (number % u64::BITS));
+    std::mem::replace(word, *word | bit) & bit == 0
+}

@@ -1,0 +1,117 @@
+//! One open-loop client.
+//!
+//! The times at which its transactions are due are fixed beforehand, and nothing that the cluster
+//! does can move them. When the library's pipeline is full the client falls behind, and the wait
+//! counts towards each transaction's latency. Those it never got to send count as never saved.
+
+use std::collections::VecDeque;
+use std::iter::Peekable;
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use tidelog_client::{Error, Saves, Sender};
+use tokio::time::timeout_at;
+
+use super::Scene;
+use super::traffic::{Arrival, Source};
+
+/// A busy client hands over its transactions this often, as a gateway would.
+const GATHER_MS: u32 = 4;
+
+/// The most that a client which has fallen behind makes at once.
+const MAX_GATHERED_BYTES: usize = 1 << 20;
+
+/// When each unsaved transaction was due. The library's pipeline bounds how many there are.
+#[derive(Default)]
+struct Unsaved {
+    first: u64,
+    due_ms: VecDeque<Option<u32>>,
+}
+
+impl Unsaved {
+    fn take(&mut self, numbers: Range<u64>) -> Vec<u32> {
+        let take =
+            |number: u64| self.due_ms.get_mut(number.checked_sub(self.first)? as usize)?.take();
+        let taken = numbers.filter_map(take).collect();
+        while self.due_ms.pop_front_if(|due| due.is_none()).is_some() {
+            self.first += 1;
+        }
+        taken
+    }
+}
+
+struct Gateway<'a> {
+    scene: &'a Scene,
+    group: usize,
+    unsaved: Mutex<Unsaved>,
+}
+
+/// Sends all that `source` has to send, and returns when it is saved or settling is over.
+pub async fn submit(scene: &Scene, source: Source) {
+    let load = &scene.stage.scenario.loads[source.load];
+    let group = scene.tally.lock().group(&source, load.failover);
+    let gateway = Gateway { scene, group, unsaved: Mutex::default() };
+    let mut arrivals = source.arrivals(&scene.stage.scenario).peekable();
+    let work = async {
+        let (sender, saves) = scene.client(source.node, load.failover, load.remote)?.pipeline();
+        // A sender only learns that the pipeline stopped; the other end knows why.
+        let (sent, saved) =
+            tokio::join!(gateway.send(sender, &mut arrivals), gateway.receive(saves));
+        saved.and(sent)
+    };
+    let outcome = timeout_at(scene.deadline(), work).await;
+    if let Ok(Err(error)) = outcome {
+        scene.fail(format!("a client of \"{}\" at node {}: {error}", load.name, source.node));
+    }
+    let mut tally = scene.tally.lock();
+    arrivals.for_each(|arrival| tally.due(group, &arrival));
+}
+
+impl Gateway<'_> {
+    async fn send(
+        &self,
+        mut sender: Sender,
+        arrivals: &mut Peekable<impl Iterator<Item = Arrival>>,
+    ) -> Result<(), Error> {
+        let scene = self.scene;
+        let mut rested_ms = 0;
+        while let Some(next) = arrivals.peek() {
+            let wake_ms = next.label.due_ms.max(rested_ms);
+            let slept = wake_ms >= scene.now_ms();
+            scene.sleep_until(wake_ms).await;
+            let now_ms = scene.now_ms();
+
+            let (mut gathered, mut bytes) = (Vec::new(), 0);
+            while bytes < MAX_GATHERED_BYTES
+                && let Some(arrival) = arrivals.next_if(|next| next.label.due_ms <= now_ms)
+            {
+                bytes += arrival.bytes;
+                gathered.push(arrival);
+            }
+            rested_ms = if bytes < MAX_GATHERED_BYTES { now_ms + GATHER_MS } else { 0 };
+            {
+                let mut tally = scene.tally.lock();
+                gathered.iter().for_each(|arrival| tally.due(self.group, arrival));
+                if slept {
+                    tally.overslept(now_ms, now_ms.saturating_sub(wake_ms));
+                }
+            }
+            let due_ms = gathered.iter().map(|arrival| Some(arrival.label.due_ms));
+            self.unsaved.lock().due_ms.extend(due_ms);
+            sender.send(scene.traffic.make(&gathered)).await?;
+        }
+        Ok(())
+    }
+
+    async fn receive(&self, mut saves: Saves) -> Result<(), Error> {
+        while let Some(saved) = saves.next().await.transpose()? {
+            let due_ms = self.unsaved.lock().take(saved.numbers.clone());
+            let mut tally = self.scene.tally.lock();
+            // Read under the lock, so that the tally's times never run backwards.
+            let now_ms = self.scene.now_ms();
+            tally.saved(self.group, now_ms, due_ms.into_iter());
+            tally.receipt(now_ms, saved.position, saved.transactions());
+        }
+        Ok(())
+    }
+}

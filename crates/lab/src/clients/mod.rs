@@ -1,0 +1,192 @@
+//! The lab's clients and readers. They use the real client library, and know of a validator only
+//! what comes back through its client port.
+//!
+//! A machine runs those whose first node it hosts. A run has three parts:
+//!
+//! 1. **Load.** Clients submit, readers read, and every node is asked for its status each second.
+//! 2. **Settling.** Clients wait for their last receipts, the machines agree where the log ends,
+//!    and the honest nodes get there. All this must happen within the scenario's `settle_seconds`.
+//! 3. **Audit.** Every honest node's log is read again.
+
+mod audit;
+mod follow;
+mod load;
+mod probe;
+mod progress;
+mod tally;
+pub mod traffic;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tidelog_client::{Client, Error, Options};
+use tidelog_core::{Committee, Slot, ValidatorId};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::machines::Rendezvous;
+use crate::record::{STRETCH_SLOTS, Seen};
+use crate::scenario::{Node, ReadMode, Scenario};
+use tally::Tally;
+use traffic::Traffic;
+
+/// How long after the end of settling the last status, or another machine, may still come.
+const LATECOMERS: Duration = Duration::from_secs(2);
+
+/// A running cluster, as one machine's clients find it.
+pub struct Stage {
+    /// What is run.
+    pub scenario: Arc<Scenario>,
+    /// When the load starts.
+    pub start: Instant,
+    /// The validators' keys.
+    pub committee: Arc<Committee>,
+    /// Every validator's client port, reached directly.
+    pub direct: Vec<String>,
+    /// The same, reached over its shaped link.
+    pub remote: Vec<String>,
+    /// The validators on this machine.
+    pub local: Vec<Node>,
+}
+
+/// What all of this machine's clients and readers share.
+struct Scene {
+    stage: Stage,
+    traffic: Traffic,
+    tally: Mutex<Tally>,
+}
+
+/// Plays the clients and readers of this machine from the start of the load to the end of the
+/// audit, meeting the other machines once. Dropping the future stops them all.
+pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
+    let traffic = Traffic::new(&stage.scenario);
+    let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
+    let Stage { scenario, local, .. } = &scene.stage;
+    // Each reader has a connection of its own, so that none waits behind another's bytes.
+    let reader = |node| scene.client(node, false, false).map(|client| (scene.clone(), client));
+
+    let (mut background, mut busy, mut readings) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
+    let (announce_end, log_end) = watch::channel(None);
+    let shown = scene.clone();
+    background.spawn(async move { progress::show(&shown).await });
+    for &node in local {
+        let (scene, client) = reader(node)?;
+        background.spawn(async move { probe::statuses(&scene, node, client).await });
+    }
+    for node in followed(scenario).into_iter().filter(|node| local.contains(node)) {
+        let ((scene, client), end) = (reader(node)?, log_end.clone());
+        readings.spawn(async move { follow::follow(&scene, node, client, end).await });
+    }
+    for (index, entry) in scenario.readers.iter().enumerate() {
+        let ReadMode::Current { reads_per_s } = entry.mode else { continue };
+        for &node in entry.nodes.iter().filter(|node| local.contains(node)) {
+            let (scene, client) = reader(node)?;
+            busy.spawn(async move {
+                probe::current_reads(&scene, node, client, index, reads_per_s).await;
+            });
+        }
+    }
+    for &source in scene.traffic.sources().iter().filter(|source| local.contains(&source.node)) {
+        let scene = scene.clone();
+        busy.spawn(async move { load::submit(&scene, source).await });
+    }
+
+    tokio::time::sleep_until(scene.stage.start + scenario.length).await;
+    progress::say(&scene, "the load is over, and faults end");
+    busy.join_all().await;
+    let own_end = scene.tally.lock().saved_end;
+    let end = Slot(rendezvous.meet(own_end.0, scene.deadline() + LATECOMERS).await);
+    scene.tally.lock().saved_end = end;
+
+    // Whoever is still behind now must refuse, so this tests every node, with or without readers.
+    let mut last_reads = JoinSet::new();
+    for node in scene.honest_here() {
+        let (scene, client) = reader(node)?;
+        last_reads.spawn(async move { probe::current_read(&scene, node, &client).await });
+    }
+    let reached = scene.catch_up(end).await;
+    announce_end.send_replace(Some(end));
+    progress::say(&scene, "auditing the honest nodes' logs");
+    for (node, retrieved) in reached {
+        let (scene, client) = reader(node)?;
+        let whole_stretches = Slot(retrieved.0 - retrieved.0 % STRETCH_SLOTS);
+        let end = if retrieved >= end { end } else { whole_stretches };
+        readings.spawn(async move { audit::audit(&scene, node, client, end).await });
+    }
+    background.shutdown().await;
+    last_reads.join_all().await;
+    let mut readings = readings.join_all().await;
+    readings.sort_by_key(|reading| reading.node);
+    let seen = std::mem::take(&mut scene.tally.lock().seen);
+    Ok(Seen { readings, ..seen })
+}
+
+/// The nodes with a follower. One honest node always has one, so that the whole log is read once.
+fn followed(scenario: &Scenario) -> BTreeSet<Node> {
+    let followers = scenario.readers.iter().filter(|reader| reader.mode == ReadMode::Follow);
+    let mut nodes: BTreeSet<_> = followers.flat_map(|reader| reader.nodes.clone()).collect();
+    if nodes.iter().all(|node| scenario.liars.contains(node)) {
+        let episodes = |node: &Node| {
+            scenario.episodes.iter().filter(|episode| episode.nodes.contains(node)).count()
+        };
+        nodes.extend(scenario.honest().into_iter().min_by_key(episodes));
+    }
+    nodes
+}
+
+impl Scene {
+    fn now_ms(&self) -> u32 {
+        self.stage.start.elapsed().as_millis() as u32
+    }
+
+    async fn sleep_until(&self, ms: u32) {
+        tokio::time::sleep_until(self.stage.start + Duration::from_millis(ms.into())).await;
+    }
+
+    /// The end of settling.
+    fn deadline(&self) -> Instant {
+        self.stage.start + self.stage.scenario.length + self.stage.scenario.settle
+    }
+
+    fn honest_here(&self) -> impl Iterator<Item = Node> {
+        self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
+    }
+
+    fn client(&self, home: Node, failover: bool, remote: bool) -> Result<Client, Error> {
+        let addresses = if remote { &self.stage.remote } else { &self.stage.direct };
+        let options = Options { home: ValidatorId(home), failover, remote, ..Options::default() };
+        Client::new(self.stage.committee.clone(), addresses.clone(), options)
+    }
+
+    fn fail(&self, failure: String) {
+        progress::say(self, &failure);
+        self.tally.lock().seen.failures.push(failure);
+    }
+
+    fn reader_failed(&self, node: Node, error: &Error) {
+        if !self.stage.scenario.liars.contains(&node) {
+            self.fail(format!("the follower of node {node}: {error}"));
+        }
+    }
+
+    /// Waits until the honest nodes here say that they have retrieved up to `end`, or settling is
+    /// over. Returns how far each has got since the load ended.
+    async fn catch_up(&self, end: Slot) -> BTreeMap<Node, Slot> {
+        let load_seconds = self.stage.scenario.length.as_secs() as usize;
+        let retrieved = |node| {
+            let tally = self.tally.lock();
+            let statuses = tally.seen.statuses.get(&node)?.get(load_seconds..)?;
+            Some(statuses.iter().flatten().last()?.retrieved)
+        };
+        while self.honest_here().any(|node| retrieved(node) < Some(end))
+            && Instant::now() < self.deadline() + LATECOMERS
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        self.honest_here().filter_map(|node| Some((node, retrieved(node)?))).collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! Questions that are put to a node again and again: current reads, and its status.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use tidelog_client::{Client, Read, State};
+use tidelog_core::{Position, Slot, ValidatorId};
+use tokio::time::timeout;
+
+use super::Scene;
+use super::traffic::poisson;
+use crate::record::{CurrentRead, Status, grown};
+use crate::scenario::Node;
+
+/// A current read that takes longer counts as not answered.
+const CURRENT_READ_LIMIT: Duration = Duration::from_secs(5);
+
+/// A status that takes longer would be too old for its second.
+const STATUS_LIMIT: Duration = Duration::from_millis(900);
+
+/// Asks `node` for current reads throughout the load, each on time however slow the last one is.
+pub async fn current_reads(scene: &Scene, node: Node, client: Client, reader: usize, per_s: f64) {
+    let scenario = &scene.stage.scenario;
+    let rng = scenario.rng(&format!("reader {reader} at node {node}"));
+    futures::stream::iter(poisson(rng, per_s, 0.0..scenario.length.as_secs_f64()))
+        .then(|ms| scene.sleep_until(ms))
+        .for_each_concurrent(None, |()| current_read(scene, node, &client))
+        .await;
+}
+
+/// Asks `node` for the newest slot that is known to be saved, as a current read.
+pub async fn current_read(scene: &Scene, node: Node, client: &Client) {
+    let saved_end = scene.tally.lock().saved_end;
+    let asked_ms = scene.now_ms();
+    let from = Position { slot: saved_end.minus(1), index: 0 };
+    let read = Read { from, limit: Some(1), current: true, verify: false, ..Read::default() };
+    let served_end = match timeout(CURRENT_READ_LIMIT, client.read(read).next()).await {
+        // A node that has nothing to show for its word is not taken at it.
+        Ok(Some(Ok(page))) if page.current && page.slots.is_empty() => {
+            Some(page.retrieved.min(from.slot))
+        }
+        Ok(Some(Ok(page))) if page.current => Some(page.retrieved),
+        _ => None,
+    };
+    let read = CurrentRead { asked_ms, saved_end, served_end };
+    scene.tally.lock().seen.current_reads.entry(node).or_default().push(read);
+}
+
+/// Asks `node` for its status at the start of every second, for ever.
+pub async fn statuses(scene: &Scene, node: Node, client: Client) {
+    for second in 0.. {
+        scene.sleep_until(second * 1000).await;
+        let answer = timeout(STATUS_LIMIT, client.status(ValidatorId(node))).await;
+        let answer = answer.ok().and_then(Result::ok);
+        // Until it has opened its disk, a node knows nothing of its own progress.
+        let status =
+            answer.filter(|status| status.state() != State::Starting).map(|status| Status {
+                ordered: Slot(status.ordered),
+                retrieved: Slot(status.retrieved),
+                read_kb: status.bytes_read / 1000,
+                invalid_batches: status.invalid_batches,
+            });
+        let mut tally = scene.tally.lock();
+        *grown(tally.seen.statuses.entry(node).or_default(), second as usize) = status;
+    }
+}

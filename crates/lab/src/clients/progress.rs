@@ -1,0 +1,72 @@
+//! Live progress on standard error: one line that is redrawn on a terminal, and plain lines in a log.
+
+use std::io::{IsTerminal, stderr};
+
+use super::Scene;
+use crate::record::{Histogram, Seen};
+use crate::verdict::Window;
+use crate::words::{self, count, figure};
+
+/// In a log, a line is printed this often.
+const SECONDS_A_LINE: usize = 10;
+
+/// On a terminal, rates are means over this many seconds.
+const SECONDS_A_MEAN: usize = 2;
+
+const CLEAR_LINE: &str = "\r\x1b[2K";
+
+/// Prints a line that stays.
+pub fn say(scene: &Scene, news: &str) {
+    let clear = if stderr().is_terminal() { CLEAR_LINE } else { "" };
+    eprintln!("{clear}{:>4} s  {news}", scene.now_ms() / 1000);
+}
+
+/// Shows how this machine's clients and nodes are doing, and the events as they begin, for ever.
+pub async fn show(scene: &Scene) {
+    let terminal = stderr().is_terminal();
+    for second in 0.. {
+        // A little into the second, so that its statuses are in.
+        scene.sleep_until(second as u32 * 1000 + 200).await;
+        let episodes = scene.stage.scenario.episodes.iter();
+        for episode in episodes.filter(|episode| episode.from.as_secs() == second as u64) {
+            let (fault, nodes) = (&episode.fault, words::nodes(&episode.nodes));
+            let until = figure(episode.until.as_secs_f64());
+            say(
+                scene,
+                format!("{} {nodes} until {until} s  {}", fault.name(), fault.detail()).trim(),
+            );
+        }
+        let over = |seconds| {
+            let window = Window { from: second - second.min(seconds), until: second };
+            line(&scene.tally.lock().seen, window)
+        };
+        if terminal && second > 0 {
+            eprint!("{CLEAR_LINE}{second:>4} s  {}", over(SECONDS_A_MEAN));
+        } else if second > 0 && second % SECONDS_A_LINE == 0 {
+            say(scene, &over(SECONDS_A_LINE));
+        }
+    }
+}
+
+fn line(seen: &Seen, window: Window) -> String {
+    let (mut due, mut saved, mut waiting, mut latency) = (0, 0, 0, Histogram::default());
+    for group in &seen.groups {
+        due += window.total(&group.due);
+        saved += window.total(&group.saved);
+        waiting += group.due.iter().sum::<u64>() - group.saved.iter().sum::<u64>();
+        window.of(&group.latency).iter().for_each(|second| latency.merge(second));
+    }
+    let newest = || seen.statuses.values().filter_map(|statuses| statuses.iter().flatten().last());
+    let ordered = newest().map(|status| status.ordered.0).max().unwrap_or(0);
+    let retrieved = newest().map(|status| status.retrieved.0).min().unwrap_or(0);
+    let median = latency.quantile(0.5, latency.count());
+    format!(
+        "saved {} of {} tx/s{}, {} waiting, slots {}/{}",
+        figure(window.per_second(saved)),
+        figure(window.per_second(due)),
+        median.map(|ms| format!(" in {} ms", figure(ms))).unwrap_or_default(),
+        count(waiting),
+        count(retrieved),
+        count(ordered)
+    )
+}

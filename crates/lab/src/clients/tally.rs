@@ -1,0 +1,101 @@
+//! What this machine's clients have seen so far.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tidelog_core::{Position, Slot};
+
+use super::traffic::{Arrival, Source, TRACEABLE_BYTES};
+use crate::record::{Group, STRETCH_SLOTS, Seen, Sum, grown};
+
+/// The record in the making, and what only the audit needs.
+#[derive(Default)]
+pub struct Tally {
+    /// The record.
+    pub seen: Seen,
+    /// The slot after the highest that was saved.
+    pub saved_end: Slot,
+    /// The indices that receipts name in each slot: at most eight bytes a transaction.
+    positions: BTreeMap<Slot, Vec<Range<u32>>>,
+    /// Very short transactions are often equal, and equal ones may rightly share a position.
+    short: BTreeMap<Position, Sum>,
+}
+
+impl Tally {
+    /// The place in the record of the group to which `source` belongs.
+    pub fn group(&mut self, source: &Source, failover: bool) -> usize {
+        let Source { load, node, .. } = *source;
+        let groups = &mut self.seen.groups;
+        groups.iter().position(|group| (group.load, group.node) == (load, node)).unwrap_or_else(
+            || {
+                groups.push(Group { load, node, failover, ..Group::default() });
+                groups.len() - 1
+            },
+        )
+    }
+
+    /// Counts a transaction of `group` as due.
+    pub fn due(&mut self, group: usize, arrival: &Arrival) {
+        let group = &mut self.seen.groups[group];
+        let second = second(arrival.label.due_ms);
+        *grown(&mut group.due, second) += 1;
+        if arrival.bytes < TRACEABLE_BYTES {
+            *grown(&mut group.untraceable, second) += 1;
+        }
+    }
+
+    /// Notes that a client woke `late_ms` after it meant to.
+    pub fn overslept(&mut self, now_ms: u32, late_ms: u32) {
+        let longest = grown(&mut self.seen.load_late_ms, second(now_ms));
+        *longest = late_ms.max(*longest);
+    }
+
+    /// Counts the transactions of `group` that were due at `due_ms` as saved now.
+    pub fn saved(&mut self, group: usize, now_ms: u32, due_ms: impl Iterator<Item = u32>) {
+        let group = &mut self.seen.groups[group];
+        for due_ms in due_ms {
+            *grown(&mut group.saved, second(now_ms)) += 1;
+            grown(&mut group.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
+        }
+        grown(&mut self.seen.arrivals, group.load).add(now_ms);
+    }
+
+    /// Notes a verified receipt for `transactions`, at consecutive positions from `first`.
+    pub fn receipt(&mut self, now_ms: u32, first: Position, transactions: &[Bytes]) {
+        let slot = first.slot;
+        self.saved_end = self.saved_end.max(slot.next());
+        *grown(&mut self.seen.saved_end, second(now_ms)) = self.saved_end;
+        let total = self.seen.receipts.entry(slot.0 / STRETCH_SLOTS).or_default();
+        let ranges = self.positions.entry(slot).or_default();
+        for (index, transaction) in (first.index..).zip(transactions) {
+            let position = Position { slot, index };
+            let sum = Sum::of(position, transaction);
+            if transaction.len() < TRACEABLE_BYTES && self.short.insert(position, sum) == Some(sum)
+            {
+                continue;
+            }
+            *total += sum;
+            match ranges.last_mut() {
+                Some(range) if range.end == index => range.end += 1,
+                _ => ranges.push(index..index + 1),
+            }
+        }
+    }
+
+    /// The sum of what `batch` holds at the positions that receipts name in `slot`.
+    pub fn at_receipts(&self, slot: Slot, batch: &[Bytes]) -> Sum {
+        let mut sum = Sum::default();
+        for index in self.positions.get(&slot).into_iter().flatten().cloned().flatten() {
+            if let Some(transaction) = batch.get(index as usize) {
+                sum += Sum::of(Position { slot, index }, transaction);
+            }
+        }
+        sum
+    }
+}
+
+/// The second in which `ms` lies.
+pub fn second(ms: u32) -> usize {
+    ms as usize / 1000
+}

@@ -1,0 +1,66 @@
+//! What the lab saw of the processes, the links and the machine, without asking a validator.
+//!
+//! A series holds one value for each second of the run, settling included: element `s` covers the
+//! time from `s` to `s + 1`. Values are whole numbers in coarse units, which keeps records small.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::Node;
+
+/// One machine, and the validators that ran on it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Outside {
+    /// The machine itself.
+    pub machine: Machine,
+    /// Its validators, by index.
+    pub nodes: BTreeMap<Node, Process>,
+    /// What went wrong that no event asked for, such as a validator that exited by itself.
+    /// Any entry fails the run.
+    pub accidents: Vec<String>,
+    /// What a reader of the report should know, such as a repeat that was skipped.
+    pub remarks: Vec<String>,
+}
+
+/// The machine on which a record was made.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Machine {
+    /// The cores that the run was allowed to use.
+    pub cores: u32,
+    /// Its memory.
+    pub memory_mb: u64,
+    /// The file system under the validators' disks, such as `ext4` or `tmpfs`.
+    pub file_system: String,
+    /// How links were shaped, such as `user space` or `kernel`.
+    pub links: String,
+    /// How busy those cores were, with anyone's work.
+    pub busy_percent: Vec<u32>,
+    /// The share of their time that those cores spent idle, waiting for a disk.
+    pub io_wait_percent: Vec<u32>,
+    /// What the lab's own process used, in hundredths of a core.
+    pub lab_cpu_percent: Vec<u32>,
+    /// The longest that a link held bytes beyond their time, because the lab was too busy.
+    pub links_late_ms: Vec<u32>,
+}
+
+/// One validator's process, disk and link.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Process {
+    /// Resident memory; zero while it is not running.
+    pub rss_kb: Vec<u64>,
+    /// Processor time, in hundredths of a core.
+    pub cpu_percent: Vec<u64>,
+    /// The size of its chunk store.
+    pub chunk_store_kb: Vec<u64>,
+    /// The size of all its data, with the archive.
+    pub disk_kb: Vec<u64>,
+    /// What crossed its uplink.
+    pub up_kbps: Vec<u64>,
+    /// What crossed its downlink.
+    pub down_kbps: Vec<u64>,
+    /// What its downlink could carry; `None` without a cap.
+    pub down_cap_kbps: Vec<Option<u64>>,
+    /// For each lie that the scenario asks of it, how often it was told. Zero fails the run.
+    pub lies: BTreeMap<String, u64>,
+}

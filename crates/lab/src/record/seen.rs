@@ -1,0 +1,158 @@
+//! What one machine's clients sent and got back, and what its readers read.
+//!
+//! Times count from the start of the load. Element `s` of a series covers the time from `s` to
+//! `s + 1` seconds, unless its field says otherwise, and a series ends where the rest is zero.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Digest, Position, Slot};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Histogram, Sum};
+use crate::scenario::Node;
+
+/// The log is compared in stretches of this many slots. Stretch `s` starts at slot `s` times this.
+pub const STRETCH_SLOTS: u64 = u64::BITS as u64;
+
+/// The resolution at which the arrival of receipts is kept.
+pub const TICK_MS: u32 = 10;
+
+/// All that came back through the client ports.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Seen {
+    /// The clients, by load and first node.
+    pub groups: Vec<Group>,
+    /// For each load, when receipts arrived.
+    pub arrivals: Vec<Ticks>,
+    /// For each stretch, the transactions that verified receipts place in it.
+    pub receipts: BTreeMap<u64, Sum>,
+    /// For each second in which a receipt arrived, the slot after the highest saved so far.
+    pub saved_end: Vec<Slot>,
+    /// What readers read of the log.
+    pub readings: Vec<Reading>,
+    /// The current reads that each node was asked for.
+    pub current_reads: BTreeMap<Node, Vec<CurrentRead>>,
+    /// What each node said of itself when asked at the start of each second, if it answered.
+    pub statuses: BTreeMap<Node, Vec<Option<Status>>>,
+    /// The longest that a client overslept, because the lab or the machine was too busy.
+    pub load_late_ms: Vec<u32>,
+    /// What the client library gave up on. Any entry fails the run.
+    pub failures: Vec<String>,
+}
+
+/// The clients of one load that connect first to one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Group {
+    /// Their load.
+    pub load: usize,
+    /// That node.
+    pub node: Node,
+    /// Whether they may move to another.
+    pub failover: bool,
+    /// The transactions that were due, whether or not they could be sent.
+    pub due: Vec<u64>,
+    /// Those of them that were too short for a reader to recognise.
+    pub untraceable: Vec<u64>,
+    /// The transactions whose receipt verified.
+    pub saved: Vec<u64>,
+    /// The time from due until saved, by the second in which they were due.
+    pub latency: Vec<Histogram>,
+}
+
+/// A set of ticks of [`TICK_MS`], as the first and last tick of each unbroken run, in order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ticks(pub Vec<(u32, u32)>);
+
+impl Ticks {
+    /// Adds the tick that holds `ms`, which is no earlier than any added before.
+    pub fn add(&mut self, ms: u32) {
+        let tick = ms / TICK_MS;
+        match self.0.last_mut() {
+            Some((_, last)) if tick <= *last + 1 => *last = tick.max(*last),
+            _ => self.0.push((tick, tick)),
+        }
+    }
+}
+
+/// What one reader was served by one node, taken as it came and not verified.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reading {
+    /// The node.
+    pub node: Node,
+    /// Why it was read.
+    pub purpose: Purpose,
+    /// The stretches that were read, by number.
+    pub stretches: BTreeMap<u64, Stretch>,
+    /// The slot that was due and the slot that came instead, if the node ever skipped or repeated.
+    pub disorder: Option<(Slot, Slot)>,
+    /// A stretch of its prefix that the node could not serve.
+    pub unreadable: Option<u64>,
+    /// A follower's time from due until read, by the second in which a transaction was due.
+    pub readable: Vec<Histogram>,
+    /// The transactions that a follower met more than once, by load and the second they were due.
+    pub repeated: Vec<Vec<u64>>,
+}
+
+/// Why a node was read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// To follow its log from the start, while the run went on.
+    #[default]
+    Follow,
+    /// To see what its log holds after all faults are over.
+    Audit,
+}
+
+/// One stretch of the log, as one node served it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// How many of its slots were read, from its first.
+    pub slots: u64,
+    /// A digest of which batch is in which slot.
+    pub order: u64,
+    /// A bit for each slot whose batch is marked invalid.
+    pub invalid: u64,
+    /// All its transactions.
+    pub content: Sum,
+    /// In an audit, those at the positions that this machine's receipts name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at_receipts: Option<Sum>,
+}
+
+impl Stretch {
+    /// Adds the next slot.
+    pub fn add<T: AsRef<[u8]>>(&mut self, slot: Slot, header: &Digest, valid: bool, batch: &[T]) {
+        self.slots += 1;
+        self.order = xxh3_64_with_seed(&header.0, self.order);
+        self.invalid |= u64::from(!valid) << (slot.0 % STRETCH_SLOTS);
+        for (index, transaction) in (0..).zip(batch) {
+            self.content += Sum::of(Position { slot, index }, transaction.as_ref());
+        }
+    }
+}
+
+/// One request for a current read.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CurrentRead {
+    /// When it was made.
+    pub asked_ms: u32,
+    /// The slot after the highest that this machine then knew to be saved.
+    pub saved_end: Slot,
+    /// Where the log that the node served as current ended; `None` without an answer in time.
+    pub served_end: Option<Slot>,
+}
+
+/// What a node says of its progress.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// The slot after the last that it knows to be ordered.
+    pub ordered: Slot,
+    /// The end of its whole-log prefix.
+    pub retrieved: Slot,
+    /// The transaction bytes that it has retrieved since it started, in thousands.
+    pub read_kb: u64,
+    /// The batches that it has marked invalid since it started.
+    pub invalid_batches: u64,
+}

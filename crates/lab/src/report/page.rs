@@ -1,0 +1,177 @@
+//! The report as one HTML page, with no script and no other file.
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::plots::Plot;
+use super::table::{bounds, measured, scope};
+use crate::scenario::Metric;
+use crate::verdict::{Run, Scope, Verdict};
+use crate::words::{count, figure, nodes};
+
+const STYLE: &str = include_str!("page.css");
+
+/// The page for one run.
+pub fn page(run: &Run, verdict: &Verdict, plots: &[Plot]) -> Markup {
+    let outcome = if verdict.passed { "passed" } else { "failed" };
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (verdict.scenario) " " (outcome) " · Tidelog lab" }
+                style { (PreEscaped(STYLE)) }
+            }
+            body {
+                header {
+                    p.kicker { "Tidelog lab" }
+                    h1 { (verdict.scenario) " " span class={ "verdict " (outcome) } { (outcome) } }
+                    p.about { (run.setting().about) }
+                    p { (verdict.conditions) ", seed " (verdict.conditions.seed) }
+                }
+                (headline(verdict))
+                @for accident in &verdict.accidents { p.notice.failed { (accident) } }
+                @for bottleneck in &verdict.bottlenecks {
+                    p.notice { b { "Bottleneck: " } (bottleneck) }
+                }
+                @for remark in &verdict.remarks { p.notice { (remark) } }
+                (promises(verdict))
+                @if !verdict.expect.is_empty() { (expectations(verdict)) }
+                @if !verdict.lies.is_empty() { (lies(verdict)) }
+                h2 { "Over time" }
+                p { "Events are violet. The time after the load, when all must settle, is grey." }
+                @for plot in plots { figure id=(plot.name) { (plot.svg) } }
+                (validators(run))
+                @if !run.setting().marks.is_empty() { (events(run)) }
+            }
+        }
+    }
+}
+
+fn headline(verdict: &Verdict) -> Markup {
+    let stall = verdict.metrics.get(&Metric::LongestStallMs.to_string()).copied();
+    let offered = format!("tx/s saved, of {} offered", figure(verdict.offered_tx_per_s));
+    let figures = [
+        (Some(verdict.saved_tx_per_s), &*offered),
+        (verdict.saved_p50_ms, "ms until saved, median"),
+        (verdict.saved_p99_ms, "ms, 99th percentile"),
+        (stall, "ms, longest stall"),
+    ];
+    html! {
+        section.headline {
+            @for (value, label) in figures { div { strong { (measured(value)) } (label) } }
+        }
+    }
+}
+
+fn mark(held: bool) -> Markup {
+    html! { @if held { td.mark.passed { "✓" } } @else { td.mark.failed { "✗" } } }
+}
+
+fn promises(verdict: &Verdict) -> Markup {
+    html! {
+        h2 { "Promises" }
+        table {
+            @for (name, finding) in verdict.findings.named() {
+                tr {
+                    (mark(finding.held()))
+                    td { code { (name) } }
+                    td {
+                        (finding.covered)
+                        @for breach in &finding.breaches { div.failed { (breach) } }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn expectations(verdict: &Verdict) -> Markup {
+    html! {
+        h2 { "Expectations" }
+        table {
+            @for outcome in &verdict.expect {
+                tr {
+                    (mark(outcome.held))
+                    td { code { (outcome.metric) } }
+                    td.number { b { (measured(outcome.value)) } }
+                    td { (bounds(outcome)) }
+                    td { (scope(outcome)) }
+                }
+            }
+        }
+    }
+}
+
+fn lies(verdict: &Verdict) -> Markup {
+    html! {
+        h2 { "Lies told" }
+        table {
+            @for lie in &verdict.lies {
+                tr {
+                    (mark(lie.times > 0))
+                    td { code { (lie.how) } }
+                    td { "node " (lie.node) }
+                    td.number { (count(lie.times)) " times" }
+                }
+            }
+        }
+    }
+}
+
+fn validators(run: &Run) -> Markup {
+    let columns = [
+        ("clients' p99, ms", Metric::WorstNodeP99Ms),
+        ("reading, Mbps", Metric::ReadMbps),
+        ("lag at the end, s", Metric::LagSeconds),
+        ("cores", Metric::CpuCores),
+        ("memory, MB", Metric::RssMb),
+        ("chunks, MB", Metric::ChunkStoreMb),
+        ("disk, MB", Metric::DiskMb),
+    ];
+    let setting = run.setting();
+    let window = run.whole_load();
+    let mean_mbps = |kbps: &[u64]| window.per_second(window.total(kbps)) / 1e3;
+    html! {
+        details open[setting.nodes <= 16] {
+            summary { "Validators, over the whole load" }
+            table.numbers {
+                tr {
+                    th { "node" } th { "up, Mbps" } th { "down, Mbps" }
+                    @for (name, _) in columns { th { (name) } }
+                }
+                @for node in 0..setting.nodes {
+                    @let scope = Scope { load: None, node: Some(node) };
+                    @let process = run.process(node);
+                    tr {
+                        td { @if !setting.is_honest(node) { "liar " } (node) }
+                        td { (measured(process.map(|process| mean_mbps(&process.up_kbps)))) }
+                        td { (measured(process.map(|process| mean_mbps(&process.down_kbps)))) }
+                        @for (_, metric) in columns {
+                            td { (measured(run.measure(metric, scope, window))) }
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn events(run: &Run) -> Markup {
+    let marks = &run.setting().marks;
+    html! {
+        details open[marks.len() <= 16] {
+            summary { "Events" }
+            table {
+                @for mark in marks {
+                    tr {
+                        td { (mark.from) "–" (mark.until) " s" }
+                        td { code { (mark.kind) } }
+                        td { "nodes " (nodes(&mark.nodes)) }
+                        td { (mark.detail) }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! What is plotted. Every point is a metric over a short window, so plots and table cannot differ.
+
+use maud::{Markup, html};
+
+use super::chart::{
+    AMBER, BLUE, Frame, GREY, Line, RED, TEAL, Timeline, WIDTH, chart, highest, picture, round_step,
+};
+use crate::record::Machine;
+use crate::scenario::{Metric, Node};
+use crate::verdict::{Run, Scope, Window};
+use crate::words::figure;
+
+/// One picture.
+pub struct Plot {
+    /// The stem of its file.
+    pub name: &'static str,
+    pub svg: Markup,
+}
+
+struct Plotter<'a> {
+    run: &'a Run,
+    timeline: Timeline<'a>,
+}
+
+/// Every plot of `run`, in the order of the page.
+pub fn draw(run: &Run) -> Vec<Plot> {
+    let setting = run.setting();
+    let timeline =
+        Timeline { seconds: run.seconds(), load_seconds: setting.seconds, marks: &setting.marks };
+    let plotter = Plotter { run, timeline };
+    let plots = [
+        ("throughput", plotter.throughput()),
+        ("latency", plotter.latency()),
+        ("lag", plotter.spread("Lag of the honest nodes' logs, seconds", Metric::LagSeconds)),
+        ("links", plotter.links()),
+        ("memory", plotter.spread("Memory of an honest node, MB", Metric::RssMb)),
+        ("disk", plotter.disk()),
+        ("cpu", plotter.spread("Processor use of an honest node, cores", Metric::CpuCores)),
+        ("machine", plotter.machine()),
+    ];
+    plots.into_iter().map(|(name, svg)| Plot { name, svg }).collect()
+}
+
+impl Plotter<'_> {
+    fn of_clients(&self, name: &'static str, colour: &'static str, metric: Metric) -> Line {
+        let value = |window| self.run.measure(metric, Scope::default(), window);
+        self.timeline.line(name, colour, WIDTH, value)
+    }
+
+    /// The value below which `share` of the honest nodes lie.
+    fn of_nodes(
+        &self,
+        name: &'static str,
+        colour: &'static str,
+        metric: Metric,
+        share: f64,
+    ) -> Line {
+        let honest = self.run.setting().honest();
+        self.timeline.line(name, colour, WIDTH, |window| {
+            let values = self.run.measure_each(metric, None, &honest, window);
+            let mut values: Vec<_> = values.into_iter().filter_map(|(_, value)| value).collect();
+            values.sort_by(f64::total_cmp);
+            Some(values[(values.len().checked_sub(1)? as f64 * share) as usize])
+        })
+    }
+
+    fn throughput(&self) -> Markup {
+        let offered = |window| Some(self.run.offered_tx_per_s(window));
+        let lines = [
+            self.timeline.line("offered", GREY, WIDTH, offered),
+            self.of_clients("saved", BLUE, Metric::SavedTxPerS),
+        ];
+        chart("Transactions a second", self.timeline, &lines)
+    }
+
+    fn latency(&self) -> Markup {
+        let lines = [
+            self.of_clients("slowest", GREY, Metric::SavedMaxMs),
+            self.of_clients("99th percentile", AMBER, Metric::SavedP99Ms),
+            self.of_clients("median", BLUE, Metric::SavedP50Ms),
+        ];
+        chart("Milliseconds from due until saved, by when due", self.timeline, &lines)
+    }
+
+    fn spread(&self, title: &str, metric: Metric) -> Markup {
+        let lines = [
+            self.of_nodes("highest", AMBER, metric, 1.0),
+            self.of_nodes("median", BLUE, metric, 0.5),
+        ];
+        chart(title, self.timeline, &lines)
+    }
+
+    fn disk(&self) -> Markup {
+        let lines = [
+            self.of_nodes("all data, highest", AMBER, Metric::DiskMb, 1.0),
+            self.of_nodes("all data, median", BLUE, Metric::DiskMb, 0.5),
+            self.of_nodes("chunk store, highest", TEAL, Metric::ChunkStoreMb, 1.0),
+        ];
+        chart("Disk of an honest node, MB", self.timeline, &lines)
+    }
+
+    fn machine(&self) -> Markup {
+        let busiest = |name, colour, percent: fn(&Machine, Window) -> Option<f64>| {
+            self.timeline.line(name, colour, WIDTH, |window| {
+                let machines = self.run.records().iter().map(|record| &record.outside.machine);
+                machines.filter_map(|machine| percent(machine, window)).reduce(f64::max)
+            })
+        };
+        fn peak(series: &[u32]) -> Option<f64> {
+            series.iter().max().map(|&value| value.into())
+        }
+        let lines = [
+            busiest("busy", BLUE, |machine, window| peak(window.of(&machine.busy_percent))),
+            busiest("the lab's part", TEAL, |machine, window| {
+                Some(peak(window.of(&machine.lab_cpu_percent))? / f64::from(machine.cores))
+            }),
+            busiest("waiting for a disk", AMBER, |machine, window| {
+                peak(window.of(&machine.io_wait_percent))
+            }),
+        ];
+        chart("The busiest machine, percent of its cores", self.timeline, &lines)
+    }
+
+    fn link_lines(&self, node: Node, width: f64) -> [Line; 3] {
+        let scope = Scope { load: None, node: Some(node) };
+        let of = |metric| move |window| self.run.measure(metric, scope, window);
+        [
+            self.timeline.line("downlink", GREY, width, |w| self.run.downlink_mbps(node, w)),
+            self.timeline.line("reading", BLUE, width, of(Metric::ReadMbps)),
+            self.timeline.line("lag", RED, width, of(Metric::LagSeconds)),
+        ]
+    }
+
+    /// A small frame for each node, all on the same two scales.
+    fn links(&self) -> Markup {
+        let setting = self.run.setting();
+        let (columns, height) = if setting.nodes <= 32 { (4, 70.0) } else { (8, 40.0) };
+        let pitch = (WIDTH - 16.0) / f64::from(columns);
+        let width = pitch - 12.0;
+        let lines: Vec<_> = (0..setting.nodes).map(|node| self.link_lines(node, width)).collect();
+        // Caps lift when the load ends, and the rush that follows would flatten all before it.
+        let during_load = |line: &Line| Line {
+            points: line.points.iter().copied().filter(|p| p.0 < setting.seconds).collect(),
+            ..*line
+        };
+        let rates: Vec<_> = lines.iter().flat_map(|lines| &lines[..2]).map(during_load).collect();
+        let mbps = round_step(highest(&rates));
+        let lag = round_step(highest(lines.iter().map(|lines| &lines[2])).max(5.0));
+        let panel = |node: Node, [downlink, reading, lagging]: &[Line; 3]| {
+            let frame = Frame {
+                x: 14.0 + pitch * f64::from(node % columns),
+                y: 54.0 + (height + 24.0) * f64::from(node / columns),
+                width,
+                height,
+                seconds: self.timeline.seconds as f64,
+                top: mbps,
+            };
+            let marks = setting.marks.iter().filter(|mark| mark.nodes.contains(&node));
+            html! {
+                text x=(frame.x) y=(frame.y - 5.0) {
+                    "node " (node) @if !setting.is_honest(node) { ", a liar" }
+                }
+                (frame.backdrop(setting.seconds, marks))
+                (frame.rule(0.0)) (frame.draw(downlink)) (frame.draw(reading))
+                (Frame { top: lag, ..frame }.draw(lagging))
+            }
+        };
+        let title = format!(
+            "Each node's link against its reading (0 to {} Mbps) and its lag (0 to {} s)",
+            figure(mbps),
+            figure(lag)
+        );
+        let rows = f64::from(setting.nodes.div_ceil(columns));
+        let body = html! { @for (node, lines) in (0..).zip(&lines) { (panel(node, lines)) } };
+        picture(&title, &lines[0], 42.0 + (height + 24.0) * rows, body)
+    }
+}

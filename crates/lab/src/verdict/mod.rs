@@ -1,0 +1,231 @@
+//! Judging a run from its records alone.
+//!
+//! [`Run`] joins the records of all machines. [`Promises`] holds them against the five promises,
+//! [`Run::measure`] gives any metric over any window, and [`Verdict`] is the whole judgement,
+//! as `report.json` has it. A run passes if every promise and every expectation held, every lie
+//! that the scenario asks for was told, and nothing went wrong that no event asked for.
+
+mod bottleneck;
+mod metrics;
+mod promises;
+mod run;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+pub use metrics::{Scope, Window};
+pub use promises::{Finding, Promises};
+pub use run::Run;
+
+use crate::record::Setting;
+use crate::scenario::{Expect, Metric, Node};
+
+/// The judgement of one run. In JSON, a value that is infinite or was not measured is `null`.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    /// The scenario's name.
+    pub scenario: String,
+    /// Whether everything held.
+    pub passed: bool,
+    /// Which promises held.
+    pub promises: Promises<bool>,
+    /// The expectations, in the order of the file.
+    pub expect: Vec<Outcome>,
+    /// The transactions that were due, a second, over the whole load.
+    pub offered_tx_per_s: f64,
+    /// Those that were saved.
+    pub saved_tx_per_s: f64,
+    /// The median time from due until saved.
+    pub saved_p50_ms: Option<f64>,
+    /// Its 99th percentile.
+    pub saved_p99_ms: Option<f64>,
+    /// Every metric that could be measured, over the whole load and for the worst honest node.
+    pub metrics: BTreeMap<String, f64>,
+    /// What each promise was checked against, and how it was broken.
+    pub findings: Promises<Finding>,
+    /// How often each liar told each of its lies.
+    pub lies: Vec<Told>,
+    /// What went wrong that no event asked for.
+    pub accidents: Vec<String>,
+    /// Signs that the lab or a machine, and not the protocol, set the pace.
+    pub bottlenecks: Vec<String>,
+    /// Where it ran.
+    pub conditions: Conditions,
+    /// What else a reader should know.
+    pub remarks: Vec<String>,
+}
+
+/// One expectation, and what was measured.
+#[derive(Clone, Debug, Serialize)]
+pub struct Outcome {
+    /// What was measured.
+    pub metric: Metric,
+    /// Its value; `None` if there was nothing to measure, which does not hold.
+    pub value: Option<f64>,
+    /// Whether the value is within the bounds.
+    pub held: bool,
+    /// The least that passes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min: Option<f64>,
+    /// The most that passes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max: Option<f64>,
+    /// The start of the window.
+    pub from: usize,
+    /// Its end.
+    pub until: usize,
+    /// The one load that counts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub load: Option<String>,
+    /// The node whose value it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worst_node: Option<Node>,
+}
+
+/// One lie of one liar.
+#[derive(Clone, Debug, Serialize)]
+pub struct Told {
+    /// The liar.
+    pub node: Node,
+    /// The lie.
+    pub how: String,
+    /// How often it was told.
+    pub times: u64,
+}
+
+/// What the figures were measured on.
+#[derive(Clone, Debug, Serialize)]
+pub struct Conditions {
+    /// How many validators ran.
+    pub nodes: u16,
+    /// The length of the load.
+    pub seconds: f64,
+    /// The scenario's seed.
+    pub seed: u64,
+    /// How many machines they ran on.
+    pub machines: usize,
+    /// The cores of all machines together.
+    pub cores: u32,
+    /// Their memory.
+    pub memory_mb: u64,
+    /// The file system under the validators' disks.
+    pub file_system: String,
+    /// How links were shaped.
+    pub links: String,
+}
+
+impl Verdict {
+    /// Judges `run`.
+    pub fn of(run: &Run) -> Self {
+        let setting = run.setting();
+        let whole = run.whole_load();
+        let metrics: BTreeMap<_, _> = Metric::ALL
+            .into_iter()
+            .filter_map(|metric| Some((metric.to_string(), overall(run, metric)?)))
+            .collect();
+        let findings = promises::check(run);
+        let promises = findings.map(Finding::held);
+        let expect: Vec<_> = setting.expects.iter().map(|expect| outcome(run, expect)).collect();
+        let lies = lies(run);
+        let accidents: Vec<_> = run
+            .records()
+            .iter()
+            .flat_map(|record| record.outside.accidents.iter().chain(&record.seen.failures))
+            .cloned()
+            .collect();
+        let remarks: BTreeSet<_> = (run.records().iter())
+            .flat_map(|record| &record.outside.remarks)
+            .chain(&setting.remarks)
+            .cloned()
+            .collect();
+        Self {
+            scenario: setting.name.clone(),
+            passed: promises.named().iter().all(|(_, held)| **held)
+                && expect.iter().all(|outcome| outcome.held)
+                && lies.iter().all(|lie| lie.times > 0)
+                && accidents.is_empty(),
+            promises,
+            expect,
+            offered_tx_per_s: rounded(run.offered_tx_per_s(whole)),
+            saved_tx_per_s: overall(run, Metric::SavedTxPerS).unwrap_or_default(),
+            saved_p50_ms: overall(run, Metric::SavedP50Ms),
+            saved_p99_ms: overall(run, Metric::SavedP99Ms),
+            metrics,
+            findings,
+            lies,
+            accidents,
+            bottlenecks: bottleneck::find(run),
+            conditions: conditions(run, setting),
+            remarks: remarks.into_iter().collect(),
+        }
+    }
+}
+
+/// `metric` over the whole load, at the honest node that does worst by it.
+fn overall(run: &Run, metric: Metric) -> Option<f64> {
+    let values = run.measure_each(metric, None, &run.setting().honest(), run.whole_load());
+    let values = values.into_iter().filter_map(|(_, value)| value);
+    let more_is_better =
+        matches!(metric, Metric::CurrentReadsAnswered | Metric::ReadMbps | Metric::ReadLinkShare);
+    values.reduce(if more_is_better { f64::min } else { f64::max }).map(rounded)
+}
+
+fn outcome(run: &Run, expect: &Expect) -> Outcome {
+    let setting = run.setting();
+    let window = Window::within(expect.from.as_secs_f64(), expect.until.as_secs_f64());
+    let load = setting.loads.iter().position(|name| Some(name) == expect.load.as_ref());
+    let nodes = expect.nodes.clone().unwrap_or_else(|| setting.honest());
+    let mut values = run.measure_each(expect.metric, load, &nodes, window);
+    // A node that the file names must have a value. Otherwise those with no reader or no cap drop
+    // out, and so do groups of clients that had nothing to send.
+    if expect.nodes.is_none() {
+        values.retain(|(_, value)| value.is_some());
+    }
+    let room = |value: Option<f64>| {
+        let Some(value) = value else { return f64::NEG_INFINITY };
+        let above = expect.min.map_or(f64::INFINITY, |min| value - min);
+        above.min(expect.max.map_or(f64::INFINITY, |max| max - value))
+    };
+    let worst = values.into_iter().min_by(|a, b| room(a.1).total_cmp(&room(b.1)));
+    let (worst_node, value) = worst.unwrap_or_default();
+    Outcome {
+        metric: expect.metric,
+        value: value.map(rounded),
+        held: room(value) >= 0.0,
+        min: expect.min,
+        max: expect.max,
+        from: window.from,
+        until: window.until,
+        load: expect.load.clone(),
+        worst_node,
+    }
+}
+
+fn lies(run: &Run) -> Vec<Told> {
+    let of_liar = |node| {
+        let lies = run.process(node).into_iter().flat_map(|process| &process.lies);
+        lies.map(move |(how, &times)| Told { node, how: how.clone(), times })
+    };
+    run.setting().liars.iter().copied().flat_map(of_liar).collect()
+}
+
+fn conditions(run: &Run, setting: &Setting) -> Conditions {
+    let machines = || run.records().iter().map(|record| &record.outside.machine);
+    let distinct = |names: BTreeSet<&str>| Vec::from_iter(names).join(", ");
+    Conditions {
+        nodes: setting.nodes,
+        seconds: setting.seconds,
+        seed: setting.seed,
+        machines: setting.machines,
+        cores: machines().map(|machine| machine.cores).sum(),
+        memory_mb: machines().map(|machine| machine.memory_mb).sum(),
+        file_system: distinct(machines().map(|machine| &*machine.file_system).collect()),
+        links: distinct(machines().map(|machine| &*machine.links).collect()),
+    }
+}
+
+/// To six decimals, which is finer than anything is measured and spares readers the noise.
+fn rounded(value: f64) -> f64 {
+    (value * 1e6).round() / 1e6
+}

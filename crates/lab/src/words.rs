@@ -1,0 +1,37 @@
+//! Numbers and sets, written for people.
+
+use crate::scenario::Node;
+
+/// A whole number with its thousands set apart: `14,980`.
+pub fn count(value: u64) -> String {
+    match value {
+        0..1000 => value.to_string(),
+        _ => format!("{},{:03}", count(value / 1000), value % 1000),
+    }
+}
+
+/// A measurement, whole from 100 on and to three digits below: `14,980`, `4.25`, `0.0001`.
+pub fn figure(value: f64) -> String {
+    if value.is_infinite() {
+        "never".into()
+    } else if value >= 100.0 || value <= 0.0 {
+        count(value.round() as u64)
+    } else {
+        let decimals = (2.0 - value.log10().floor()) as usize;
+        format!("{value:.decimals$}").trim_end_matches('0').trim_end_matches('.').into()
+    }
+}
+
+/// A percentage, rounded down so that `100%` means all.
+pub fn share(part: u64, whole: u64) -> String {
+    format!("{}%", (part * 100).checked_div(whole).unwrap_or(100))
+}
+
+/// A sorted set of nodes as a scenario would write it: `1,5,8..12`.
+pub fn nodes(nodes: &[Node]) -> String {
+    let runs = nodes.chunk_by(|a, b| a + 1 == *b).map(|run| match run {
+        [first, .., last] => format!("{first}..{}", last + 1),
+        _ => run[0].to_string(),
+    });
+    runs.collect::<Vec<_>>().join(",")
+}

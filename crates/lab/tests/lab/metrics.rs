@@ -1,0 +1,128 @@
+//! Metrics and expectations, on records whose answers are known.
+
+use tidelog_lab::record::{Histogram, Purpose, Ticks};
+use tidelog_lab::verdict::Outcome;
+
+use crate::made_up::MadeUp;
+
+/// The outcome of one expectation, after `doctor` has been at the records.
+fn outcome(expect: &str, doctor: impl FnOnce(&mut MadeUp)) -> Outcome {
+    let mut run = MadeUp::with(&format!("[[expect]]\n{}", expect.replace(", ", "\n")));
+    doctor(&mut run);
+    let verdict = run.verdict();
+    assert!(verdict.expect[0].held || !verdict.passed);
+    verdict.expect[0].clone()
+}
+
+fn value(expect: &str, doctor: impl FnOnce(&mut MadeUp)) -> f64 {
+    outcome(&format!("{expect}, min = 0"), doctor).value.unwrap()
+}
+
+#[test]
+fn the_clients_of_all_machines_add_up() {
+    assert_eq!(value("metric = 'saved_tx_per_s', from = 2, until = 7", |_| {}), 40.0);
+    assert_eq!(value("metric = 'saved_p50_ms'", |_| {}), 100.0);
+    assert_eq!(value("metric = 'saved_p99_ms'", |_| {}), 400.0);
+    let worst = outcome("metric = 'worst_node_p99_ms', max = 399", |_| {});
+    assert_eq!((worst.value, worst.worst_node, worst.held), (Some(400.0), Some(1), false));
+}
+
+#[test]
+fn a_transaction_that_was_never_saved_waited_for_ever_in_its_own_window() {
+    let lose_one = |run: &mut MadeUp| run.seen_at(0).groups[0].due[3] += 1;
+    assert_eq!(value("metric = 'saved_max_ms'", lose_one), f64::INFINITY);
+    assert_eq!(value("metric = 'saved_max_ms', from = 4", lose_one), 400.0);
+}
+
+#[test]
+fn a_stall_needs_every_machine_to_be_without_receipts() {
+    let stall = |run: &mut MadeUp| {
+        run.seen_at(0).arrivals = vec![Ticks(vec![(0, 200), (600, 999)])];
+        run.seen_at(1).arrivals = vec![Ticks(vec![(0, 350), (800, 999)])];
+    };
+    assert_eq!(value("metric = 'longest_stall_ms'", stall), 2500.0);
+    assert_eq!(value("metric = 'longest_stall_ms', until = 5", stall), 1500.0);
+}
+
+#[test]
+fn a_node_that_is_cut_off_lags_although_it_knows_of_nothing_new() {
+    let cut_off = |run: &mut MadeUp| {
+        let statuses = run.statuses(3);
+        let at_the_cut = statuses[4];
+        statuses[4..10].fill(at_the_cut);
+    };
+    let lag = outcome("metric = 'lag_seconds', until = 9, max = 3", cut_off);
+    assert_eq!((lag.value, lag.worst_node, lag.held), (Some(5.0), Some(3), false));
+    assert!(outcome("metric = 'lag_seconds', nodes = '0..3', until = 9, max = 0", cut_off).held);
+}
+
+#[test]
+fn reading_is_counted_across_a_restart_and_held_against_the_link() {
+    let restart = |run: &mut MadeUp| {
+        run.statuses(0)[5..].iter_mut().flatten().for_each(|status| status.read_kb -= 4000);
+    };
+    assert_eq!(value("metric = 'read_mbps'", restart), 8.0);
+    assert_eq!(value("metric = 'read_link_share'", restart), 0.8);
+}
+
+#[test]
+fn the_worst_node_is_held_to_the_bound() {
+    let swell = |run: &mut MadeUp| run.process(2).rss_kb[6] = 600_000;
+    let rss = outcome("metric = 'rss_mb', max = 512", swell);
+    assert_eq!((rss.value, rss.worst_node, rss.held), (Some(600.0), Some(2), false));
+    assert!(outcome("metric = 'rss_mb', until = 6, max = 512", swell).held);
+    assert_eq!(value("metric = 'cpu_cores'", swell), 0.25);
+}
+
+#[test]
+fn refusals_and_repeats_are_shares() {
+    let refuse =
+        |run: &mut MadeUp| run.seen_at(1).current_reads.get_mut(&1).unwrap()[0].served_end = None;
+    assert_eq!(value("metric = 'current_reads_answered'", refuse), 0.9);
+    let repeat = |run: &mut MadeUp| run.reading(2, Purpose::Follow).repeated = vec![vec![3, 1]];
+    assert_eq!(value("metric = 'repeated_share'", repeat), 0.01);
+}
+
+#[test]
+fn what_a_follower_never_got_was_never_readable() {
+    let read = |count| {
+        move |run: &mut MadeUp| {
+            let mut second = Histogram::default();
+            (0..count).for_each(|_| second.record(700));
+            run.reading(0, Purpose::Follow).readable = vec![second];
+        }
+    };
+    let expect = "metric = 'readable_p99_ms', nodes = '0', until = 1";
+    assert_eq!(value(expect, read(40)), 700.0);
+    assert_eq!(value(expect, read(39)), f64::INFINITY);
+}
+
+#[test]
+fn an_expectation_with_nothing_to_measure_does_not_hold() {
+    let uncap = |run: &mut MadeUp| run.process(1).down_cap_kbps.fill(None);
+    let share = outcome("metric = 'read_link_share', nodes = '0..2', min = 0.5", uncap);
+    assert_eq!((share.value, share.held), (None, false));
+}
+
+#[test]
+fn a_percentile_is_never_too_low_and_less_than_a_hundredth_too_high() {
+    for ms in (0..32).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 77]) {
+        let mut histogram = Histogram::default();
+        [u32::MAX, ms, 0].into_iter().for_each(|wait| histogram.record(wait));
+        let median = histogram.quantile(0.5, 3).unwrap();
+        assert!((f64::from(ms)..=f64::from(ms) * 1.008).contains(&median), "{ms}: {median}");
+    }
+}
+
+#[test]
+fn a_saturated_machine_is_named_and_fails_nothing() {
+    let mut run = MadeUp::with("");
+    run.records[1].outside.machine.busy_percent = vec![50, 95, 100, 60];
+    let verdict = run.verdict();
+    assert!(verdict.passed);
+    assert_eq!(
+        verdict.bottlenecks,
+        ["the machine's cores were saturated on machine 1: over 90% in 2 of 10 seconds, at worst \
+          100%"]
+    );
+}

@@ -1,0 +1,196 @@
+//! The checker has teeth: for each promise, doctored records that it rejects for that reason.
+
+use tidelog_core::{Digest, Slot};
+use tidelog_lab::record::Purpose;
+use tidelog_lab::verdict::Run;
+
+use crate::made_up::{Batch, MadeUp, true_log};
+
+const NODE_3_LIES: &str = "[[event]]\nat = 1\nnodes = '3'\ndo = 'lie'\nhow = 'withhold'";
+
+fn everyone_serves(log: &[Batch]) -> MadeUp {
+    let mut run = MadeUp::with("");
+    (0..4).for_each(|node| run.serves(node, log));
+    run
+}
+
+/// The true log, and after it a batch for which nobody has a receipt.
+fn log_ending_with(valid: bool, transactions: &[&str]) -> Vec<Batch> {
+    let transactions = transactions.iter().map(ToString::to_string).collect();
+    let mut log = true_log();
+    log.push(Batch { header: Digest::of(b"last"), valid, transactions });
+    log
+}
+
+#[test]
+fn an_honest_record_passes_with_all_of_it_covered() {
+    let verdict = MadeUp::with("").verdict();
+    assert!(verdict.passed);
+    assert_eq!(
+        verdict.findings.named().map(|(_, finding)| finding.covered.as_str()),
+        [
+            "400 receipts, 100% found in the log, 100% after settling",
+            "100% of 200 slots compared between 4 honest nodes",
+            "400 transactions and 0 invalid batches compared",
+            "40 current reads, 40 answered",
+            "400 of 400 saved, all honest nodes caught up within 0 s",
+        ]
+    );
+}
+
+#[test]
+fn a_saved_transaction_that_vanishes_at_every_node_is_missed() {
+    let mut log = true_log();
+    log[70].transactions.pop();
+    assert_eq!(everyone_serves(&log).broken(), ["saved_stays"]);
+}
+
+#[test]
+fn saved_transactions_that_change_places_are_noticed() {
+    let mut log = true_log();
+    log[70].transactions.swap(0, 1);
+    assert_eq!(everyone_serves(&log).broken(), ["saved_stays"]);
+}
+
+#[test]
+fn a_repeat_is_allowed_and_hides_no_changed_transaction() {
+    let mut log = true_log();
+    log[70].transactions.push("payment 69 from 1".into());
+    assert!(everyone_serves(&log).verdict().passed);
+
+    log[71].transactions[1] = "payment 71 from a thief".into();
+    assert_eq!(everyone_serves(&log).broken(), ["saved_stays"]);
+}
+
+#[test]
+fn one_follower_speaks_for_the_receipts_of_all_machines() {
+    let mut log = true_log();
+    log[70].transactions[1] = "payment 70 from a thief".into();
+    let mut run = everyone_serves(&log);
+    run.seen_at(1).readings.clear();
+    run.seen_at(0).readings.retain(|r| (r.node, r.purpose) == (0, Purpose::Follow));
+    assert_eq!(run.broken(), ["saved_stays"]);
+}
+
+#[test]
+fn a_log_that_cannot_be_read_again_has_disappeared() {
+    let mut run = MadeUp::with("");
+    run.reading(2, Purpose::Audit).unreadable = Some(0);
+    assert_eq!(run.broken(), ["saved_stays"]);
+}
+
+#[test]
+fn a_sampled_audit_says_how_little_it_covered() {
+    let mut run = MadeUp::with("");
+    for node in 0..4 {
+        run.reading(node, Purpose::Audit).stretches.retain(|&number, _| number == 0);
+    }
+    assert_eq!(
+        run.verdict().findings.saved_stays.covered,
+        "400 receipts, 100% found in the log, 32% after settling"
+    );
+}
+
+#[test]
+fn nodes_on_different_machines_that_order_different_batches_have_forked() {
+    let mut run = MadeUp::with("");
+    let mut log = true_log();
+    log[130].header = Digest::of(b"another batch");
+    run.serves(1, &log);
+    run.serves(3, &log);
+    assert_eq!(run.broken(), ["prefix"]);
+}
+
+#[test]
+fn a_node_that_skips_a_slot_has_no_prefix() {
+    let mut run = MadeUp::with("");
+    run.reading(0, Purpose::Follow).disorder = Some((Slot(200), Slot(201)));
+    assert_eq!(run.broken(), ["prefix"]);
+}
+
+#[test]
+fn a_shorter_log_is_still_a_prefix() {
+    let mut run = everyone_serves(&log_ending_with(true, &["late"]));
+    run.serves(1, &true_log());
+    assert!(run.verdict().passed);
+}
+
+#[test]
+fn one_batch_with_two_contents_is_noticed() {
+    let mut run = everyone_serves(&log_ending_with(true, &["pay alice"]));
+    run.serves(1, &log_ending_with(true, &["pay bob"]));
+    assert_eq!(run.broken(), ["same_bytes"]);
+}
+
+#[test]
+fn a_batch_that_only_some_call_invalid_is_noticed() {
+    let mut run = everyone_serves(&log_ending_with(false, &[]));
+    run.serves(1, &log_ending_with(true, &[]));
+    assert_eq!(run.broken(), ["same_bytes"]);
+}
+
+#[test]
+fn a_current_read_that_lacks_a_slot_saved_a_moment_before_is_stale() {
+    let mut run = MadeUp::with("");
+    let read = &mut run.seen_at(2).current_reads.get_mut(&2).unwrap()[5];
+    (read.saved_end, read.served_end) = (Slot(112), Some(Slot(111)));
+    assert_eq!(run.broken(), ["no_stale_reads"]);
+}
+
+#[test]
+fn a_current_read_that_lacks_what_another_machine_saved_is_stale() {
+    let mut run = MadeUp::with("");
+    run.seen_at(2).saved_end.clear();
+    let read = &mut run.seen_at(2).current_reads.get_mut(&2).unwrap()[5];
+    (read.saved_end, read.served_end) = (Slot(0), Some(Slot(99)));
+    assert_eq!(run.broken(), ["no_stale_reads"]);
+}
+
+#[test]
+fn a_refused_read_is_not_stale() {
+    let mut run = MadeUp::with("");
+    run.seen_at(2).current_reads.get_mut(&2).unwrap()[5].served_end = None;
+    assert!(run.verdict().passed);
+}
+
+#[test]
+fn one_transaction_that_is_never_saved_is_missed() {
+    let mut run = MadeUp::with("");
+    run.seen_at(1).groups[0].due[3] += 1;
+    assert_eq!(run.broken(), ["all_committed"]);
+}
+
+#[test]
+fn a_node_that_catches_up_only_after_settling_is_too_late() {
+    let mut run = MadeUp::with("");
+    let statuses = run.statuses(2);
+    let caught_up = statuses[10];
+    statuses.truncate(9);
+    statuses.resize(16, None);
+    statuses.push(caught_up);
+    assert_eq!(run.broken(), ["all_committed"]);
+}
+
+#[test]
+fn nothing_is_promised_of_what_a_liar_serves() {
+    let mut run = MadeUp::with(NODE_3_LIES);
+    run.process(3).lies.insert("withhold".into(), 7);
+    run.serves(3, &true_log()[1..]);
+    run.seen_at(3).current_reads.get_mut(&3).unwrap()[5].served_end = Some(Slot(0));
+    assert!(run.verdict().passed);
+}
+
+#[test]
+fn a_lie_that_was_never_told_fails_the_run() {
+    let mut run = MadeUp::with(NODE_3_LIES);
+    run.process(3).lies.insert("withhold".into(), 0);
+    assert!(run.broken().is_empty());
+    assert!(!run.verdict().passed);
+}
+
+#[test]
+fn a_run_is_not_judged_without_all_its_machines() {
+    let [first, _] = MadeUp::with("").records;
+    let refusal = Run::join(vec![first]).unwrap_err().to_string();
+    assert!(refusal.contains("0 records of machine 1"), "{refusal}");
+}
