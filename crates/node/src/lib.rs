@@ -2,6 +2,7 @@
 
 pub mod config;
 pub mod found;
+pub mod port;
 pub mod reading;
 
 pub use config::Config;

@@ -7,6 +7,8 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
+use crate::port::PortConfig;
+
 /// The contents of `node.toml`, not yet checked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +30,9 @@ pub struct NodeFile {
     /// Where data goes that is over those budgets.
     #[serde(default)]
     pub archive: Archive,
+    /// Who may use the client port.
+    #[serde(default)]
+    pub port: PortConfig,
 }
 
 impl NodeFile {
@@ -41,6 +46,7 @@ impl NodeFile {
             dial: BTreeMap::new(),
             limits: Limits::default(),
             archive: Archive::default(),
+            port: PortConfig::default(),
         }
     }
 }

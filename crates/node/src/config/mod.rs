@@ -72,6 +72,7 @@ fn anchor(file: &mut NodeFile, folder: &Path) {
     for path in [&mut file.cluster, &mut file.key, &mut file.data] {
         *path = folder.join(&path);
     }
+    file.port.anchor(folder);
 }
 
 /// The first problem and its remedy.
@@ -93,7 +94,7 @@ fn check_settings(file: &NodeFile) -> Result<(), (String, String)> {
         let remedy = "write it as \"s3://bucket/prefix\", or leave it out for a local folder";
         return Err(("`archive.bucket` is not an S3 address".into(), remedy.into()));
     }
-    Ok(())
+    file.port.check(listen.clients)
 }
 
 fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), FileError> {

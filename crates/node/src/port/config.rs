@@ -1,0 +1,102 @@
+//! The `[port]` table of `node.toml`.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::Digest;
+
+/// TLS and the list of clients. Without them, the port is open to all and must be on loopback.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct PortConfig {
+    /// The port's certificate chain, in PEM.
+    pub certificate: Option<PathBuf>,
+    /// Its private key, in PEM.
+    pub key: Option<PathBuf>,
+    /// Who may use the port. If anybody is listed, nobody else may.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub clients: Vec<ClientEntry>,
+}
+
+/// One `[[port.clients]]` entry. Its limits are for all of that client's connections together.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientEntry {
+    /// For error messages.
+    pub name: String,
+    /// The SHA-256 of its bearer token.
+    pub token_sha256: Option<Digest>,
+    /// The SHA-256 of its TLS certificate in DER.
+    pub certificate_sha256: Option<Digest>,
+    /// What it may do.
+    pub rights: Vec<Right>,
+    /// Whether it is reached without crossing the link to the other validators. If not, the bytes
+    /// of its batch receipts are rationed.
+    #[serde(default)]
+    pub nearby: bool,
+    /// Submissions above this rate are refused.
+    pub submit_bytes_per_s: Option<u64>,
+    /// Reads are slowed to this rate.
+    pub read_bytes_per_s: Option<u64>,
+    /// How many requests and streams it may have open. The default is 256.
+    pub requests: Option<u32>,
+}
+
+/// Something that a client may be allowed to do. Any client may see status and metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Right {
+    /// Submit transactions. A batch receipt also shows it the rest of their batch.
+    Submit,
+    /// Read the log, and get the receipt of any position.
+    Read,
+}
+
+impl PortConfig {
+    /// Makes relative paths start at `folder`.
+    pub(crate) fn anchor(&mut self, folder: &Path) {
+        for path in self.certificate.iter_mut().chain(&mut self.key) {
+            *path = folder.join(&path);
+        }
+    }
+
+    /// The first problem with serving like this at `address`, and its remedy.
+    pub(crate) fn check(&self, address: SocketAddr) -> Result<(), (String, String)> {
+        let wrong = |problem: String, remedy: &str| Err((problem, remedy.to_owned()));
+        let tls = self.certificate.is_some();
+        if tls != self.key.is_some() {
+            let problem = "only one of `port.certificate` and `port.key` is given";
+            return wrong(problem.into(), "give both, or neither");
+        }
+        if !address.ip().is_loopback() && (!tls || self.clients.is_empty()) {
+            return wrong(
+                format!("`listen.clients` is {address}, which others can reach, and is not locked"),
+                "set `port.certificate` and `port.key` and list `[[port.clients]]`, or listen on \
+                 127.0.0.1",
+            );
+        }
+        let mut seen = BTreeSet::new();
+        for client in &self.clients {
+            let about = |what: &str| format!("`port.clients` entry \"{}\" {what}", client.name);
+            let mut proofs = client.token_sha256.iter().chain(&client.certificate_sha256);
+            if proofs.clone().count() != 1 {
+                let remedy = "give it either `token_sha256` or `certificate_sha256`";
+                return wrong(about("needs exactly one way to be recognised"), remedy);
+            }
+            if !proofs.all(|proof| seen.insert(proof)) {
+                return wrong(about("has the credential of an earlier one"), "give it its own");
+            }
+            if client.certificate_sha256.is_some() && !tls {
+                let remedy = "set `port.certificate` and `port.key`";
+                return wrong(about("has a certificate, but the port has no TLS"), remedy);
+            }
+            let requests = client.requests.map(u64::from);
+            if [client.submit_bytes_per_s, client.read_bytes_per_s, requests].contains(&Some(0)) {
+                return wrong(about("has a limit of 0"), "raise it, or take the right away");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! Who is waiting for which transactions.
+//!
+//! A transaction is first *queued* in the orderer under a ticket, then in a batch of the window.
+//! Wherever it is, a second submission of the same bytes waits for the same place.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Instant;
+
+use tidelog_core::{Digest, OrderProof, Slot};
+use tidelog_protocol::{Input, Ticket};
+
+use super::window::{Id, Window};
+use super::{Group, Mailbox, Notice, Place, Settled, size};
+use crate::port::metrics::Metrics;
+use crate::port::rejection::Rejection;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whereabouts {
+    Queued(Ticket),
+    Batch(Digest, Option<Slot>),
+}
+
+/// While it is queued, the place's index counts from the start of the ticket's transactions.
+struct Claim {
+    mailbox: Mailbox,
+    place: Place,
+    since: Instant,
+}
+
+#[derive(Default)]
+struct Queued {
+    ids: Vec<Id>,
+    bytes: usize,
+    claims: Vec<Claim>,
+}
+
+pub struct Register {
+    queued_ids: HashMap<Id, (Ticket, u32)>,
+    queued: HashMap<Ticket, Queued>,
+    window: Window,
+    /// By the root of the batch whose order proof they wait for.
+    claims: HashMap<Digest, Vec<Claim>>,
+    to_prove: Vec<Slot>,
+    metrics: Arc<Metrics>,
+}
+
+impl Register {
+    pub fn new(window: Window, metrics: Arc<Metrics>) -> Self {
+        let (queued_ids, queued, claims, to_prove) = Default::default();
+        Self { queued_ids, queued, window, claims, to_prove, metrics }
+    }
+
+    /// Takes in a group. Returns the submission of what is new in it.
+    pub fn submit(&mut self, ticket: Ticket, group: Group) -> Option<Input> {
+        let Group { mailbox, first, transactions: offered, mut room } = group;
+        let (mut new, mut transactions) = (Queued::default(), Vec::new());
+        let mut runs: Vec<(Whereabouts, Place)> = Vec::new();
+        for (offset, (id, transaction)) in offered.into_iter().enumerate() {
+            let bytes = size(&transaction);
+            let (at, index) = self.find(&id).unwrap_or_else(|| {
+                let index = new.ids.len() as u32;
+                self.queued_ids.insert(id, (ticket, index));
+                new.ids.push(id);
+                new.bytes += bytes;
+                transactions.push(transaction);
+                (Whereabouts::Queued(ticket), index)
+            });
+            match runs.last_mut() {
+                Some((last, place)) if *last == at && place.index + place.count == index => {
+                    place.count += 1;
+                    place.bytes += bytes;
+                }
+                _ => {
+                    let first = first.wrapping_add(offset as u64);
+                    runs.push((at, Place { first, count: 1, index, bytes, room: None }));
+                }
+            }
+        }
+        self.metrics.recognised.inc_by((room.num_permits() - transactions.len()) as u64);
+        if !transactions.is_empty() {
+            self.queued.insert(ticket, new);
+        }
+
+        let since = Instant::now();
+        for (at, mut place) in runs {
+            place.room = room.split(place.count as usize);
+            let claim = Claim { mailbox: mailbox.clone(), place, since };
+            match at {
+                Whereabouts::Queued(ticket) => {
+                    self.queued.entry(ticket).or_default().claims.push(claim);
+                }
+                Whereabouts::Batch(root, slot) => {
+                    // If others are waiting already, the proof is on its way.
+                    let unasked = slot.filter(|_| !self.claims.contains_key(&root));
+                    self.to_prove.extend(unasked);
+                    self.await_proof(root, claim);
+                }
+            }
+        }
+        (!transactions.is_empty()).then_some(Input::Submit { ticket, transactions })
+    }
+
+    /// The slots whose order proofs should be asked for now.
+    pub fn take_to_prove(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.to_prove)
+    }
+
+    /// Wants the proofs of all ordered batches that somebody is waiting for once more.
+    pub fn ask_again(&mut self) {
+        self.to_prove.extend(self.claims.keys().filter_map(|root| self.window.slot_of(root)));
+    }
+
+    pub fn refused(&mut self, ticket: Ticket, why: &Rejection) {
+        let Some(queued) = self.dequeue(ticket) else { return };
+        self.metrics.refused.inc_by(queued.ids.len() as u64);
+        for Claim { mailbox, place, .. } in queued.claims {
+            mailbox.post(Notice::Refused(place, why.clone()));
+        }
+    }
+
+    pub fn accepted(&mut self, ticket: Ticket, root: Digest, first_index: u32) {
+        let Some(Queued { ids, bytes, claims }) = self.dequeue(ticket) else { return };
+        self.metrics.accepted.inc_by(ids.len() as u64);
+        self.window.add(root, first_index, ids, bytes);
+        for mut claim in claims {
+            claim.place.index += first_index;
+            self.await_proof(root, claim);
+        }
+    }
+
+    pub fn ordered(&mut self, root: Digest, slot: Slot) {
+        self.window.ordered(root, slot);
+    }
+
+    /// Sends each session one notice for all that it has in the batch.
+    pub fn saved(&mut self, order: Arc<OrderProof>) {
+        let mut sessions = BTreeMap::new();
+        for claim in self.claims.remove(&order.header.root).unwrap_or_default() {
+            let Claim { mailbox, place, since } = claim;
+            self.metrics.save_seconds.observe(since.elapsed().as_secs_f64());
+            sessions.entry(mailbox.id).or_insert((mailbox, Vec::new())).1.push(place);
+        }
+        for (mailbox, places) in sessions.into_values() {
+            mailbox.post(Notice::Settled(Settled { order: order.clone(), places: join(places) }));
+        }
+    }
+
+    fn find(&self, id: &Id) -> Option<(Whereabouts, u32)> {
+        if let Some((ticket, index)) = self.queued_ids.get(id) {
+            return Some((Whereabouts::Queued(*ticket), *index));
+        }
+        let (kept, index) = self.window.find(id)?;
+        Some((Whereabouts::Batch(kept.root, kept.slot), index))
+    }
+
+    fn dequeue(&mut self, ticket: Ticket) -> Option<Queued> {
+        let queued = self.queued.remove(&ticket)?;
+        for id in &queued.ids {
+            self.queued_ids.remove(id);
+        }
+        Some(queued)
+    }
+
+    fn await_proof(&mut self, root: Digest, claim: Claim) {
+        let Place { first, count, .. } = claim.place;
+        claim.mailbox.post(Notice::Accepted { first, count });
+        self.claims.entry(root).or_default().push(claim);
+    }
+}
+
+/// Sorts places by number, and makes one of any that continue each other.
+fn join(mut places: Vec<Place>) -> Vec<Place> {
+    places.sort_by_key(|place| place.first);
+    places.dedup_by(|next, place| {
+        let continues = place.first.checked_add(place.count.into()) == Some(next.first)
+            && place.index + place.count == next.index;
+        if continues {
+            place.count += next.count;
+            place.bytes += next.bytes;
+            if let (Some(room), Some(more)) = (&mut place.room, next.room.take()) {
+                room.merge(more);
+            }
+        }
+        continues
+    });
+    places
+}

@@ -1,0 +1,102 @@
+//! The retry window: where the transactions are that this validator accepted most recently.
+//!
+//! It holds every batch that is not yet ordered, and the newest ones up to [`BYTES`],
+//! [`TRANSACTIONS`] or [`BATCHES`], whichever comes first. The store keeps at least those, so the
+//! window is the same after a restart. Time plays no part: an outage does not use it up.
+
+use std::collections::{HashMap, VecDeque};
+
+use tidelog_core::{Batch, Digest, Slot};
+use tidelog_store::Store;
+
+const BYTES: usize = 64_000_000;
+const TRANSACTIONS: usize = 400_000;
+const BATCHES: usize = 8192;
+
+/// Half of a transaction's id. Nobody can match another's, and a client that makes two of its own
+/// collide only gets a receipt that fails.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Id([u8; 16]);
+
+impl Id {
+    pub fn of(transaction: &[u8]) -> Self {
+        let id = Digest::of(transaction);
+        Self(std::array::from_fn(|at| id.0[at]))
+    }
+}
+
+/// Counts the batches that enter the window. It stands for a root in a seventh of the space.
+type Serial = u32;
+
+pub struct Kept {
+    pub root: Digest,
+    pub slot: Option<Slot>,
+    ids: Vec<Id>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Window {
+    batches: VecDeque<Kept>,
+    oldest: Serial,
+    serials: HashMap<Digest, Serial>,
+    places: HashMap<Id, (Serial, u32)>,
+    bytes: usize,
+}
+
+impl Window {
+    /// The window as the store has it. A batch that cannot be read is left out.
+    pub fn load(store: &Store) -> Self {
+        let mut window = Self::default();
+        for own in store.own_batches() {
+            let Some(batch) = store.own_batch(&own.root).and_then(Batch::parse) else { continue };
+            let ids = batch.transactions().map(Id::of).collect();
+            window.add(own.root, 0, ids, batch.bytes().len());
+            if let Some(slot) = own.slot {
+                window.ordered(own.root, slot);
+            }
+        }
+        window
+    }
+
+    /// The batch that holds a transaction, and its index there.
+    pub fn find(&self, id: &Id) -> Option<(&Kept, u32)> {
+        let (serial, index) = self.places.get(id)?;
+        Some((&self.batches[serial.wrapping_sub(self.oldest) as usize], *index))
+    }
+
+    pub fn slot_of(&self, root: &Digest) -> Option<Slot> {
+        self.batches[self.serials.get(root)?.wrapping_sub(self.oldest) as usize].slot
+    }
+
+    /// Notes transactions of `bytes` in all, from `first_index` on in the batch with `root`.
+    pub fn add(&mut self, root: Digest, first_index: u32, ids: Vec<Id>, bytes: usize) {
+        let serial = *self.serials.entry(root).or_insert_with(|| {
+            self.batches.push_back(Kept { root, slot: None, ids: Vec::new(), bytes: 0 });
+            self.oldest.wrapping_add(self.batches.len() as Serial - 1)
+        });
+        self.places.extend(ids.iter().copied().zip((first_index..).map(|index| (serial, index))));
+        let kept = &mut self.batches[serial.wrapping_sub(self.oldest) as usize];
+        kept.ids.extend(ids);
+        kept.bytes += bytes;
+        self.bytes += bytes;
+    }
+
+    pub fn ordered(&mut self, root: Digest, slot: Slot) {
+        if let Some(serial) = self.serials.get(&root) {
+            self.batches[serial.wrapping_sub(self.oldest) as usize].slot = Some(slot);
+        }
+        while self.bytes > BYTES || self.places.len() > TRANSACTIONS || self.batches.len() > BATCHES
+        {
+            let Some(kept) = self.batches.pop_front_if(|kept| kept.slot.is_some()) else { break };
+            for id in &kept.ids {
+                if self.places.get(id).is_some_and(|(serial, _)| *serial == self.oldest) {
+                    self.places.remove(id);
+                }
+            }
+            self.serials.remove(&kept.root);
+            self.bytes -= kept.bytes;
+            self.oldest = self.oldest.wrapping_add(1);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! `GET /v1/log` and `GET /v1/receipts`.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::request::Parts;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::{Deserialize, Serialize};
+use tidelog_api::ReadRequest;
+use tidelog_core::{Position, Proof, Receipt, Slot};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Failure, admit};
+use crate::port::pager::{self, Pager};
+use crate::port::rejection::Rejection;
+use crate::port::{Right, Shared};
+
+const DEFAULT_LIMIT: u64 = 1000;
+/// An answer is built in memory, so it ends with the page that takes it past any of these.
+const MOST_ENTRIES: u64 = 100_000;
+const MOST_BYTES: usize = 8 << 20;
+const MOST_SLOTS: u64 = 100_000;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Range {
+    /// The first slot. The default is 0.
+    #[param(nullable = false)]
+    from: Option<u64>,
+    /// About how many entries, since batches are not split. The default is 1,000.
+    #[param(nullable = false)]
+    limit: Option<u64>,
+    /// Whether to retrieve all that was saved before this request first, or else answer 503.
+    #[param(nullable = false)]
+    current: Option<bool>,
+}
+
+/// A transaction in the log.
+#[derive(Serialize, ToSchema)]
+struct Entry {
+    /// The slot of its batch.
+    slot: u64,
+    /// Its place in that batch.
+    index: u32,
+    /// Its bytes, in base64.
+    data: String,
+}
+
+/// Whole batches, in order.
+#[derive(Serialize, ToSchema)]
+pub struct Entries {
+    /// Their transactions.
+    entries: Vec<Entry>,
+    /// The next `from`. It equals `retrieved` at the end of this validator's prefix.
+    next: u64,
+    /// The length of that prefix in slots. The log may be longer.
+    retrieved: u64,
+    /// Whether that prefix holds all that was saved before the request.
+    current: bool,
+}
+
+/// Reads a part of the log, on this validator's word.
+#[utoipa::path(
+    get,
+    path = "/v1/log",
+    params(Range),
+    responses((status = 200, description = "That part.", body = Entries), Failure)
+)]
+pub async fn read(
+    State(shared): State<Arc<Shared>>,
+    range: Result<Query<Range>, QueryRejection>,
+    request: Parts,
+) -> Result<Json<Entries>, Rejection> {
+    let pass = admit(&shared, &request)?.may(Right::Read)?;
+    let range = range.map_err(|error| Rejection::Invalid(error.body_text()))?;
+    let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
+    let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
+    let request = ReadRequest { from, limit, current, ..ReadRequest::default() };
+    let mut pager = Pager::open(shared.office()?, pass, &request).await?;
+
+    let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current };
+    let mut bytes = 0;
+    while bytes < MOST_BYTES
+        && answer.next - from < MOST_SLOTS
+        && let Some(page) = pager.next().await?
+    {
+        answer.retrieved = page.retrieved;
+        for content in page.slots {
+            answer.next = content.slot + 1;
+            for (index, transaction) in (0..).zip(content.transactions) {
+                bytes += transaction.len();
+                let data = STANDARD.encode(transaction);
+                answer.entries.push(Entry { slot: content.slot, index, data });
+            }
+        }
+    }
+    Ok(Json(answer))
+}
+
+/// The compact receipt of any position.
+#[utoipa::path(
+    get,
+    path = "/v1/receipts/{slot}/{index}",
+    params(("slot" = u64, Path), ("index" = u32, Path)),
+    responses((status = 200, description = "What `tidelog verify` reads.", body = Object), Failure)
+)]
+pub async fn receipt(
+    State(shared): State<Arc<Shared>>,
+    position: Result<Path<(Slot, u32)>, PathRejection>,
+    request: Parts,
+) -> Result<Json<Receipt>, Rejection> {
+    let pass = admit(&shared, &request)?.may(Right::Read)?;
+    let Path((slot, index)) = position.map_err(|error| Rejection::Invalid(error.body_text()))?;
+    let (transaction, log, path) = pager::receipt(&shared, &pass, Position { slot, index }).await?;
+    Ok(Json(Receipt { slot, index, transaction, proof: Proof::Compact { log, path } }))
+}

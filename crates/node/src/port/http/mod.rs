@@ -1,0 +1,109 @@
+//! The HTTP/JSON routes, and the OpenAPI document that is made from them.
+
+mod log;
+mod transactions;
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::http::request::Parts;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use tidelog_api::Status;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{IntoResponses, OpenApi};
+
+use super::Shared;
+use super::door::Pass;
+use super::rejection::{Problem, Rejection};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tidelog", description = "The HTTP side of a validator's client port."),
+    paths(transactions::submit, log::read, log::receipt, status, livez, readyz, metrics),
+    components(schemas(Problem)),
+    security((), ("token" = [])),
+)]
+struct Document;
+
+/// Stands for every error in the OpenAPI document.
+#[derive(IntoResponses)]
+#[response(
+    status = "default",
+    content_type = "application/problem+json",
+    description = "400 or 413: a bad request. 401 or 403: no access. 404: no such position. \
+        429 or 503: nothing was done, try again after `Retry-After`. 504: the outcome is unknown."
+)]
+#[expect(dead_code, reason = "only its description is used")]
+struct Failure(Problem);
+
+pub fn routes(shared: Arc<Shared>) -> axum::Router {
+    axum::Router::new()
+        .route("/v1/transactions", post(transactions::submit))
+        .route("/v1/log", get(log::read))
+        .route("/v1/receipts/{slot}/{index}", get(log::receipt))
+        .route("/v1/status", get(status))
+        .route("/livez", get(livez))
+        .route("/readyz", get(readyz))
+        .route("/metrics", get(metrics))
+        .route("/openapi.json", get(document))
+        .method_not_allowed_fallback(async || Rejection::Method)
+        .with_state(shared)
+}
+
+pub async fn no_such_route() -> Rejection {
+    Rejection::NotFound("there is no such path; /openapi.json lists them".into())
+}
+
+fn admit(shared: &Shared, request: &Parts) -> Result<Pass, Rejection> {
+    shared.guests.admit(&request.headers, &request.extensions)
+}
+
+async fn document() -> Json<utoipa::openapi::OpenApi> {
+    let mut document = Document::openapi();
+    let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", token);
+    Json(document)
+}
+
+/// How this validator is doing: the `Status` message of the gRPC service.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Its own account.", body = Object), Failure))]
+async fn status(
+    State(shared): State<Arc<Shared>>,
+    request: Parts,
+) -> Result<Json<Status>, Rejection> {
+    admit(&shared, &request)?;
+    Ok(Json((shared.status)()))
+}
+
+/// Whether the process is alive. Needs no credentials.
+#[utoipa::path(get, path = "/livez", responses((status = 200, description = "It is.", body = String)))]
+async fn livez() -> &'static str {
+    "alive\n"
+}
+
+/// Whether this validator is voting and making progress. Needs no credentials.
+#[utoipa::path(get, path = "/readyz", responses((status = 200, description = "It is.", body = String), Failure))]
+async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Rejection> {
+    shared.readiness().map(|()| "ready\n")
+}
+
+/// Metrics for Prometheus.
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    responses(
+        (status = 200, description = "All are named `tidelog_*`.", body = String, content_type = "application/openmetrics-text"),
+        Failure,
+    )
+)]
+async fn metrics(
+    State(shared): State<Arc<Shared>>,
+    request: Parts,
+) -> Result<impl IntoResponse, Rejection> {
+    admit(&shared, &request)?;
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(header::CONTENT_TYPE, kind)], shared.metrics.render()))
+}

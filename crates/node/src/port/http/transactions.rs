@@ -1,0 +1,148 @@
+//! `POST /v1/transactions`: a session of one transaction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::request::Parts;
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use tidelog_api::{ReceiptKind, ReceiptWish};
+use tidelog_core::{Digest, MAX_TRANSACTION_BYTES, Proof, Receipt};
+use tokio::time::timeout;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Failure, admit};
+use crate::port::clerk::Due;
+use crate::port::desk::{Mailbox, Notice, Settled};
+use crate::port::door::Pass;
+use crate::port::rejection::Rejection;
+use crate::port::{Office, Right, Shared};
+
+const PATIENCE: Duration = Duration::from_secs(15);
+/// Stands in for the speed of an HTTP client's link. It is low because each answer brings the whole
+/// batch again, so that a large one is sent only when a compact receipt would be very late.
+const ASSUMED_BYTES_PER_S: u64 = 100_000;
+/// How much of a body that is too large is read, so that its sender gets to see the refusal.
+const DRAINED_BYTES: usize = 16 * MAX_TRANSACTION_BYTES;
+
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    Compact,
+    Batch,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Wish {
+    /// The kind of receipt. Without it, whichever is quicker.
+    #[param(inline, nullable = false)]
+    receipt: Option<Kind>,
+}
+
+/// A saved transaction.
+#[derive(Serialize, ToSchema)]
+pub struct Saved {
+    /// The SHA-256 of its bytes, in hex.
+    #[schema(value_type = String)]
+    id: Digest,
+    /// The slot of its batch.
+    slot: u64,
+    /// Its place in that batch.
+    index: u32,
+    /// Written to a file, this is what `tidelog verify` reads.
+    #[schema(value_type = Object)]
+    receipt: Receipt,
+}
+
+/// Submits a transaction, and waits until it is saved.
+///
+/// The same bytes, sent to the same validator within its retry window, get the same position.
+#[utoipa::path(
+    post,
+    path = "/v1/transactions",
+    params(Wish),
+    request_body(content = String, content_type = "application/octet-stream", description = "The transaction: 1 to 1,000,000 bytes."),
+    responses((status = 200, description = "It is saved.", body = Saved), Failure)
+)]
+pub async fn submit(
+    State(shared): State<Arc<Shared>>,
+    wish: Result<Query<Wish>, QueryRejection>,
+    request: Parts,
+    body: Body,
+) -> Result<Json<Saved>, Rejection> {
+    let pass = admit(&shared, &request)?.may(Right::Submit)?;
+    let kind = match wish.map_err(|error| Rejection::Invalid(error.body_text()))?.receipt {
+        Some(Kind::Compact) => ReceiptKind::Compact,
+        Some(Kind::Batch) => ReceiptKind::Batch,
+        None => ReceiptKind::Quickest,
+    };
+    let slow = |_| Rejection::Invalid("the body did not arrive in time".into());
+    let transaction = timeout(PATIENCE, receive(body)).await.map_err(slow)??;
+    let id = Digest::of(&transaction);
+    let receipt = timeout(PATIENCE, save(&shared, &pass, transaction, kind)).await;
+    let receipt = receipt.map_err(|_| Rejection::Timeout)??;
+    Ok(Json(Saved { id, slot: receipt.slot.0, index: receipt.index, receipt }))
+}
+
+async fn receive(body: Body) -> Result<Bytes, Rejection> {
+    let (mut parts, mut transaction, mut total) = (body.into_data_stream(), Vec::new(), 0);
+    while total <= DRAINED_BYTES
+        && let Some(part) = parts.next().await
+    {
+        let part = part.map_err(|error| Rejection::Invalid(error.to_string()))?;
+        total += part.len();
+        if transaction.len() <= MAX_TRANSACTION_BYTES {
+            transaction.extend_from_slice(&part);
+        }
+    }
+    Rejection::check_size(&transaction).map(|()| transaction.into())
+}
+
+async fn save(
+    shared: &Shared,
+    pass: &Pass,
+    transaction: Bytes,
+    kind: ReceiptKind,
+) -> Result<Receipt, Rejection> {
+    let office = shared.office()?;
+    let settled = settle(&office, pass, transaction.clone()).await?;
+    let (slot, index) = (settled.order.slot, settled.places[0].index);
+    let remote = !pass.is_nearby();
+    let wish = ReceiptWish { kind: kind.into(), link_bytes_per_s: ASSUMED_BYTES_PER_S, remote };
+    let prove = async {
+        Ok(match office.clerk.prepare(settled, wish).await?.await? {
+            Due::Batch(settled) => {
+                shared.metrics.batch_receipts.inc();
+                let batch = office.clerk.batch(&settled).await?.batch.bytes().clone();
+                Proof::Batch { order: (*settled.order).clone(), batch }
+            }
+            Due::Compact { paths, log, .. } => {
+                shared.metrics.compact_receipts.inc();
+                Proof::Compact { log, path: paths.concat() }
+            }
+        })
+    };
+    // The transaction is in the log by now, so no failure may say that nothing was done.
+    let proof = prove.await.map_err(|_: Rejection| Rejection::Timeout)?;
+    Ok(Receipt { slot, index, transaction, proof })
+}
+
+async fn settle(office: &Office, pass: &Pass, transaction: Bytes) -> Result<Settled, Rejection> {
+    let (mailbox, mut notices) = Mailbox::new();
+    let room = pass.room(1, transaction.len())?;
+    office.desk.submit(&mailbox, 0, vec![transaction], room).await?;
+    drop(mailbox);
+    loop {
+        match notices.recv().await.ok_or(Rejection::Timeout)? {
+            Notice::Refused(_, why) => return Err(why),
+            Notice::Accepted { .. } => {}
+            Notice::Settled(settled) => return Ok(settled),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The client port: gRPC and HTTP/JSON on one socket. `docs/client-port.md` is its manual.
+//!
+//! ```text
+//! door ──▶ grpc ──▶ session ──▶ desk ──▶ orderer          submitting
+//!     └──▶ http ─┬─────────────▶ └─────▶ clerk            receipts
+//!                └▶ pager ─────▶ reading                  reads, from either
+//! ```
+//!
+//! The port outlives the validator's state: when that is reopened from disk, a new [`Backend`] is
+//! attached, and in between clients are told to come back.
+
+mod clerk;
+mod config;
+mod desk;
+mod door;
+mod grpc;
+mod http;
+mod metrics;
+mod pager;
+mod rejection;
+mod session;
+mod shelf;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tidelog_api::{Page, ReadRequest, State, Status, SubmitRequest, SubmitResponse};
+use tidelog_protocol::{Event, Input};
+use tidelog_store::Store;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use self::clerk::Clerk;
+pub use self::config::{ClientEntry, PortConfig, Right};
+use self::desk::Desk;
+pub use self::door::PortError;
+use self::door::{Door, Guests};
+use self::metrics::Metrics;
+use self::rejection::Rejection;
+use crate::reading::Reader;
+
+/// A validator that has had no block for this long, though it needs one, is not ready.
+const STALL: Duration = Duration::from_secs(7);
+
+/// Says how the validator is doing.
+pub type StatusSource = Arc<dyn Fn() -> Status + Send + Sync>;
+
+/// A seam on the gRPC service, for tests that make a validator cheat its clients.
+pub trait Tamper: Send + Sync {
+    /// May change a group before it is admitted. One that is emptied is dropped without a word.
+    fn submission(&self, request: &mut SubmitRequest);
+    /// May change an answer to a submission.
+    fn answer(&self, response: &mut SubmitResponse);
+    /// May change a read before it is served.
+    fn read(&self, request: &mut ReadRequest);
+    /// May change a page of the read that was asked for as `request`.
+    fn page(&self, request: &ReadRequest, page: &mut Page);
+}
+
+/// One life of the validator behind the port.
+pub struct Backend {
+    /// To the orderer.
+    pub inputs: mpsc::Sender<Input>,
+    /// From the orderer. When it closes, this life is over.
+    pub events: mpsc::UnboundedReceiver<Event>,
+    /// The retrieved log.
+    pub log: Reader,
+    /// For the validator's own recent batches.
+    pub store: Arc<Store>,
+}
+
+/// What requests are served from, for as long as a [`Backend`] lasts.
+struct Office {
+    desk: Desk,
+    clerk: Arc<Clerk>,
+    log: Reader,
+}
+
+/// What all connections share.
+struct Shared {
+    office: RwLock<Option<Arc<Office>>>,
+    guests: Guests,
+    status: StatusSource,
+    metrics: Arc<Metrics>,
+    tamper: Option<Arc<dyn Tamper>>,
+}
+
+impl Shared {
+    fn office(&self) -> Result<Arc<Office>, Rejection> {
+        self.office.read().clone().ok_or_else(Rejection::away)
+    }
+
+    /// Whether the validator is voting and making progress, or why not.
+    fn readiness(&self) -> Result<(), Rejection> {
+        let status = (self.status)();
+        let stalled = Duration::from_millis(status.stalled_ms);
+        let why = match status.state() {
+            State::Voting if stalled < STALL => return Ok(()),
+            State::Voting => format!("the log has not moved here for {} s", stalled.as_secs()),
+            state if status.detail.is_empty() => format!("this validator is {}", state.name()),
+            state => format!("this validator is {}: {}", state.name(), status.detail),
+        };
+        Err(Rejection::Unavailable(why))
+    }
+}
+
+/// The open port. Dropping it closes every connection.
+pub struct Port {
+    shared: Arc<Shared>,
+    address: SocketAddr,
+    _tasks: JoinSet<()>,
+}
+
+impl Port {
+    /// Starts serving at `address`. Until a backend is attached, only probes and status work.
+    pub async fn bind(
+        address: SocketAddr,
+        config: &PortConfig,
+        status: StatusSource,
+        tamper: Option<Arc<dyn Tamper>>,
+    ) -> Result<Self, PortError> {
+        let door = Door::open(address, config).await?;
+        let shared = Arc::new(Shared {
+            office: RwLock::new(None),
+            guests: Guests::new(config),
+            metrics: Arc::new(Metrics::new(status.clone())),
+            status,
+            tamper,
+        });
+        let (address, mut tasks) = (door.address(), JoinSet::new());
+        let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
+        tasks.spawn(door.serve(routes.fallback(http::no_such_route)));
+        Ok(Self { shared, address, _tasks: tasks })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves from `backend` from now on. This needs a tokio runtime.
+    pub fn attach(&self, backend: Backend) {
+        let Backend { inputs, events, log, store } = backend;
+        let clerk = Arc::new(Clerk::new(store.clone(), log.clone()));
+        let desk = Desk::start(inputs, events, store, clerk.clone(), self.shared.metrics.clone());
+        *self.shared.office.write() = Some(Arc::new(Office { desk, clerk, log }));
+    }
+}

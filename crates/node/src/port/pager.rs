@@ -1,0 +1,213 @@
+//! Reads, one page at a time, for gRPC and HTTP alike.
+//!
+//! A read that does not follow ends with the prefix that was retrieved when it began. A current
+//! read begins only once a barrier of its own is ordered and retrieved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
+use tidelog_core::{Checkpoint, CheckpointProof, Digest, Position, Slot};
+use tidelog_protocol::retrieval::Entry;
+use tokio::time::timeout;
+
+use super::door::Pass;
+use super::rejection::Rejection;
+use super::shelf::off_runtime;
+use super::{Office, Shared};
+use crate::reading::Reader;
+
+/// A page ends with the batch that takes it past this size, or with this many slots.
+const PAGE_BYTES: usize = 512 << 10;
+const PAGE_SLOTS: usize = 256;
+/// With more lag than this, a current read is refused without troubling the lane.
+const FAR_BEHIND: Duration = Duration::from_secs(8);
+/// How long a current read or a request for a receipt may wait.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a read that does not follow waits for a checkpoint, before it ends short.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(3);
+
+pub struct Pager {
+    office: Arc<Office>,
+    pass: Pass,
+    proofs: bool,
+    current: bool,
+    next: Slot,
+    /// `None` for a read that follows.
+    end: Option<Slot>,
+    remaining: u64,
+    first: bool,
+    barrier: Option<BarrierProof>,
+    /// The checkpoint whose acks were sent last.
+    sent: Option<Checkpoint>,
+}
+
+impl Pager {
+    pub async fn open(
+        office: Arc<Office>,
+        pass: Pass,
+        request: &ReadRequest,
+    ) -> Result<Self, Rejection> {
+        let barrier = if request.current { catch_up(&office, request).await? } else { None };
+        Ok(Self {
+            proofs: request.proofs,
+            current: request.current,
+            next: Slot(request.from),
+            end: (!request.follow).then(|| retrieved(&office.log)),
+            remaining: if request.limit == 0 { u64::MAX } else { request.limit },
+            first: true,
+            barrier,
+            sent: None,
+            office,
+            pass,
+        })
+    }
+
+    /// The next page. Only the first may be empty.
+    pub async fn next(&mut self) -> Result<Option<Page>, Rejection> {
+        let first = std::mem::take(&mut self.first);
+        let ahead = self.next >= self.end.unwrap_or_else(|| retrieved(&self.office.log));
+        let over = self.remaining == 0 || (ahead && (first || self.end.is_some()));
+        let slots = if over { Vec::new() } else { self.slots().await? };
+        Ok((first || !slots.is_empty()).then(|| Page {
+            slots,
+            retrieved: self.end.unwrap_or_else(|| retrieved(&self.office.log)).0,
+            current: self.current,
+            barrier: self.barrier.take(),
+        }))
+    }
+
+    async fn slots(&mut self) -> Result<Vec<SlotContent>, Rejection> {
+        let until = self.servable().await?.min(self.end.unwrap_or(Slot(u64::MAX)));
+        if self.next >= until {
+            self.remaining = 0;
+            return Ok(Vec::new());
+        }
+        let log = self.office.log.clone();
+        let entries = log.read(self.next, PAGE_BYTES).await?;
+        let (mut slots, mut bytes) = (Vec::new(), 0);
+        for entry in entries.into_iter().take(PAGE_SLOTS) {
+            if entry.slot() >= until || self.remaining == 0 {
+                break;
+            }
+            let mut content = content(&entry);
+            if self.proofs {
+                let mut proof = log.prove(entry.slot()).await?;
+                if self.sent.replace(proof.checkpoint) == Some(proof.checkpoint) {
+                    proof.acks.clear();
+                }
+                content.proof = Some((&proof).into());
+            }
+            bytes += entry.header.length as usize;
+            self.next = entry.slot().next();
+            self.remaining = self.remaining.saturating_sub(content.transactions.len() as u64);
+            slots.push(content);
+        }
+        self.pass.pace_read(bytes).await;
+        Ok(slots)
+    }
+
+    /// Waits until the next slot can be served, and returns the first that cannot.
+    async fn servable(&self) -> Result<Slot, Rejection> {
+        let log = &self.office.log;
+        let retrieved = wait_until_retrieved(log, self.next).await?;
+        if !self.proofs {
+            return Ok(retrieved);
+        }
+        let patience = if self.end.is_some() { CHECKPOINT_PATIENCE } else { Duration::MAX };
+        if let Ok(certified) = timeout(patience, log.certified(self.next)).await {
+            certified?;
+        }
+        Ok(log.progress().borrow().certified)
+    }
+}
+
+fn content(entry: &Entry) -> SlotContent {
+    let transactions = entry.batch.iter().flat_map(|batch| {
+        batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
+    });
+    SlotContent {
+        slot: entry.slot().0,
+        header: entry.leaf.header.0.to_vec().into(),
+        valid: entry.batch.is_some(),
+        transactions: transactions.collect(),
+        proof: None,
+    }
+}
+
+/// Waits until the prefix holds all that was saved before now, and proves that if asked to.
+async fn catch_up(
+    office: &Office,
+    request: &ReadRequest,
+) -> Result<Option<BarrierProof>, Rejection> {
+    let lag = office.log.status().lag;
+    if lag > FAR_BEHIND {
+        let why = format!("this validator is {} s behind the log", lag.as_secs());
+        return Err(Rejection::Unavailable(why));
+    }
+    let pass_barrier = async {
+        let barrier = office.desk.barrier(&request.challenge).await?;
+        wait_until_retrieved(&office.log, barrier.slot).await?;
+        if !request.proofs {
+            return Ok(None);
+        }
+        office.log.certified(barrier.slot).await?;
+        Ok(Some(BarrierProof {
+            header: Some((&entry(&office.log, barrier.slot).await?.header).into()),
+            log: Some((&office.log.prove(barrier.slot).await?).into()),
+            index: barrier.index,
+            count: barrier.count,
+            path: tidelog_api::path(&barrier.path),
+        }))
+    };
+    let late = |_| Rejection::Unavailable("this validator cannot show that it is current".into());
+    timeout(PATIENCE, pass_barrier).await.map_err(late)?
+}
+
+/// The parts of the compact receipt of any position: the transaction, the proof of its slot, and
+/// its path in that slot.
+pub async fn receipt(
+    shared: &Shared,
+    pass: &Pass,
+    position: Position,
+) -> Result<(Bytes, CheckpointProof, Vec<Digest>), Rejection> {
+    let (office, ordered) = (shared.office()?, Slot((shared.status)().ordered));
+    let Position { slot, index } = position;
+    // Another validator may have told the client of a slot that is about to reach this one.
+    let patience = if slot < ordered { PATIENCE } else { CHECKPOINT_PATIENCE };
+    let find = async {
+        let entry = entry(&office.log, slot).await?;
+        Ok::<_, Rejection>((entry, office.log.prove(slot).await?))
+    };
+    let (entry, log) = timeout(patience, find).await.map_err(|_| match slot < ordered {
+        true => Rejection::Unavailable(format!("no checkpoint here covers slot {slot} yet")),
+        false => Rejection::NotFound(format!("the log is not known to reach slot {slot}")),
+    })??;
+    // It is the disk that such a request costs, and the answer is small.
+    pass.pace_read(entry.header.length as usize).await;
+    let batch = entry.batch.unwrap_or_default();
+    let Some(transaction) = batch.transactions().nth(index as usize) else {
+        let count = batch.count();
+        return Err(Rejection::NotFound(format!("slot {slot} holds {count} transactions")));
+    };
+    let transaction = batch.bytes().slice_ref(transaction);
+    let path = off_runtime(move || batch.tree().path(index as usize)).await?;
+    Ok((transaction, log, path))
+}
+
+/// What the log holds at `slot`, once that is retrieved.
+pub async fn entry(log: &Reader, slot: Slot) -> Result<Entry, Rejection> {
+    wait_until_retrieved(log, slot).await?;
+    log.read(slot, 1).await?.into_iter().next().ok_or_else(Rejection::away)
+}
+
+fn retrieved(log: &Reader) -> Slot {
+    log.progress().borrow().retrieved
+}
+
+async fn wait_until_retrieved(log: &Reader, slot: Slot) -> Result<Slot, Rejection> {
+    let mut progress = log.progress();
+    let reached = progress.wait_for(|progress| progress.retrieved > slot).await;
+    reached.map(|progress| progress.retrieved).map_err(|_| Rejection::away())
+}

@@ -1,0 +1,107 @@
+//! Every way in which the port says no, and how gRPC and HTTP each spell it.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tidelog_core::MAX_TRANSACTION_BYTES;
+use tonic::Code;
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Rejection {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("a transaction may have at most {MAX_TRANSACTION_BYTES} bytes")]
+    TooLarge,
+    #[error("this port needs a client certificate or `Authorization: Bearer TOKEN` that it knows")]
+    Unknown,
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("this path does not take that method")]
+    Method,
+    /// Nothing was done, and the same request may well succeed in a moment.
+    #[error("{0}; try again shortly, or at another validator")]
+    Busy(String),
+    #[error("{0}; try again later, or at another validator")]
+    Unavailable(String),
+    #[error("the outcome is unknown: no receipt came in time; a retry at this validator is safe")]
+    Timeout,
+}
+
+impl Rejection {
+    /// There is no validator behind the port just now.
+    pub fn away() -> Self {
+        Self::Unavailable("this validator is starting, or reopening its disk".into())
+    }
+
+    /// Whether `transaction` has a size that the log takes.
+    pub fn check_size(transaction: &[u8]) -> Result<(), Self> {
+        match transaction.len() {
+            0 => Err(Self::Invalid("a transaction must have at least one byte".into())),
+            1..=MAX_TRANSACTION_BYTES => Ok(()),
+            _ => Err(Self::TooLarge),
+        }
+    }
+
+    fn codes(&self) -> (StatusCode, Code) {
+        match self {
+            Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
+            Self::Unknown => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
+            Self::Forbidden(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
+            Self::NotFound(_) => (StatusCode::NOT_FOUND, Code::NotFound),
+            Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
+            Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+        }
+    }
+}
+
+impl From<crate::reading::Stopped> for Rejection {
+    fn from(error: crate::reading::Stopped) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<Rejection> for tonic::Status {
+    fn from(rejection: Rejection) -> Self {
+        Self::new(rejection.codes().1, rejection.to_string())
+    }
+}
+
+/// An RFC 9457 problem document.
+#[derive(Serialize, ToSchema)]
+pub struct Problem {
+    /// Always `about:blank`: the status code says what kind of problem it is.
+    r#type: &'static str,
+    /// The name of the status code.
+    title: &'static str,
+    /// The status code.
+    status: u16,
+    /// What was wrong, and what to do.
+    detail: String,
+}
+
+impl IntoResponse for Rejection {
+    fn into_response(self) -> Response {
+        let status = self.codes().0;
+        let problem = Problem {
+            r#type: "about:blank",
+            title: status.canonical_reason().unwrap_or_default(),
+            status: status.as_u16(),
+            detail: self.to_string(),
+        };
+        let advice = match self {
+            Self::Busy(_) | Self::Unavailable(_) | Self::Timeout => {
+                Some([(header::RETRY_AFTER, "1")])
+            }
+            Self::Unknown => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+            _ => None,
+        };
+        let kind = [(header::CONTENT_TYPE, "application/problem+json")];
+        (status, kind, advice, axum::Json(problem)).into_response()
+    }
+}

@@ -1,0 +1,139 @@
+//! One gRPC stream of submissions.
+//!
+//! A session does one thing at a time, and waits for its client to take each answer. So a client
+//! that does not read is not read from, and holds up nobody else.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tidelog_api::submit_response::Outcome;
+use tidelog_api::{
+    BatchFollows, Numbers, Placement, ReceiptWish, Refused, SavedBatch, SavedCompact,
+    SubmitRequest, SubmitResponse,
+};
+use tidelog_core::Digest;
+use tokio::sync::mpsc;
+use tonic::Streaming;
+
+use super::clerk::Due;
+use super::desk::{Mailbox, Notice, Place};
+use super::door::Pass;
+use super::rejection::Rejection;
+use super::{Office, Shared};
+
+/// The orderer takes or refuses a group as a whole, so larger ones are cut up.
+const GROUP_BYTES: usize = 64 << 10;
+
+pub struct Session {
+    pub shared: Arc<Shared>,
+    pub office: Arc<Office>,
+    pub pass: Pass,
+    pub answers: mpsc::Sender<tonic::Result<SubmitResponse>>,
+}
+
+impl Session {
+    /// Serves until the client has sent its last request and all are answered.
+    pub async fn serve(&self, mut requests: Streaming<SubmitRequest>) -> tonic::Result<()> {
+        let (mailbox, mut notices) = Mailbox::new();
+        let mut mailbox = Some(mailbox);
+        let mut receipts = FuturesUnordered::new();
+        let mut wish = ReceiptWish::default();
+        loop {
+            tokio::select! {
+                request = requests.message(), if mailbox.is_some() => match (request?, &mailbox) {
+                    (Some(request), Some(mailbox)) => {
+                        wish = request.wish.unwrap_or(wish);
+                        wish.remote |= !self.pass.is_nearby();
+                        self.admit(mailbox, request).await?;
+                    }
+                    _ => mailbox = None,
+                },
+                Some(notice) = notices.recv() => match notice {
+                    Notice::Refused(place, why) => self.refuse(numbers(&place), why).await,
+                    Notice::Accepted { first, count } => {
+                        self.send(Outcome::Accepted(Numbers { first, count })).await;
+                    }
+                    Notice::Settled(settled) => {
+                        let wait = self.office.clerk.prepare(settled, wish).await?;
+                        receipts.push(wait);
+                    }
+                },
+                Some(due) = receipts.next() => self.deliver(due?).await?,
+                else => return Ok(()),
+            }
+        }
+    }
+
+    async fn admit(&self, mailbox: &Mailbox, mut request: SubmitRequest) -> Result<(), Rejection> {
+        if let Some(tamper) = &self.shared.tamper {
+            tamper.submission(&mut request);
+        }
+        request.transactions.iter().try_for_each(|bytes| Rejection::check_size(bytes))?;
+        let mut first = request.first;
+        let mut transactions = request.transactions.into_iter().peekable();
+        while let Some(head) = transactions.next() {
+            let (mut bytes, mut group) = (head.len(), vec![head]);
+            while let Some(next) = transactions.next_if(|next| bytes + next.len() <= GROUP_BYTES) {
+                bytes += next.len();
+                group.push(next);
+            }
+            let count = group.len() as u32;
+            match self.pass.room(count, bytes) {
+                Ok(room) => self.office.desk.submit(mailbox, first, group, room).await?,
+                Err(why) => self.refuse(Numbers { first, count }, why).await,
+            }
+            first = first.wrapping_add(count.into());
+        }
+        Ok(())
+    }
+
+    async fn refuse(&self, numbers: Numbers, why: Rejection) {
+        let refused = Refused { numbers: Some(numbers), reason: why.to_string() };
+        self.send(Outcome::Refused(refused)).await;
+    }
+
+    async fn deliver(&self, due: Due) -> Result<(), Rejection> {
+        let metrics = &self.shared.metrics;
+        match due {
+            Due::Batch(settled) => {
+                let others = self.office.clerk.others(&settled).await?;
+                metrics.batch_receipts.inc_by(count(&settled.places));
+                metrics.batch_receipt_bytes.inc_by(others.len() as u64);
+                let placements = settled.places.iter().map(|place| placement(place, &[])).collect();
+                let order = Some((&*settled.order).into());
+                self.send(Outcome::BatchFollows(BatchFollows {})).await;
+                self.send(Outcome::Batch(SavedBatch { order, placements, others })).await;
+            }
+            Due::Compact { places, paths, log } => {
+                metrics.compact_receipts.inc_by(count(&places));
+                let both = places.iter().zip(&paths);
+                let placements = both.map(|(place, path)| placement(place, path)).collect();
+                let log = Some((&log).into());
+                self.send(Outcome::Compact(SavedCompact { log, placements })).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn send(&self, outcome: Outcome) {
+        let mut response = SubmitResponse { outcome: Some(outcome) };
+        if let Some(tamper) = &self.shared.tamper {
+            tamper.answer(&mut response);
+        }
+        // If the client has gone, whoever runs this session is about to notice.
+        let _ = self.answers.send(Ok(response)).await;
+    }
+}
+
+fn numbers(place: &Place) -> Numbers {
+    Numbers { first: place.first, count: place.count }
+}
+
+fn placement(place: &Place, path: &[Digest]) -> Placement {
+    Placement { numbers: Some(numbers(place)), index: place.index, path: tidelog_api::path(path) }
+}
+
+fn count(places: &[Place]) -> u64 {
+    places.iter().map(|place| u64::from(place.count)).sum()
+}
