@@ -1,0 +1,90 @@
+//! What every batch costs at n = 128: `cargo bench -p tidelog-core`.
+
+use std::sync::Arc;
+
+use divan::Bencher;
+use divan::counter::ItemsCount;
+use rand::seq::IndexedRandom;
+use tidelog_core::merkle::{self, Tree};
+use tidelog_core::*;
+
+const N: usize = 128;
+const SIZES: [usize; 3] = [2_000, 150_000, 2_000_000];
+
+fn main() {
+    divan::main();
+}
+
+fn batch(bytes: usize) -> (Header, Batch, Encoding) {
+    let batch = Batch::of((0..bytes / 250).map(|_| rand::random::<[u8; 250]>())).unwrap();
+    let encoding = Encoding::of(Thresholds::of(N), batch.bytes());
+    let parent = Header::opening(ValidatorId(0), Generation(1)).tip();
+    (Header::after(&parent, &batch, &encoding, Digest::ZERO), batch, encoding)
+}
+
+#[divan::bench(args = SIZES)]
+fn check_whole(bencher: Bencher, bytes: usize) {
+    let (header, batch, _) = batch(bytes);
+    bencher.bench(|| check(Thresholds::of(N), &header, batch.bytes().clone()).unwrap());
+}
+
+#[divan::bench(args = SIZES)]
+fn hash_transactions(bencher: Bencher, bytes: usize) {
+    let (_, batch, _) = batch(bytes);
+    bencher.bench(|| Contents::of(&batch));
+}
+
+/// All that a validator does with a liar's batch: verify k chunks, a new choice each time, decode
+/// them and check. 500 a second fit in half a core if one takes under a millisecond.
+#[divan::bench(sample_count = 1000)]
+fn judge_inconsistent_150_kb(bencher: Bencher) {
+    let thresholds = Thresholds::of(N);
+    let mut header = batch(150_000).0;
+    let noise = |_| (0..chunk_size(thresholds, header.length)).map(|_| rand::random()).collect();
+    let chunks: Vec<Vec<u8>> = (0..N).map(noise).collect();
+    let tree = Tree::new(chunks.iter().map(|chunk| merkle::leaf(chunk)).collect());
+    header.root = tree.root();
+    let chunk = |id: ValidatorId| {
+        (id, Chunk { data: chunks[id.index()].clone().into(), path: tree.path(id.index()) })
+    };
+    let all: Vec<_> = thresholds.validators().map(chunk).collect();
+    let choose = || all.sample(&mut rand::rng(), thresholds.k).cloned().collect::<Vec<_>>();
+    bencher.counter(ItemsCount::new(1u32)).with_inputs(choose).bench_values(|chosen| {
+        let verify = |(id, chunk): (_, Chunk)| chunk.verify(thresholds, &header, id).unwrap();
+        let verified: Vec<_> = chosen.into_iter().map(verify).collect();
+        assert_eq!(rebuild(thresholds, &header, &verified), Some(Err(Invalid::Root)));
+    });
+}
+
+fn quorum() -> (Arc<Committee>, Vec<Keyring>) {
+    let (committee, secrets) = deal(N, Rules::for_size(N), &mut rand::rng()).unwrap();
+    let committee = Arc::new(committee);
+    let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap());
+    (committee.clone(), keys.take(committee.thresholds().q).collect())
+}
+
+fn on(lane: usize) -> Statement {
+    Statement::Batch(Tip::none(ValidatorId(lane as u16)))
+}
+
+#[divan::bench]
+fn vote(bencher: Bencher) {
+    let (_, keys) = quorum();
+    bencher.bench(|| keys[0].vote(&on(0)));
+}
+
+#[divan::bench(args = [1, 16, 64])]
+fn verify_certificates(bencher: Bencher, count: usize) {
+    let (committee, keys) = quorum();
+    let votes = |lane| keys.iter().map(|key| (key.id(), key.vote(&on(lane)))).collect::<Vec<_>>();
+    let sums: Vec<_> = (0..count).map(|lane| committee.aggregate(&votes(lane)).unwrap()).collect();
+    let claims: Vec<_> = sums.iter().enumerate().map(|(lane, sum)| (on(lane), sum)).collect();
+    bencher.bench(|| assert!(committee.verify_aggregates(&claims)));
+}
+
+#[divan::bench]
+fn make_coin(bencher: Bencher) {
+    let (committee, keys) = quorum();
+    let shares: Vec<_> = keys.iter().map(|key| (key.id(), key.share(&on(0)))).collect();
+    bencher.bench(|| assert!(committee.verify_coin(&on(0), &committee.combine(&shares).unwrap())));
+}

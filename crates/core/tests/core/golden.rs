@@ -1,0 +1,39 @@
+//! The formats are part of consensus, so any change to them must show up as a diff of
+//! `docs/vectors.json`. Run with `UPDATE_VECTORS=1` to write it anew.
+
+use serde_json::json;
+use tidelog_core::*;
+
+use crate::fixture;
+
+#[test]
+fn the_formats_are_those_of_the_published_vectors() {
+    let log = fixture::log();
+    let chunk = |id| {
+        let Chunk { data, path } = log.encoding.chunk(id);
+        json!({ "data": hex::encode(data), "path": path })
+    };
+    let ramp: Vec<u8> = (0..150_000u32).map(|index| (index % 251) as u8).collect();
+    let root_of_ramp = |n| json!({ "n": n, "root": Encoding::of(Thresholds::of(n), &ramp).root() });
+    let vectors = json!({
+        "charter": log.committee.charter(),
+        "cluster_id": log.committee.id(),
+        "batch": hex::encode(log.batch.bytes()),
+        "chunks": log.committee.thresholds().validators().map(chunk).collect::<Vec<_>>(),
+        "roots_of_150000_bytes_counting_mod_251": ([4, 5, 16, 128, 1000].map(root_of_ramp)),
+        "header": log.header,
+        "header_digest": log.header.digest(),
+        "block": log.block.block,
+        "block_hash": log.block.block.hash(),
+        "order_ack_message": hex::encode(log.committee.message(&log.block.block.statement())),
+        "batch_receipt": log.batch_receipt,
+        "compact_receipt": log.compact_receipt,
+    });
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, format!("{vectors:#}\n")).unwrap();
+    }
+    let published: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    assert_eq!(vectors, published);
+}

@@ -1,0 +1,7 @@
+//! The formats and checks, from outside the crate.
+
+mod coding;
+mod fixture;
+mod golden;
+mod receipts;
+mod signing;

@@ -1,0 +1,65 @@
+//! Rule F11: a receipt proves its bytes at its position in its cluster, and nothing else.
+
+use tidelog_core::*;
+
+use crate::fixture;
+
+#[test]
+fn no_single_changed_byte_of_a_receipt_still_verifies() {
+    let log = fixture::log();
+    for receipt in [log.batch_receipt, log.compact_receipt] {
+        assert_eq!(receipt.verify(&*log.committee), Ok(()));
+        let bytes = codec::encode(&receipt);
+        for (at, flip) in
+            (0..bytes.len()).flat_map(|at| [1, 2, 4, 8, 16, 32, 64, 128, 255].map(|it| (at, it)))
+        {
+            let mut changed = bytes.to_vec();
+            changed[at] ^= flip;
+            if let Ok(changed) = codec::decode::<Receipt>(&changed) {
+                assert!(changed.verify(&*log.committee).is_err(), "byte {at} ^ {flip} verifies");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_receipt_means_nothing_in_another_cluster() {
+    let (other, _) = fixture::cluster(4, 2);
+    assert_eq!(
+        fixture::log().compact_receipt.verify(&*other),
+        Err(ProofError::FalseAck(ValidatorId(0)))
+    );
+}
+
+#[test]
+fn one_validator_cannot_ack_twice_and_f_are_too_few() {
+    let log = fixture::log();
+    let Proof::Batch { mut order, .. } = log.batch_receipt.proof else { panic!("a batch receipt") };
+    order.acks[1] = order.acks[0];
+    assert_eq!(order.verify(&*log.committee), Err(ProofError::FalseAck(ValidatorId(0))));
+    order.acks.pop();
+    assert_eq!(order.verify(&*log.committee), Err(ProofError::TooFewAcks { held: 1, needed: 2 }));
+}
+
+#[test]
+fn true_order_acks_on_an_invalid_batch_are_no_receipt() {
+    let log = fixture::log();
+    let (_, keys) = fixture::cluster(4, 1);
+    let lying = Header { root: Digest::of(b"chunks that are no codeword"), ..log.header };
+    let block =
+        log.block.child(Digest::ZERO, vec![lying], log.block.tips.clone(), Default::default());
+    let ack =
+        |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&block.block.statement()) };
+    let order = block.prove(Slot(2), keys.iter().map(ack).collect()).unwrap();
+    assert_eq!(order.verify(&*log.committee), Ok(()));
+    let proof = Proof::Batch { order, batch: log.batch.bytes().clone() };
+    let receipt = Receipt { slot: Slot(2), proof, ..log.batch_receipt };
+    assert_eq!(receipt.verify(&*log.committee), Err(ProofError::Batch(Invalid::Root)));
+}
+
+#[test]
+fn the_leaf_of_an_invalid_batch_is_not_that_of_an_empty_one() {
+    let header = Header::opening(ValidatorId(0), Generation(1));
+    let leaf = |verdict| Leaf::new(Slot(0), &header, &verdict).hash();
+    assert_ne!(leaf(Ok(Batch::default())), leaf(Err(Invalid::Root)));
+}
