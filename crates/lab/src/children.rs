@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use nix::sched::{CloneFlags, setns};
-use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::Signal;
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::Serialize;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{ChildStdin, Command};
@@ -63,7 +62,7 @@ pub async fn tell(child: &mut ChildStdin, message: &impl Serialize) -> io::Resul
 
 /// Ties this process to the life of `parent`, and replaces it with `command`.
 pub fn tether(parent: u32, namespace: Option<&Path>, command: &[OsString]) -> anyhow::Result<()> {
-    set_pdeathsig(Signal::SIGKILL)?;
+    set_parent_process_death_signal(Some(Signal::KILL))?;
     ensure!(std::os::unix::process::parent_id() == parent, "the lab has already ended");
     if let Some(namespace) = namespace {
         setns(File::open(namespace)?, CloneFlags::CLONE_NEWNET)?;

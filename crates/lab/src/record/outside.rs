@@ -59,6 +59,8 @@ pub struct Process {
     pub up_kbps: Vec<u64>,
     /// What crossed its downlink.
     pub down_kbps: Vec<u64>,
+    /// What found its downlink full, and was sent again.
+    pub dropped_kbps: Vec<u64>,
     /// What its downlink could carry; `None` without a cap.
     pub down_cap_kbps: Vec<Option<u64>>,
     /// For each lie that the scenario asks of it, how often it was told. Zero fails the run.

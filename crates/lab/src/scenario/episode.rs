@@ -117,7 +117,7 @@ impl Fault {
 }
 
 /// The lies of one event.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lies {
     /// Which lies are told.
     pub how: Vec<How>,

@@ -1,0 +1,247 @@
+//! One machine's part of a run, from an empty folder to its record.
+//!
+//! 1. The machines find each other, and build their links.
+//! 2. The validators start, and connect to all their peers.
+//! 3. The machines agree on the start of the load. From then on, links, events, gauges and clients
+//!    each follow the scenario by the clock.
+//! 4. When the clients of all machines are done, everything is killed and its disks are removed.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{select_all, try_join_all};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tidelog_client::{Client, State};
+use tidelog_core::ValidatorId;
+use tokio::time::{Instant, sleep};
+
+use crate::children::{Programs, Scratch};
+use crate::clients::{self, Stage};
+use crate::links::wire::{Dialer, Route};
+use crate::links::{self, Links, Ports};
+use crate::machines::{Machine, Rendezvous};
+use crate::record::{Outside, Record, Seen, Setting};
+use crate::scenario::Scenario;
+use crate::validators::{self, Life, Validator};
+use crate::{gauges, report};
+
+/// How long the other machines, and then the validators, may take to be ready.
+const PATIENCE: Duration = Duration::from_secs(180);
+const READY_POLL: Duration = Duration::from_millis(100);
+/// From the decision to start until the start: time for everyone to hear of it.
+const NOTICE: Duration = Duration::from_secs(1);
+/// How long validators are kept running for another machine's audit, after settling is over.
+const AUDITS: Duration = Duration::from_secs(300);
+/// What is kept of the logs of all validators, on all machines together.
+const LOG_BYTES: u64 = 8 << 20;
+
+/// What `tidelog-lab run` is told.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The scenario.
+    file: PathBuf,
+    /// Where the record, the report and the validators' logs go.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Where the validators' disks go while they run [default: the temporary folder].
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// Who shapes the links.
+    #[arg(long, value_enum, default_value = "user")]
+    links: links::Kind,
+    /// All machines of the run, in the same order on each: HOST or HOST:PORT, separated by commas.
+    #[arg(long, value_delimiter = ',', requires = "index", help_heading = "Many machines")]
+    hosts: Vec<String>,
+    /// This machine's place in --hosts, from 0.
+    #[arg(long, requires = "hosts", help_heading = "Many machines")]
+    index: Option<usize>,
+    /// When the load starts, in seconds since 1970 [default: as soon as all machines are ready].
+    #[arg(long, value_name = "UNIX_TIME", help_heading = "Many machines")]
+    start_at: Option<u32>,
+    /// A machine listens on this port, and on one more for each of its shapers.
+    #[arg(long, default_value_t = 9400, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    #[arg(help_heading = "Many machines")]
+    base_port: u16,
+}
+
+/// What is known before anything is started.
+struct Run<'a> {
+    options: &'a Options,
+    programs: &'a Programs,
+    scenario: Arc<Scenario>,
+    machine: Machine,
+    outside: Mutex<Outside>,
+}
+
+/// Runs this machine's part and writes its record. On one machine it goes on to judge the run.
+/// Returns whether that passed. Dropping the future leaves nothing but the logs behind.
+///
+/// The validators are tethered to the thread that polls this, which must therefore be the main one.
+pub async fn run(options: &Options, programs: &Programs) -> Result<bool> {
+    let scenario = Arc::new(Scenario::load(&options.file)?);
+    let machine = Machine { index: options.index.unwrap_or(0), count: options.hosts.len().max(1) };
+    ensure!(machine.index < machine.count, "--index must be below {}", machine.count);
+    ensure!(machine.count <= scenario.nodes.into(), "there are more --hosts than validators");
+    programs.tidelog()?;
+    let mut descriptors = getrlimit(Resource::Nofile);
+    descriptors.current = descriptors.maximum;
+    setrlimit(Resource::Nofile, descriptors)?;
+
+    let run = Run { options, programs, scenario, machine, outside: Mutex::default() };
+    let seen = run.build_and_play().await?;
+    let name = options.file.file_stem().unwrap_or_default().to_string_lossy();
+    let setting = Setting::new(&run.scenario, &name, machine.count);
+    let outside = run.outside.into_inner();
+    let path = Record { setting, machine: machine.index, seen, outside }.write(&options.out)?;
+    if machine.count == 1 {
+        return report::publish(&[&options.out], &options.out);
+    }
+    eprintln!("wrote {}: give all machines' folders to `tidelog-lab report`", path.display());
+    Ok(true)
+}
+
+impl Run<'_> {
+    async fn build_and_play(&self) -> Result<Seen> {
+        let Self { options, programs, scenario, machine, .. } = self;
+        let parent = options.data.clone().unwrap_or_else(std::env::temp_dir);
+        let scratch = Scratch::new(&parent, programs)?;
+        let (hosts, run) = (self.hosts()?, self.fingerprint()?);
+        let deadline = self.asked_start().map_or(Instant::now(), instant) + PATIENCE;
+        let rendezvous = match machine.count {
+            1 => Rendezvous::default(),
+            _ => Rendezvous::join(&hosts, machine.index, run, deadline).await?,
+        };
+        let (file, hosts, machine) = (&options.file, &hosts, *machine);
+        let setup = links::Setup { scenario, file, machine, hosts, run, programs };
+        let links = tokio::time::timeout(PATIENCE, Links::build(options.links, &setup)).await;
+        let mut links = links.context("the shapers could not reach each other")??;
+        self.outside.lock().machine = gauges::describe(scratch.path(), &links)?;
+
+        let (local, logs) = (machine.share_of(scenario.nodes), options.out.join("logs"));
+        eprintln!("starting {} validators; links: {}", local.len(), links.description());
+        let (committee, validators) =
+            validators::found(scenario, &local, &links, scratch.path(), &logs)?;
+        let addresses = |from| {
+            let address = |to| format!("http://{}", links.address(Route { from, to }));
+            (0..scenario.nodes).map(address).collect()
+        };
+        let (direct, remote) = (addresses(Dialer::DirectClient), addresses(Dialer::RemoteClient));
+        let (scenario, start) = (scenario.clone(), Instant::now());
+        let stage = Stage { scenario, start, committee, direct, remote, local };
+
+        let validators = Arc::from(validators);
+        let seen = self.play(stage, &validators, &mut links, &rendezvous).await;
+        for validator in validators.iter() {
+            validator.trim_log(LOG_BYTES / u64::from(self.scenario.nodes))?;
+        }
+        seen
+    }
+
+    async fn play(
+        &self,
+        mut stage: Stage,
+        validators: &Arc<[Validator]>,
+        links: &mut Links,
+        rendezvous: &Rendezvous,
+    ) -> Result<Seen> {
+        let Self { scenario, programs, outside, .. } = self;
+        let lives = validators.iter().map(|it| Life::begin(it, scenario, programs, outside));
+        let mut lives = lives.collect::<Result<Vec<_>>>()?;
+        let accidents = select_all(lives.iter_mut().map(|life| Box::pin(life.accident())));
+        let start = tokio::select! {
+            start = self.agree_on_start(&stage, rendezvous) => start?,
+            (accident, ..) = accidents => bail!(accident?),
+        };
+        links.begin(start).await?;
+        let start = instant(start);
+        stage.start = start;
+
+        let clients = async {
+            let seen = clients::observe(stage, rendezvous).await?;
+            rendezvous.meet(0, start + scenario.length + scenario.settle + AUDITS).await;
+            Ok(seen)
+        };
+        let world = async {
+            tokio::try_join!(
+                try_join_all(lives.iter_mut().map(|life| life.live(start))),
+                gauges::watch_links(links, outside),
+                gauges::watch_processes(validators, scenario, start, outside),
+            )
+        };
+        tokio::select! {
+            seen = clients => seen,
+            Err(error) = world => Err(error),
+        }
+    }
+
+    /// The time that was asked for, unless a machine is not ready by then.
+    async fn agree_on_start(&self, stage: &Stage, rendezvous: &Rendezvous) -> Result<SystemTime> {
+        let deadline = Instant::now() + PATIENCE;
+        await_validators(stage, deadline).await?;
+        let ready = SystemTime::now() + NOTICE;
+        let earliest = self.asked_start().map_or(ready, |asked| asked.max(ready));
+        let millis = earliest.duration_since(UNIX_EPOCH)?.as_millis() as u64;
+        let start = UNIX_EPOCH + Duration::from_millis(rendezvous.meet(millis, deadline).await);
+        if let Some(late) = self.asked_start().and_then(|asked| start.duration_since(asked).ok())
+            && !late.is_zero()
+        {
+            let remark = format!("the load started {} s late: not all were ready", late.as_secs());
+            self.outside.lock().remarks.push(remark);
+        }
+        Ok(start)
+    }
+
+    fn asked_start(&self) -> Option<SystemTime> {
+        self.options.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()))
+    }
+
+    /// Each machine's address and first port.
+    fn hosts(&self) -> Result<Vec<SocketAddr>> {
+        let Options { hosts, base_port, .. } = self.options;
+        if self.machine.count == 1 {
+            return Ok(vec![(Ports::of_this_process().ip, *base_port).into()]);
+        }
+        let resolve = |host: &String| {
+            let with_port =
+                if host.contains(':') { host.clone() } else { format!("{host}:{base_port}") };
+            let found = with_port.to_socket_addrs().into_iter().flatten().find(SocketAddr::is_ipv4);
+            found.with_context(|| format!("cannot find an IPv4 address for `{host}` in --hosts"))
+        };
+        hosts.iter().map(resolve).collect()
+    }
+
+    /// The same on all machines that were given the same run.
+    fn fingerprint(&self) -> Result<u64> {
+        let Options { file, hosts, start_at, .. } = self.options;
+        let text = std::fs::read_to_string(file)?;
+        Ok(self.scenario.rng(&format!("run {hosts:?} {start_at:?} {text}")).random())
+    }
+}
+
+/// Waits until every validator here votes, and is connected to all others.
+async fn await_validators(stage: &Stage, deadline: Instant) -> Result<()> {
+    let client = Client::new(stage.committee.clone(), stage.direct.clone(), Default::default())?;
+    let peers = u32::from(stage.scenario.nodes - 1);
+    for &node in &stage.local {
+        loop {
+            let trouble = match client.status(ValidatorId(node)).await {
+                Ok(status) if status.state() == State::Voting && status.peers == peers => break,
+                Ok(status) => format!("it is {:?} with {} peers", status.state(), status.peers),
+                Err(error) => error.to_string(),
+            };
+            ensure!(Instant::now() < deadline, "node {node} did not get ready: {trouble}");
+            sleep(READY_POLL).await;
+        }
+    }
+    Ok(())
+}
+
+/// The wall clock's `time`, on the clock that never jumps.
+fn instant(time: SystemTime) -> Instant {
+    Instant::now() + time.duration_since(SystemTime::now()).unwrap_or_default()
+}

@@ -1,0 +1,202 @@
+//! Acts out one validator's part of the scenario.
+//!
+//! At every moment at which one of its episodes begins or ends, the validator is brought into the
+//! state that all of them together ask for. That is how overlapping events all apply: it runs when
+//! no episode kills it, and a process that starts while another pauses it is paused at once.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout_at};
+
+use super::misbehaving::Orders;
+use super::process::{News, Process};
+use super::{Validator, disk};
+use crate::children::Programs;
+use crate::record::Outside;
+use crate::scenario::{Episode, Fault, Scenario};
+
+/// How much of its log is quoted when a validator exits by itself.
+const LAST_WORDS_BYTES: u64 = 600;
+
+/// A validator, and what is in store for it. Its process is killed when this is dropped.
+pub struct Life<'a> {
+    validator: &'a Validator,
+    scenario: &'a Scenario,
+    programs: &'a Programs,
+    /// Where its lies and accidents are noted.
+    outside: &'a Mutex<Outside>,
+    episodes: Vec<&'a Episode>,
+    process: Option<Process>,
+}
+
+impl<'a> Life<'a> {
+    /// Starts the validator.
+    pub fn begin(
+        validator: &'a Validator,
+        scenario: &'a Scenario,
+        programs: &'a Programs,
+        outside: &'a Mutex<Outside>,
+    ) -> anyhow::Result<Self> {
+        let own = scenario.episodes.iter().filter(|it| it.nodes.contains(&validator.node));
+        let episodes: Vec<_> = own.collect();
+        let mut life = Self { validator, scenario, programs, outside, episodes, process: None };
+        for episode in &life.episodes {
+            if let Fault::Lie(lies) = &episode.fault {
+                life.count_lies(lies.how.iter().map(|how| (how.to_string(), 0)));
+            }
+        }
+        life.start()?;
+        Ok(life)
+    }
+
+    /// Waits for the process to exit by itself, and says how it did.
+    pub async fn accident(&mut self) -> anyhow::Result<String> {
+        loop {
+            let Some(process) = &mut self.process else { return std::future::pending().await };
+            match process.news().await? {
+                News::Lied(counts) => self.count_lies(counts),
+                News::Exited(status) => {
+                    self.forget_process();
+                    let log = disk::tail(&self.validator.log, LAST_WORDS_BYTES)?;
+                    let (node, log) = (self.validator.node, String::from_utf8_lossy(&log));
+                    return Ok(format!("node {node} ended by itself ({status}): {}", log.trim()));
+                }
+            }
+        }
+    }
+
+    /// Follows the scenario, for a load that starts at `start`. Returns only on failure.
+    pub async fn live(&mut self, start: Instant) -> anyhow::Result<()> {
+        let copies = self.copy_times();
+        let ends = self.episodes.iter().flat_map(|episode| [episode.from, episode.until]);
+        let moments: BTreeSet<_> = ends.chain(copies.iter().copied()).collect();
+        for time in moments {
+            while let Ok(accident) = timeout_at(start + time, self.accident()).await {
+                self.note(accident?);
+            }
+            let (node, second) = (self.validator.node, time.as_secs_f64());
+            self.act(time, copies.contains(&time))
+                .await
+                .with_context(|| format!("cannot act out node {node} at {second} s"))?;
+        }
+        loop {
+            let accident = self.accident().await?;
+            self.note(accident);
+        }
+    }
+
+    async fn act(&mut self, time: Duration, is_copied: bool) -> anyhow::Result<()> {
+        if is_copied {
+            if let Some(process) = &mut self.process {
+                process.freeze().await?;
+            }
+            let (data, copy) = (self.validator.data.clone(), self.copy_path(time));
+            off_thread(move || disk::copy(&data, &copy)).await?;
+        }
+        for episode in self.episodes.clone() {
+            if episode.until == time {
+                self.log(time, &format!("the end of {}", episode.fault.name()))?;
+            }
+            if episode.from == time {
+                self.log(time, &format!("{} {}", episode.fault.name(), episode.fault.detail()))?;
+                self.strike(&episode.fault, time).await?;
+            }
+        }
+
+        let on: Vec<_> =
+            self.episodes.iter().filter(|it| it.is_on(time)).map(|it| &it.fault).collect();
+        let is_released = self.episodes.iter().any(|it| it.fault.kills() && it.until == time);
+        if is_released && !on.iter().any(|fault| fault.kills()) {
+            self.start()?;
+        }
+        if let Some(process) = &mut self.process {
+            process.order(Orders::of(&on)).await;
+            process.set_paused(on.contains(&&Fault::Pause))?;
+        }
+        Ok(())
+    }
+
+    /// Does what happens once, as an episode begins.
+    async fn strike(&mut self, fault: &Fault, time: Duration) -> io::Result<()> {
+        if fault.kills()
+            && let Some(process) = self.forget_process()
+        {
+            process.kill().await?;
+        }
+        let data = self.validator.data.clone();
+        match *fault {
+            Fault::Wipe => off_thread(move || disk::wipe(&data)).await,
+            Fault::RollBack { to } => {
+                let copy = self.copy_path(to);
+                off_thread(move || disk::copy(&copy, &data)).await
+            }
+            Fault::Corrupt { files } => {
+                let mut rng =
+                    self.scenario.rng(&format!("corrupt {} {time:?}", self.validator.node));
+                let damaged = off_thread(move || disk::corrupt(&data, files, &mut rng)).await?;
+                self.log(time, &format!("damaged {damaged:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn start(&mut self) -> anyhow::Result<()> {
+        let needs_hooks = |it: &&Episode| matches!(it.fault, Fault::Lie(_) | Fault::FillDisk);
+        let can_misbehave = self.episodes.iter().any(needs_hooks);
+        let process = Process::spawn(self.validator, self.programs, can_misbehave)?;
+        self.validator.pid.store(process.id().unwrap_or(0), Ordering::Relaxed);
+        self.process = Some(process);
+        Ok(())
+    }
+
+    fn forget_process(&mut self) -> Option<Process> {
+        self.validator.pid.store(0, Ordering::Relaxed);
+        self.process.take()
+    }
+
+    /// The times to which it will be rolled back.
+    fn copy_times(&self) -> BTreeSet<Duration> {
+        let times = self.episodes.iter().filter_map(|episode| match episode.fault {
+            Fault::RollBack { to } => Some(to),
+            _ => None,
+        });
+        times.collect()
+    }
+
+    fn copy_path(&self, time: Duration) -> PathBuf {
+        self.validator.data.with_file_name(format!("copy-at-{}-ms", time.as_millis()))
+    }
+
+    fn count_lies(&self, counts: impl IntoIterator<Item = (String, u64)>) {
+        let mut outside = self.outside.lock();
+        let lies = &mut outside.nodes.entry(self.validator.node).or_default().lies;
+        for (lie, count) in counts {
+            *lies.entry(lie).or_default() += count;
+        }
+    }
+
+    /// The run goes on without the validator, since what the others then do is worth seeing.
+    fn note(&self, accident: String) {
+        eprintln!("{accident}");
+        self.outside.lock().accidents.push(accident);
+    }
+
+    /// Puts what the lab does among the validator's own lines.
+    fn log(&self, time: Duration, what: &str) -> io::Result<()> {
+        let line = format!("--- the lab, at {} s: {what}\n", time.as_secs_f64());
+        self.validator.open_log()?.write_all(line.as_bytes())
+    }
+}
+
+/// Work on one validator's disk must not hold up the events of the others.
+async fn off_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
