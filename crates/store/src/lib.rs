@@ -21,19 +21,21 @@ mod commit;
 mod disk;
 mod error;
 mod format;
+mod fsck;
 mod log;
 mod safety;
 mod settings;
 mod store;
 mod writer;
 
-pub use archive::{Archive, FolderArchive};
+pub use archive::{Archive, BucketArchive, FolderArchive};
 pub use blocks::Blocks;
 pub use commit::Commit;
 #[cfg(feature = "memory-disk")]
 pub use disk::MemoryDisk;
 pub use disk::{Disk, FolderDisk};
 pub use error::{Error, Result};
+pub use fsck::{Inspection, fsck};
 pub use log::{Held, LogEntry, WholeLog};
 pub use safety::{Found, OwnBatch};
 pub use settings::{Retention, Settings};

@@ -16,17 +16,17 @@ use crate::{
     safety::Safety,
 };
 
-pub(crate) const EVIDENCE_FOLDER: &str = "evidence";
+const EVIDENCE_FOLDER: &str = "evidence";
 
 /// Everything that a validator keeps. All methods block, and any thread may call them.
 pub struct Store {
-    files: Files,
+    pub(crate) files: Files,
     settings: Settings,
     safety: Safety,
     chunks: Chunks,
     blocks: Blocks,
     log: WholeLog,
-    packs: Arc<Packs>,
+    pub(crate) packs: Arc<Packs>,
     writing_evidence: Mutex<()>,
 }
 
@@ -53,10 +53,8 @@ pub struct Health {
     pub thinned_below: Slot,
     /// What is wrong with the archive, if anything.
     pub archive_alarm: Option<String>,
-    /// How often damage was met since the store was opened.
-    pub damage_found: u64,
-    /// The file in which damage was last met.
-    pub last_damaged: Option<String>,
+    /// The files in which damage was met since the store was opened, up to 100 of them.
+    pub damaged_files: Vec<String>,
 }
 
 impl Store {
@@ -144,16 +142,15 @@ impl Store {
     /// This validator's chunk of the batch at `slot`, from the chunk store or else the archive.
     /// That of a batch which [`Self::log`] holds whole may be gone: encode the batch instead.
     pub fn chunk(&self, header: &Header, slot: Slot) -> Option<Chunk> {
-        let digest = header.digest();
         let spilled = || {
             let stored: Stored = self.packs.find(Shelf::Spilled, slot).ok()??;
             (stored.header == *header).then_some(stored.chunk)
         };
         let thinned = || {
             let archived: Archived = self.packs.find(Shelf::Log, slot).ok()??;
-            (archived.leaf().header == digest).then(|| archived.into_chunk(&self.settings))?
+            (archived.header() == header).then(|| archived.into_chunk(&self.settings))?
         };
-        self.chunks.get(&digest).or_else(spilled).or_else(thinned)
+        self.chunks.get(&header.digest()).or_else(spilled).or_else(thinned)
     }
 
     /// Notes that a checkpoint with q signers covers the first `slots`, which releases this
@@ -198,15 +195,13 @@ impl Store {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
-        let damage = self.files.damage();
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
             archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
             archive_alarm: self.packs.alarm(),
-            damage_found: damage.count,
-            last_damaged: damage.last_path,
+            damaged_files: self.files.damaged(),
         }
     }
 }

@@ -1,10 +1,12 @@
 //! The archive: an object store for what no longer fits a budget, but must not be lost.
 
+mod bucket;
 mod folder;
 pub(crate) mod packs;
 
 use std::io;
 
+pub use bucket::BucketArchive;
 use bytes::Bytes;
 pub use folder::FolderArchive;
 

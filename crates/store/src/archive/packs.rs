@@ -36,7 +36,7 @@ pub(crate) enum Shelf {
 }
 
 impl Shelf {
-    pub fn name(self) -> &'static str {
+    fn name(self) -> &'static str {
         match self {
             Self::Spilled => "spilled",
             Self::Log => "log",
@@ -138,6 +138,24 @@ impl Packs {
             self.write("store", PROBE, || self.archive.put(PROBE, Draft::new(PROBE).into_file()))?;
         }
         Ok(())
+    }
+
+    /// Reads every pack, which reports any damage in it, and says how many there are.
+    pub fn verify(&self) -> Result<u64> {
+        let inside = |folder: &str| -> Result<Vec<String>> {
+            let (names, _) = self.read("list", folder, || self.archive.list(folder))?;
+            Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
+        };
+        let mut count = 0;
+        for outer in [inside(Shelf::Spilled.name())?, inside(Shelf::Log.name())?].concat() {
+            for folder in inside(&outer)? {
+                for (_, name) in self.listing(folder)?.iter() {
+                    self.pack(name)?;
+                    count += 1;
+                }
+            }
+        }
+        Ok(count)
     }
 
     /// What is wrong with the archive, if anything.

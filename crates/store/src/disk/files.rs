@@ -1,6 +1,6 @@
-//! A disk as the stores use it: errors name their file, and damage is counted.
+//! A disk as the stores use it: errors name their file, and damage is noted.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,33 +13,27 @@ use crate::{Error, Result};
 #[derive(Clone)]
 pub(crate) struct Files {
     disk: Arc<dyn Disk>,
-    damage: Arc<Mutex<Damage>>,
+    damaged: Arc<Mutex<BTreeSet<String>>>,
 }
 
-/// The damage met since the store was opened.
-#[derive(Clone, Default)]
-pub(crate) struct Damage {
-    pub count: u64,
-    pub last_path: Option<String>,
-}
+const NAMED_DAMAGED_FILES: usize = 100;
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, damage: Arc::default() }
+        Self { disk, damaged: Arc::default() }
     }
 
     /// Notes that a file does not hold what was synced to it.
     pub fn report_damage(&self, path: &str) {
-        let mut damage = self.damage.lock();
-        damage.count += 1;
-        if damage.last_path.as_deref() != Some(path) {
+        let mut damaged = self.damaged.lock();
+        if damaged.len() < NAMED_DAMAGED_FILES && damaged.insert(path.to_owned()) {
             tracing::warn!(path, "found damage on the disk; what it cost will not be served");
-            damage.last_path = Some(path.to_owned());
         }
     }
 
-    pub fn damage(&self) -> Damage {
-        self.damage.lock().clone()
+    /// The first files in which damage was met.
+    pub fn damaged(&self) -> Vec<String> {
+        self.damaged.lock().iter().cloned().collect()
     }
 
     pub fn read(&self, path: &str, offset: u64, length: usize) -> Result<Bytes> {

@@ -11,6 +11,7 @@ mod files;
 mod folder;
 #[cfg(feature = "memory-disk")]
 mod memory;
+mod scratch;
 
 use std::io;
 
@@ -18,6 +19,7 @@ pub(crate) use files::Files;
 pub use folder::FolderDisk;
 #[cfg(feature = "memory-disk")]
 pub use memory::MemoryDisk;
+pub(crate) use scratch::ScratchDisk;
 
 /// A validator's data folder. Paths are relative to it, with `/` between their parts.
 ///

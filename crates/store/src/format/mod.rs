@@ -13,7 +13,7 @@ mod table;
 
 pub(crate) use frame::{Draft, Frame, Scan};
 pub(crate) use segment::Segment;
-pub(crate) use series::{Location, Series, segment_path};
+pub(crate) use series::{Location, Manifest, Series, segment_path};
 pub(crate) use table::Table;
 
 /// The version of everything that this crate writes.

@@ -17,8 +17,8 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Header, Leaf, Slot};
 
-pub(crate) use self::thin::Archived;
 use self::{append::Appender, tree::Tree};
+pub(crate) use self::{append::Sealed, thin::Archived};
 use crate::{
     Error, Result, Settings,
     archive::packs::{Packs, Shelf},
@@ -214,6 +214,11 @@ impl WholeLog {
     /// Roughly where the slots begin that have not moved to the archive.
     pub fn thinned_below(&self) -> Slot {
         self.extent.lock().thinned_below
+    }
+
+    /// Reports damage anywhere in the tree.
+    pub(crate) fn verify_tree(&self) {
+        self.tree.verify(self.len());
     }
 
     /// The size of the segments that count against the budget.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Encoding, Leaf, Slot};
+use tidelog_core::{Chunk, Encoding, Header, Leaf, Slot};
 
 use super::{FOLDER, LogEntry, WholeLog};
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Archived {
     Whole(LogEntry),
-    Thinned { leaf: Leaf, chunk: Chunk },
+    Thinned { leaf: Leaf, header: Header, chunk: Chunk },
 }
 
 impl Archived {
@@ -29,12 +29,13 @@ impl Archived {
         if settings.retention == Retention::Whole || entry.bytes.is_empty() {
             return Self::Whole(entry);
         }
-        Self::Thinned { leaf: entry.leaf, chunk: own_chunk(&entry.bytes, settings) }
+        let LogEntry { leaf, header, bytes } = entry;
+        Self::Thinned { leaf, header, chunk: own_chunk(&bytes, settings) }
     }
 
-    pub fn leaf(&self) -> &Leaf {
+    pub fn header(&self) -> &Header {
         match self {
-            Self::Whole(LogEntry { leaf, .. }) | Self::Thinned { leaf, .. } => leaf,
+            Self::Whole(LogEntry { header, .. }) | Self::Thinned { header, .. } => header,
         }
     }
 

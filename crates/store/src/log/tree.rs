@@ -72,6 +72,19 @@ impl Tree {
         self.nodes.put(&std::mem::take(&mut edge.unwritten))
     }
 
+    /// Builds the tree again from the leaves of `len` slots, and reports a stored node that differs.
+    pub fn verify(&self, len: Slot) {
+        let mut edge = Edge::default();
+        for slot in 0..len.0 {
+            let leaf = self.rows.get(slot).map(|row| row.leaf.hash());
+            let Some(hash) = leaf.or_else(|| self.leaf_hash(Slot(slot))) else { return };
+            edge.push(hash);
+            if !edge.unwritten.drain(..).all(|(place, hash)| self.nodes.get(place) == Some(hash)) {
+                self.nodes.report_damage();
+            }
+        }
+    }
+
     pub fn sync(&self) -> Result<()> {
         self.nodes.sync()
     }
