@@ -140,7 +140,8 @@ pub enum Event {
         /// Why not.
         why: Refusal,
     },
-    /// An own batch is durable. It comes before the `Accepted` events of its submissions.
+    /// An own batch with transactions or a barrier is durable. It comes before the `Accepted`
+    /// events of its submissions.
     Sealed(Header, Batch),
     /// A submission is on disk, and will be ordered even after a restart.
     Accepted {

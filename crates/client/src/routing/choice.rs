@@ -5,7 +5,7 @@
 //! has not been tried. A slow one is used only by transactions that have already waited as long
 //! as it would cost them.
 //!
-//! Delays are measured on real transactions. One in [`PROBE_ONE_IN`] at most is sent where the
+//! Delays are measured on real transactions. One in [`PROBE_ONE_IN`] is sent where the
 //! knowledge is stalest, which keeps spare validators ready and shows when home is quick again,
 //! and is too few to matter to the 99th percentile.
 
@@ -29,6 +29,9 @@ const OPENING_GRACE: Duration = Duration::from_millis(300);
 const TRIAL_EVERY: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const PROBE_ONE_IN: usize = 256;
+/// A quiet client would take too long to come home, so it probes a larger share.
+const PROBE_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
+const QUIET_PROBE_ONE_IN: usize = 16;
 
 pub(super) struct Choice {
     turn: usize,
@@ -105,7 +108,9 @@ impl Router {
 
     /// The validator to which the first transaction of `run` should go as a probe, if one is due.
     fn probe(&mut self, now: Instant, best: Duration, run: &Run) -> Option<usize> {
-        if self.choice.sent_since_probe < PROBE_ONE_IN || now < self.choice.next_probe {
+        let overdue = now > self.choice.next_probe + PROBE_AT_LEAST_EVERY;
+        let one_in = if overdue { QUIET_PROBE_ONE_IN } else { PROBE_ONE_IN };
+        if self.choice.sent_since_probe < one_in || now < self.choice.next_probe {
             return None;
         }
         self.choice.sent_since_probe = 0;

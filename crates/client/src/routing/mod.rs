@@ -188,7 +188,9 @@ impl Router {
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            self.routes.iter_mut().for_each(|route| route.review(now));
+            self.routes.iter_mut().for_each(Route::review);
+            // Home is probed instead: forgetting that it was bad would send it the whole load.
+            self.routes[1..].iter_mut().for_each(|route| route.forget_if_stale(now));
             self.give_up_on_overdue(now);
             self.tend_streams(now);
         }

@@ -49,15 +49,20 @@ impl Router {
             return;
         }
         let best = self.best_delay();
-        let mut overdue = Vec::new();
-        for (run, attempt) in self.routes.iter_mut().flat_map(|route| route.owed.iter_mut()) {
-            let overtaken = self.patience.youngest_saved > attempt.sent + HEAD_START.max(best);
-            if overtaken && !attempt.abandoned {
-                attempt.abandoned = now - *attempt.overtaken.get_or_insert(now) >= GRACE;
-                overdue.extend(attempt.abandoned.then(|| (run.numbers(), attempt.sent)));
+        for rank in 0..self.routes.len() {
+            let mut overdue = Vec::new();
+            for (run, attempt) in self.routes[rank].owed.iter_mut() {
+                let overtaken = self.patience.youngest_saved > attempt.sent + HEAD_START.max(best);
+                if overtaken && !attempt.abandoned {
+                    attempt.abandoned = now - *attempt.overtaken.get_or_insert(now) >= GRACE;
+                    overdue.extend(attempt.abandoned.then(|| (run.numbers(), attempt.sent)));
+                }
+            }
+            for (numbers, sent) in overdue {
+                self.routes[rank].disappoint(now);
+                self.requeue(numbers, sent);
             }
         }
-        overdue.into_iter().for_each(|(numbers, sent)| self.requeue(numbers, sent));
         self.send_scout(now, best);
     }
 

@@ -75,8 +75,11 @@ impl Route {
         matches!(self.stream, Stream::Closed { until } if until <= now)
     }
 
-    pub fn review(&mut self, now: Instant) {
+    pub fn review(&mut self) {
         self.oldest = self.owed.iter().map(|(_, attempt)| attempt.sent).min();
+    }
+
+    pub fn forget_if_stale(&mut self, now: Instant) {
         self.measured.take_if(|(_, at)| now - *at > FORGET_AFTER);
     }
 
@@ -109,7 +112,12 @@ impl Route {
         });
         self.measured = Some((delay, now));
         self.retry = FIRST_RETRY;
-        self.review(now);
+        self.review();
+    }
+
+    /// Notes that something was given up on here. Only a new measurement makes up for that.
+    pub fn disappoint(&mut self, now: Instant) {
+        self.measured = Some((self.delay(now, Duration::ZERO), now));
     }
 
     /// Notes that the stream ended or never opened. Returns the pause before the next try.

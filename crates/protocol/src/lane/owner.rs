@@ -322,6 +322,8 @@ impl Owner {
         cx.remember(&Record::OwnBatch(signed, searched));
         if header.length > 0 {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
+        }
+        if header.length > 0 || barrier.is_some() {
             cx.announce(Event::Sealed(header, batch.clone()));
         }
         for (ticket, first_index) in tickets {
