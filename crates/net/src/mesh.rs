@@ -117,6 +117,11 @@ impl Mesh {
         links.fold(Traffic::default(), |sum, links| sum + links[channel].meter.read())
     }
 
+    /// The traffic on `channel` with `peer` alone.
+    pub fn traffic_with(&self, peer: ValidatorId, channel: Channel) -> Traffic {
+        self.link(peer, channel).map(|link| link.meter.read()).unwrap_or_default()
+    }
+
     fn link(&self, peer: ValidatorId, channel: Channel) -> Option<&Link> {
         Some(&self.0.links.get(peer.index())?[channel])
     }

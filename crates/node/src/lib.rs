@@ -1,8 +1,19 @@
 //! A validator: the protocol's state machines, driven by real disks, sockets and clocks.
+//!
+//! A transaction comes in at the [`port`], is given its place by [`ordering`], comes back whole
+//! through [`reading`], and leaves at the port again. [`run`] starts all three from a [`Config`],
+//! whose files were written by [`found`].
 
 pub mod config;
 pub mod found;
+mod hooks;
+pub mod ordering;
+mod peers;
 pub mod port;
 pub mod reading;
+mod run;
+mod status;
 
 pub use config::Config;
+pub use hooks::Hooks;
+pub use run::{Error, run, stop_signal};

@@ -6,6 +6,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use tidelog_protocol::Tuning;
+use tidelog_store::Retention;
 
 use crate::port::PortConfig;
 
@@ -33,6 +35,9 @@ pub struct NodeFile {
     /// Who may use the client port.
     #[serde(default)]
     pub port: PortConfig,
+    /// Pacing, which affects only speed.
+    #[serde(default)]
+    pub ordering: Tuning,
 }
 
 impl NodeFile {
@@ -47,6 +52,7 @@ impl NodeFile {
             limits: Limits::default(),
             archive: Archive::default(),
             port: PortConfig::default(),
+            ordering: Tuning::default(),
         }
     }
 }
@@ -73,7 +79,7 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { chunk_store_mb: 4096, whole_log_mb: None }
+        Self { chunk_store_mb: 1024, whole_log_mb: None }
     }
 }
 
@@ -82,21 +88,10 @@ impl Default for Limits {
 #[serde(deny_unknown_fields, default)]
 pub struct Archive {
     /// What is kept of batches that leave the whole log.
-    pub keep: Keep,
+    pub keep: Retention,
     /// `s3://bucket/prefix`. Without it, the archive is a folder inside the data folder.
     pub bucket: Option<String>,
     /// Settings of the S3 client, such as `region` and `endpoint`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub options: BTreeMap<String, String>,
-}
-
-/// What the archive keeps of a batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Keep {
-    /// This validator's chunk. A read rebuilds the batch from peers.
-    #[default]
-    Chunk,
-    /// All of it.
-    Whole,
 }

@@ -6,28 +6,28 @@
 mod file;
 mod secret;
 
+use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use file::{Archive, Keep, Limits, Listen, NodeFile};
+pub use file::{Archive, Limits, Listen, NodeFile};
 pub use secret::{read_secret, write_secret};
 use tidelog_core::{
-    Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, is_host_and_port, read_toml,
+    Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
+    read_toml,
 };
+use tidelog_store::{BucketArchive, Disk, FolderArchive, Settings};
 
 /// Smaller stores could not hold one batch of the largest size beside what is being deleted.
 const LEAST_BUDGET_MB: u64 = 16;
 
 /// All that a validator needs to start, checked.
 pub struct Config {
-    #[expect(dead_code)]
-    pub(crate) path: PathBuf,
+    path: PathBuf,
     /// With every path anchored at the folder of `path`.
-    #[expect(dead_code)]
     pub(crate) file: NodeFile,
     /// With the addresses of `[dial]` in place.
     pub(crate) cluster: Cluster,
-    #[expect(dead_code)]
     pub(crate) secrets: SecretKeys,
     pub(crate) keyring: Arc<Keyring>,
 }
@@ -65,6 +65,42 @@ impl Config {
     /// The cluster, with each peer at the address that this validator dials.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
+    }
+
+    /// The data folder.
+    pub fn data(&self) -> &Path {
+        &self.file.data
+    }
+
+    /// Whose stores these are, and their budgets.
+    pub fn store_settings(&self) -> Settings {
+        let NodeFile { limits, archive, .. } = &self.file;
+        let (committee, bytes) = (&self.cluster.committee, |mb: u64| mb.saturating_mul(1_000_000));
+        Settings {
+            chunk_budget: bytes(limits.chunk_store_mb),
+            log_budget: limits.whole_log_mb.map(bytes),
+            retention: archive.keep,
+            ..Settings::new(committee.id(), self.id(), committee.thresholds())
+        }
+    }
+
+    /// The bucket if one is named, and otherwise a folder on `disk`. Nothing is asked of it yet.
+    pub fn archive(
+        &self,
+        disk: Arc<dyn Disk>,
+    ) -> Result<Arc<dyn tidelog_store::Archive>, FileError> {
+        let Archive { bucket: Some(bucket), options, .. } = &self.file.archive else {
+            return Ok(Arc::new(FolderArchive::new(disk)));
+        };
+        let options = options.iter().map(|(key, value)| (&**key, &**value));
+        let archive = BucketArchive::new(bucket, options)
+            .map_err(|error| self.refuse(error, "correct `archive.bucket` or `archive.options`"))?;
+        Ok(Arc::new(archive))
+    }
+
+    /// A problem with `node.toml` that shows only when it is acted on.
+    pub(crate) fn refuse(&self, problem: impl Display, remedy: &str) -> FileError {
+        FileError::new(&self.path, problem, remedy)
     }
 }
 

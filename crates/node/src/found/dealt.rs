@@ -33,7 +33,7 @@ impl Dealt {
 
     /// Writes the cluster file.
     pub fn write_cluster_file(&self, path: &Path) -> Result<(), FileError> {
-        write_file(path, &self.cluster.to_toml())
+        write_file(path, self.cluster.to_toml())
     }
 
     /// Makes `folder` validator `id`, with its keys, its genesis record and `file` as its
@@ -47,6 +47,6 @@ impl Dealt {
         folder: &Path,
         file: &NodeFile,
     ) -> Result<PathBuf, FileError> {
-        create_validator(folder, file, &self.secrets[id.index()])
+        create_validator(folder, file, &self.cluster.committee, id, &self.secrets[id.index()])
     }
 }

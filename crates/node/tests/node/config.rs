@@ -77,7 +77,7 @@ fn each_mistake_is_refused_with_its_file_and_its_key() {
         ("node/node.toml", "\"node.key\"", "\"lost.key\"", "`key` names"),
         ("node/node.toml", "127.0.0.1:7502", "7502", "peers = "),
         ("node/node.toml", "7502", "7402", "`listen.peers`"),
-        ("node/node.toml", "= 4096", "= 1", "`limits.chunk_store_mb`"),
+        ("node/node.toml", "= 1024", "= 1", "`limits.chunk_store_mb`"),
         ("node/node.toml", "[archive]", "[archive]\nbucket = '/mnt'", "`archive.bucket`"),
         ("node/node.toml", "[limits]", "[dial]\n4 = 'vpn:1'\n[limits]", "`dial.4`"),
         ("node/node.toml", "[limits]", "[dial]\n3 = 'vpn'\n[limits]", "`dial.3`"),

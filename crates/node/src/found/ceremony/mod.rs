@@ -1,0 +1,46 @@
+//! Founding with no trusted party. Each firm makes its own keys, and the coin's key comes from a
+//! Joint-Feldman distributed key generation, in which no machine ever holds the whole of it.
+//!
+//! There are five steps. In each, every firm writes one file to its exchange folder, and takes the
+//! next step once all the others' files have been copied there, by whatever means.
+//!
+//! | step | writes | which holds |
+//! | --- | --- | --- |
+//! | [`enrol`] | `NAME.member` | public keys and addresses |
+//! | [`Founder::deal`] | `NAME.dealing` | a commitment, and a share sealed to each member |
+//! | [`Founder::check`] | `NAME.approvals` | a signature for each dealing whose share was right |
+//! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |
+//! | [`Founder::finish`] | the validator's own folder | the sum of q sound dealings |
+//!
+//! Nothing in the exchange folder is secret, and all but the first file are signed together with
+//! the list of members. The firms end by comparing one fingerprint, which is equal only if they saw
+//! the same members and summed the same dealings.
+//!
+//! A dealer answers a missing approval by disclosing that member's share of its dealing. Whoever
+//! carries the files must not be able to cause that, so a file that is missing or wrongly signed
+//! stops the step, until the operator says to go on without that member.
+
+mod exchange;
+mod roster;
+mod sealing;
+mod steps;
+
+use std::fmt;
+
+pub use roster::enrol;
+pub use steps::{Founded, Founder};
+
+/// Something that a member did or failed to do, which the founders should know.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remark {
+    /// The member's name.
+    pub member: String,
+    /// What it did.
+    pub what: String,
+}
+
+impl fmt::Display for Remark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {}", self.member, self.what)
+    }
+}

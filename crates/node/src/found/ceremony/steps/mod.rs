@@ -1,0 +1,294 @@
+//! One member's way through the key generation. The mathematics is all `commonware`'s.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::{
+    self as dkg, DealerLogSummary, DealerPrivMsg, DealerPubMsg, Failure, PlayerAck, SignedDealerLog,
+};
+use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use commonware_parallel::Sequential;
+use commonware_utils::{N3f1, ordered::Set};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Charter, Cluster, Committee, FileError, Hasher, Rules, ValidatorId, codec};
+
+use super::Remark;
+use super::exchange::{Contribution, Exchange};
+use super::roster::{Enrolled, SECRETS_FILE, Secrets};
+use super::sealing::{self, Sealed};
+use crate::config::{Listen, NodeFile, read_secret};
+use crate::found::{create_validator, write_file};
+
+/// The dealings that this member approved, kept so that a dealer cannot take one back.
+const APPROVED_FILE: &str = "founding.approved";
+
+type Dealer = dkg::Dealer<MinSig, PrivateKey>;
+type Player = dkg::Player<MinSig, PrivateKey>;
+type Log = dkg::DealerLog<MinSig, PublicKey>;
+type Logs = dkg::Logs<MinSig, PublicKey, N3f1>;
+
+#[derive(Serialize, Deserialize)]
+struct Dealing {
+    commitment: Bytes,
+    /// In the order of the roster.
+    shares: Vec<Sealed>,
+}
+
+/// For each dealer in the order of the roster, a signature if its share was right.
+#[derive(Serialize, Deserialize)]
+struct Approvals(Vec<Option<Bytes>>);
+
+#[derive(Serialize, Deserialize)]
+struct Transcript(Bytes);
+
+impl Contribution for Dealing {
+    const EXTENSION: &str = "dealing";
+}
+
+impl Contribution for Approvals {
+    const EXTENSION: &str = "approvals";
+}
+
+impl Contribution for Transcript {
+    const EXTENSION: &str = "transcript";
+}
+
+/// The end of the ceremony, for one member.
+pub struct Founded {
+    /// The cluster. Its committee's id is the fingerprint to compare.
+    pub cluster: Cluster,
+    /// This member's place in it.
+    pub id: ValidatorId,
+    /// Its `node.toml`.
+    pub config: PathBuf,
+}
+
+/// An enrolled member, with the roster that it sees.
+pub struct Founder {
+    folder: PathBuf,
+    secrets: Secrets,
+    exchange: Exchange,
+    me: usize,
+    round: dkg::Info<MinSig, PublicKey>,
+    /// What the steps so far have found out about other members.
+    pub remarks: Vec<Remark>,
+}
+
+impl Founder {
+    /// Reads the secrets in `folder` and the members in `exchange`. The files of the members in
+    /// `without` are ignored; they stay validators.
+    pub fn open(folder: &Path, exchange: &Path, without: Vec<String>) -> Result<Self, FileError> {
+        let secrets: Secrets = read_secret(&folder.join(SECRETS_FILE))?;
+        let exchange = Exchange::open(exchange.to_owned(), without)?;
+        let (members, mine) = (&exchange.roster.members, secrets.member());
+        let sealing_key = sealing::public_key(&secrets.sealing);
+        let me = members.iter().position(|m| m.keys == mine && m.sealing_key == sealing_key);
+        let me = me.ok_or_else(|| {
+            let problem = "it lacks this member's own .member file, or that was changed";
+            FileError::new(&exchange.folder, problem, "put back the file that enrolling wrote")
+        })?;
+        let all = Set::from_iter_dedup(members.iter().map(|member| member.identity.clone()));
+        let (roster, mode) = (&exchange.roster.digest.0, Mode::NonZeroCounter);
+        let round =
+            dkg::Info::new::<N3f1>(roster, 0, None, mode, dkg::Reveal::V1, all.clone(), all)
+                .map_err(|error| failed(&exchange, error))?;
+        Ok(Self { folder: folder.to_owned(), secrets, exchange, me, round, remarks: Vec::new() })
+    }
+
+    /// The members' names, in the order of their validator ids.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.members().iter().map(|member| &*member.name)
+    }
+
+    /// The second step: deals a share of a fresh secret to each member. Returns the file's path.
+    pub fn deal(&self) -> Result<PathBuf, FileError> {
+        let (_, commitment, shares) = self.start_dealing()?;
+        let seal = |(member, share): (&Enrolled, DealerPrivMsg)| {
+            sealing::seal(&member.sealing_key, &self.context(self.me), &share.encode())
+        };
+        let shares: Option<_> = self.members().iter().zip(shares).map(seal).collect();
+        let shares = shares.ok_or_else(|| failed(&self.exchange, "a share cannot be sealed"))?;
+        self.publish(&Dealing { commitment: commitment.encode(), shares })
+    }
+
+    /// The third step: approves each dealing whose share fits its commitment.
+    pub fn check(&mut self) -> Result<PathBuf, FileError> {
+        let mut player = self.player()?;
+        let (mut approvals, mut approved) = (Vec::new(), Vec::new());
+        for (dealer, dealing) in self.exchange.collect::<Dealing>()?.into_iter().enumerate() {
+            let approval =
+                dealing.as_ref().and_then(|dealing| self.judge(&mut player, dealer, dealing));
+            if dealing.is_some() && approval.is_none() {
+                self.remark(dealer, "signed a dealing whose share for this member is wrong");
+            }
+            approved.push(dealing.filter(|_| approval.is_some()));
+            approvals.push(approval);
+        }
+        write_file(&self.folder.join(APPROVED_FILE), codec::encode(&approved))?;
+        self.publish(&Approvals(approvals))
+    }
+
+    /// The fourth step: publishes the approvals of this member's dealing.
+    pub fn close(&mut self) -> Result<PathBuf, FileError> {
+        let (mut dealer, ..) = self.start_dealing()?;
+        for (player, approvals) in self.exchange.collect::<Approvals>()?.into_iter().enumerate() {
+            let approval = approvals.and_then(|all| all.0.into_iter().nth(self.me)?);
+            let approval = approval.and_then(|bytes| PlayerAck::decode(bytes).ok());
+            let identity = self.members()[player].identity.clone();
+            if approval.is_none_or(|ack| dealer.receive_player_ack(identity, ack).is_err()) {
+                self.remark(player, "did not approve a right share, which is now disclosed");
+            }
+        }
+        self.publish(&Transcript(dealer.finalize::<N3f1>().encode()))
+    }
+
+    /// The last step: makes this member's folder a validator, with the cluster file in it.
+    pub fn finish(&mut self) -> Result<Founded, FileError> {
+        let mut logs = Logs::new(self.round.clone());
+        for (dealer, transcript) in self.exchange.collect::<Transcript>()?.into_iter().enumerate() {
+            if let Some(log) = transcript.and_then(|transcript| self.audit(dealer, transcript)) {
+                logs.record(self.members()[dealer].identity.clone(), log);
+            }
+        }
+        let outcome = self.approved()?.finalize::<N3f1>(&mut rand::rng(), logs, &Sequential);
+        let (output, share) = outcome.map_err(|error| failed(&self.exchange, error))?;
+
+        let members = self.members().iter().map(|member| member.keys.clone()).collect();
+        let (rules, coin_key) = (Rules::for_size(self.members().len()), output.public().encode());
+        let committee = Committee::new(Charter { epoch: 0, rules, members, coin_key });
+        let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
+        let addresses = self.members().iter().map(|member| member.addresses.clone()).collect();
+        let cluster = Cluster { committee, addresses };
+
+        let id = ValidatorId(self.me as u16);
+        let coin = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");
+        let file = NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) };
+        let secrets = self.secrets.with_coin(coin);
+        let config = create_validator(&self.folder, &file, &cluster.committee, id, &secrets)?;
+        write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
+        Ok(Founded { cluster, id, config })
+    }
+
+    /// The same dealing at every call, and an unrelated one for any other roster.
+    fn start_dealing(
+        &self,
+    ) -> Result<(Dealer, DealerPubMsg<MinSig>, Vec<DealerPrivMsg>), FileError> {
+        let seed = Hasher::new(b"tidelog/dealing/").bytes(&self.secrets.dealing);
+        let rng = ChaCha20Rng::from_seed(seed.digest(&self.exchange.roster.digest).finish().0);
+        let (dealer, commitment, shares) =
+            Dealer::start::<N3f1>(rng, self.round.clone(), self.secrets.signer(), None)
+                .map_err(|error| failed(&self.exchange, error))?;
+        Ok((dealer, commitment, shares.into_iter().map(|(_, share)| share).collect()))
+    }
+
+    /// This member's approval of `dealing`, if its share opens and fits the commitment.
+    fn judge(&self, player: &mut Player, dealer: usize, dealing: &Dealing) -> Option<Bytes> {
+        let share =
+            dealing.shares.get(self.me)?.open(&self.secrets.sealing, &self.context(dealer))?;
+        let share = DealerPrivMsg::decode(share).ok()?;
+        let commitment = DealerPubMsg::decode_cfg(dealing.commitment.clone(), &self.size()).ok()?;
+        let identity = self.members().get(dealer)?.identity.clone();
+        Some(player.dealer_message::<N3f1>(identity, commitment, share).ok()??.encode())
+    }
+
+    /// The player as it was at the end of [`Self::check`].
+    fn approved(&self) -> Result<Player, FileError> {
+        let mut player = self.player()?;
+        // A member that missed that step gets all its shares from the transcripts.
+        let kept = fs::read(self.folder.join(APPROVED_FILE)).unwrap_or_default();
+        let dealings: Vec<Option<Dealing>> = codec::decode(&kept).unwrap_or_default();
+        for (dealer, dealing) in dealings.iter().enumerate() {
+            dealing.as_ref().and_then(|dealing| self.judge(&mut player, dealer, dealing));
+        }
+        Ok(player)
+    }
+
+    /// The log in `transcript`, if it is sound. Each is judged alone, because the library names
+    /// faults only when too few logs are left.
+    fn audit(&mut self, dealer: usize, Transcript(bytes): Transcript) -> Option<Log> {
+        let signed = SignedDealerLog::decode_cfg(bytes, &self.size()).ok();
+        let checked = signed.and_then(|signed| signed.check(&self.round));
+        let Some((identity, log)) =
+            checked.filter(|(key, _)| *key == self.members()[dealer].identity)
+        else {
+            self.remark(dealer, "left out, for signing a malformed transcript");
+            return None;
+        };
+        let DealerLogSummary::Ok { reveals, .. } = log.summary() else {
+            self.remark(dealer, "left out, because too few members approved its dealing");
+            return None;
+        };
+        let mut alone = Logs::new(self.round.clone());
+        alone.record(identity, log.clone());
+        if let Err(Failure::InsufficientLogs { faults, .. }) =
+            dkg::observe(&mut rand::rng(), alone, &Sequential)
+            && let Some(fault) = faults.values().first()
+        {
+            self.remark(dealer, format!("left out, for cheating: {fault}"));
+            return None;
+        }
+        let disputed = self.members().iter().filter(|m| reveals.position(&m.identity).is_some());
+        let disputed: Vec<_> = disputed.map(|member| &*member.name).collect();
+        if !disputed.is_empty() {
+            self.remark(dealer, format!("was not approved by {}", disputed.join(", ")));
+        }
+        Some(log)
+    }
+
+    /// The client port stays on loopback until the operator has given it TLS and tokens.
+    fn listen(&self) -> Listen {
+        let at = |ip, address: &str| {
+            let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
+            SocketAddr::from((ip, port.unwrap_or_default()))
+        };
+        let addresses = &self.members()[self.me].addresses;
+        Listen {
+            peers: at(Ipv4Addr::UNSPECIFIED, &addresses.peer),
+            clients: at(Ipv4Addr::LOCALHOST, &addresses.client),
+        }
+    }
+
+    fn player(&self) -> Result<Player, FileError> {
+        let player = Player::new(self.round.clone(), self.secrets.signer());
+        player.map_err(|error| failed(&self.exchange, error))
+    }
+
+    /// Binds a sealed share to its dealer, so that no other member can pass it off as its own.
+    fn context(&self, dealer: usize) -> [u8; 32] {
+        let hasher = Hasher::new(b"tidelog/share/").digest(&self.exchange.roster.digest);
+        hasher.number(dealer as u64).finish().0
+    }
+
+    fn publish(&self, contribution: &impl Contribution) -> Result<PathBuf, FileError> {
+        self.exchange.publish(&self.members()[self.me], &self.secrets.signer(), contribution)
+    }
+
+    fn remark(&mut self, member: usize, what: impl Into<String>) {
+        self.remarks
+            .push(Remark { member: self.members()[member].name.clone(), what: what.into() });
+    }
+
+    fn members(&self) -> &[Enrolled] {
+        &self.exchange.roster.members
+    }
+
+    fn size(&self) -> NonZeroU32 {
+        NonZeroU32::new(self.members().len() as u32).unwrap_or(NonZeroU32::MIN)
+    }
+}
+
+fn failed(exchange: &Exchange, error: impl std::fmt::Display) -> FileError {
+    let remedy = "start again in new folders, without the members that were named";
+    FileError::new(&exchange.folder, format!("the ceremony has failed: {error}"), remedy)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,157 @@
+//! Seven firms in separate folders. These tests live here because a cheat needs a member's insides.
+
+use tempfile::TempDir;
+use tidelog_core::{Addresses, Digest, Statement, Verifier};
+
+use super::*;
+use crate::Config;
+use crate::found::ceremony::enrol;
+
+const FIRMS: [&str; 7] = ["ash", "birch", "cedar", "elm", "fir", "oak", "yew"];
+
+struct Ceremony(TempDir);
+
+impl Ceremony {
+    fn enrolled() -> Self {
+        let ceremony = Self(TempDir::new().unwrap());
+        for firm in FIRMS {
+            let addresses =
+                Addresses { peer: format!("{firm}:7500"), client: format!("https://{firm}:7400") };
+            let file = enrol(&ceremony.own(firm), &ceremony.exchange(firm), firm, addresses);
+            ceremony.post(firm, &file.unwrap());
+        }
+        ceremony
+    }
+
+    fn own(&self, firm: &str) -> PathBuf {
+        self.0.path().join(firm).join("validator")
+    }
+
+    fn exchange(&self, firm: &str) -> PathBuf {
+        self.0.path().join(firm).join("exchange")
+    }
+
+    fn post(&self, sender: &str, file: &Path) {
+        for firm in FIRMS.into_iter().filter(|firm| *firm != sender) {
+            let copy = self.exchange(firm).join(file.file_name().unwrap());
+            write_file(&copy, fs::read(file).unwrap()).unwrap();
+        }
+    }
+
+    fn founder(&self, firm: &str) -> Founder {
+        Founder::open(&self.own(firm), &self.exchange(firm), Vec::new()).unwrap()
+    }
+
+    /// Every firm takes `step` and posts its file. Returns who was named, and by whom.
+    fn all(&self, step: fn(&mut Founder) -> Result<PathBuf, FileError>) -> Vec<(&str, String)> {
+        let mut named = Vec::new();
+        for firm in FIRMS {
+            let mut founder = self.founder(firm);
+            self.post(firm, &step(&mut founder).unwrap());
+            named.extend(founder.remarks.into_iter().map(|remark| (firm, remark.member)));
+        }
+        named
+    }
+
+    /// `cheat` deals again, with a share that fits no commitment for each of `victims`.
+    fn misdeal(&self, cheat: &str, victims: &[&str]) {
+        let founder = self.founder(cheat);
+        let mut dealing =
+            founder.exchange.collect::<Dealing>().unwrap().remove(founder.me).unwrap();
+        for (member, share) in founder.members().iter().zip(&mut dealing.shares) {
+            if victims.contains(&&*member.name) {
+                let context = founder.context(founder.me);
+                *share = sealing::seal(&member.sealing_key, &context, &[1; 32]).unwrap();
+            }
+        }
+        self.post(cheat, &founder.publish(&dealing).unwrap());
+    }
+
+    /// Checks that all end with one cluster whose coin works, and returns the first's remarks.
+    fn finish(&self, without: &[&str]) -> Vec<String> {
+        let without: Vec<_> = without.iter().map(ToString::to_string).collect();
+        let finish = |firm| {
+            let founder = Founder::open(&self.own(firm), &self.exchange(firm), without.clone());
+            let mut founder = founder.unwrap();
+            (Config::load(&founder.finish().unwrap().config).unwrap(), founder.remarks)
+        };
+        let ends = FIRMS.map(finish);
+        let committee = &ends[0].0.cluster.committee;
+        assert!(ends.iter().all(|(config, _)| config.cluster.committee.id() == committee.id()));
+
+        let toss = Statement::Order { block: Digest::ZERO };
+        let share = |(config, _): &(Config, _)| {
+            (config.id(), tidelog_core::Signer::share(&*config.keyring, &toss))
+        };
+        let shares: Vec<_> = ends.iter().map(share).collect();
+        let coin = committee.combine(&shares[..5]).unwrap();
+        assert!(committee.verify_coin(&toss, &coin));
+        assert_eq!(committee.combine(&shares[2..]), Some(coin));
+        ends[0].1.iter().map(Remark::to_string).collect()
+    }
+}
+
+#[test]
+fn honest_firms_agree_and_no_secret_is_in_what_they_exchange() {
+    let ceremony = Ceremony::enrolled();
+    ceremony.all(|founder| founder.deal());
+    assert_eq!(ceremony.all(Founder::check), []);
+    assert_eq!(ceremony.all(Founder::close), []);
+    assert_eq!(ceremony.finish(&[]), [""; 0]);
+
+    let files = fs::read_dir(ceremony.exchange("ash")).unwrap();
+    let public: Vec<u8> = files.flat_map(|file| fs::read(file.unwrap().path()).unwrap()).collect();
+    for share in ceremony.founder("oak").start_dealing().unwrap().2 {
+        let share = share.encode();
+        assert!(!public.windows(share.len()).any(|bytes| bytes == share));
+    }
+}
+
+#[test]
+fn a_firm_that_deals_wrong_shares_is_named_and_left_out() {
+    let ceremony = Ceremony::enrolled();
+    ceremony.all(|founder| founder.deal());
+    ceremony.misdeal("oak", &["ash", "elm", "yew"]);
+    let named = ceremony.all(Founder::check);
+    assert_eq!(named, ["ash", "elm", "yew"].map(|victim| (victim, "oak".to_owned())));
+    ceremony.all(Founder::close);
+    assert_eq!(
+        ceremony.finish(&[]),
+        ["oak: left out, because too few members approved its dealing"]
+    );
+}
+
+#[test]
+fn a_firm_that_wrongs_one_member_must_disclose_the_right_share() {
+    let ceremony = Ceremony::enrolled();
+    ceremony.all(|founder| founder.deal());
+    ceremony.misdeal("oak", &["elm"]);
+    assert_eq!(ceremony.all(Founder::check), [("elm", "oak".to_owned())]);
+    ceremony.all(Founder::close);
+    assert_eq!(ceremony.finish(&[]), ["oak: was not approved by elm"]);
+}
+
+#[test]
+fn a_firm_that_changes_its_dealing_after_the_check_harms_nobody() {
+    let ceremony = Ceremony::enrolled();
+    ceremony.all(|founder| founder.deal());
+    ceremony.all(Founder::check);
+    FIRMS.iter().for_each(|cheat| ceremony.misdeal(cheat, &["elm"]));
+    ceremony.all(Founder::close);
+    assert_eq!(ceremony.finish(&[]), [""; 0]);
+}
+
+#[test]
+fn a_lost_or_forged_file_stops_the_step_until_its_member_is_given_up() {
+    let ceremony = Ceremony::enrolled();
+    ceremony.all(|founder| founder.deal());
+    ceremony.all(Founder::check);
+    ceremony.all(Founder::close);
+    let exchange = ceremony.exchange("ash");
+    fs::rename(exchange.join("fir.transcript"), exchange.join("yew.transcript")).unwrap();
+
+    let refusal = ceremony.founder("ash").finish().err().unwrap().problem;
+    assert!(refusal.contains("fir.transcript is missing"), "{refusal}");
+    assert!(refusal.contains("yew.transcript is damaged, forged"), "{refusal}");
+    ceremony.finish(&["fir", "yew"]);
+}

@@ -1,0 +1,129 @@
+//! The `commit` thread: makes steps durable in groups, and then releases them in order.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{io, mem};
+
+use tidelog_protocol::{Step, Write};
+use tidelog_store::{Commit, Error, Store};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::{Outlet, stage};
+use crate::status::Board;
+
+/// The most that may wait for the disk. Beyond it ordering stops taking input, so that a slow disk
+/// slows peers and clients down and does not fill the memory.
+const WAITING_BYTES: u32 = 32 << 20;
+/// What a step counts for besides its chunks and batches.
+const STEP_BYTES: usize = 16 << 10;
+/// How often to see whether a full chunk store has made room.
+const RETRY: Duration = Duration::from_millis(50);
+
+/// A step, with its share of [`WAITING_BYTES`].
+type Waiting = (Step, OwnedSemaphorePermit);
+
+/// The ordering thread's end of the commit thread.
+pub(super) struct Committer {
+    steps: mpsc::UnboundedSender<Waiting>,
+    room: Arc<Semaphore>,
+    outlet: Outlet,
+    thread: JoinHandle<Result<(), Error>>,
+}
+
+/// A commit has failed, and none will follow.
+pub(super) struct Failed;
+
+impl Committer {
+    pub fn start(store: Arc<Store>, outlet: Outlet, board: Arc<Board>) -> io::Result<Self> {
+        let (steps, waiting) = mpsc::unbounded_channel();
+        let writer = Writer { store, outlet: outlet.clone(), board, waiting };
+        let thread = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
+        Ok(Self { steps, room: Arc::new(Semaphore::new(WAITING_BYTES as usize)), outlet, thread })
+    }
+
+    /// Carries out `step`. This waits only while too much is waiting for the disk.
+    pub async fn carry_out(&self, mut step: Step) -> Result<(), Failed> {
+        self.outlet.send(mem::take(&mut step.now));
+        if step.writes.is_empty() && step.after_sync.is_empty() && step.events.is_empty() {
+            return Ok(());
+        }
+        // A failure closes the channel before it gives back any room, so the order of these two
+        // tests matters.
+        let all_durable =
+            self.room.available_permits() == WAITING_BYTES as usize && !self.steps.is_closed();
+        if step.writes.is_empty() && all_durable {
+            self.outlet.release([step]);
+            return Ok(());
+        }
+        let room = self.room.clone().acquire_many_owned(weight(&step)).await;
+        self.steps.send((step, room.map_err(|_| Failed)?)).map_err(|_| Failed)
+    }
+
+    pub async fn failed(&self) -> Result<Infallible, Failed> {
+        self.steps.closed().await;
+        Err(Failed)
+    }
+
+    /// Lets the steps that are waiting become durable, or says why they did not.
+    pub fn finish(self) -> Result<(), Error> {
+        drop(self.steps);
+        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+}
+
+fn weight(step: &Step) -> u32 {
+    let bytes = |write: &Write| match write {
+        Write::Chunk(_, chunk) => chunk.data.len(),
+        Write::OwnBatch(_, bytes) | Write::Record { value: bytes, .. } => bytes.len(),
+        Write::Block(_) | Write::Forget { .. } | Write::Retire { .. } => 0,
+    };
+    let total = STEP_BYTES + step.writes.iter().map(bytes).sum::<usize>();
+    total.min(WAITING_BYTES as usize) as u32
+}
+
+struct Writer {
+    store: Arc<Store>,
+    outlet: Outlet,
+    board: Arc<Board>,
+    waiting: mpsc::UnboundedReceiver<Waiting>,
+}
+
+impl Writer {
+    fn run(mut self) -> Result<(), Error> {
+        let mut group = Vec::new();
+        while self.waiting.blocking_recv_many(&mut group, usize::MAX) > 0 {
+            let (mut steps, room): (Vec<Step>, Vec<_>) = group.drain(..).unzip();
+            let mut commit = Commit::default();
+            let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));
+            writes.for_each(|write| stage(&mut commit, write));
+            if let Err(error) = self.commit(&commit) {
+                self.waiting.close();
+                return Err(error);
+            }
+            self.outlet.release(steps);
+            drop(room);
+        }
+        Ok(())
+    }
+
+    fn commit(&self, commit: &Commit) -> Result<(), Error> {
+        if commit.is_empty() {
+            return Ok(());
+        }
+        let _timed = self.board.time_commit();
+        let mut outcome = self.store.commit(commit);
+        if let Err(full @ Error::ChunksFull { .. }) = &outcome {
+            self.board.halt(full);
+            while matches!(outcome, Err(Error::ChunksFull { .. })) && !self.waiting.is_closed() {
+                thread::sleep(RETRY);
+                outcome = self.store.commit(commit);
+            }
+            if outcome.is_ok() {
+                self.board.resume();
+            }
+        }
+        outcome
+    }
+}

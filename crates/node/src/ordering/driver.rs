@@ -1,0 +1,175 @@
+//! The `ordering` thread: hands the orderer all inputs that are ready, and then polls it once.
+//!
+//! Under load, more arrives during each poll, so signatures are verified in larger batches and more
+//! messages share a packet just when that matters.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tidelog_core::codec;
+use tidelog_net::{Channel, Event, Inbox};
+use tidelog_protocol::{Input, Ordering, Standing};
+use tidelog_store::{Error, Store};
+use tokio::sync::{mpsc, oneshot};
+
+use super::Outlet;
+use super::commit::{Committer, Failed};
+use super::outlet::channel_of;
+use crate::reading::Inlet;
+use crate::status::Board;
+
+/// The longest that inputs are taken without a poll, so that a flood cannot hold back the answers.
+const LONGEST_INTAKE: Duration = Duration::from_millis(10);
+/// How old the summary on the board may be.
+const SUMMARY_AGE: Duration = Duration::from_millis(50);
+
+/// What an orderer is connected to.
+pub(crate) struct Surroundings {
+    pub store: Arc<Store>,
+    pub board: Arc<Board>,
+    pub peers: Inbox,
+    pub clients: mpsc::Receiver<Input>,
+    pub outlet: Outlet,
+}
+
+/// An orderer at work. Dropping this stops it, and waits for its last commit.
+pub(crate) struct Life {
+    ended: oneshot::Receiver<(Error, Inbox)>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+/// Starts the threads. The orderer's time is zero now.
+pub(crate) fn begin(orderer: Box<dyn Ordering>, surroundings: Surroundings) -> io::Result<Life> {
+    let Surroundings { store, board, peers, clients, outlet } = surroundings;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+    let mut driver = Driver {
+        orderer,
+        start: Instant::now(),
+        reading: outlet.reading.clone(),
+        committer: Committer::start(store.clone(), outlet, board.clone())?,
+        store,
+        board,
+        peers,
+        clients,
+        standing: Standing::Checking,
+        next_summary: Duration::ZERO,
+    };
+    let (mut end, ended) = oneshot::channel();
+    let thread = thread::Builder::new().name("ordering".into()).spawn(move || {
+        runtime.block_on(async {
+            tokio::select! {
+                Err(Failed) = driver.run() => {}
+                () = end.closed() => {}
+            }
+        });
+        if let Err(error) = driver.committer.finish() {
+            let _ = end.send((error, driver.peers));
+        }
+    })?;
+    Ok(Life { ended, thread: Some(thread) })
+}
+
+impl Life {
+    /// Waits until a commit has failed, and hands back the inbox. `None` follows a panic.
+    pub async fn ended(&mut self) -> Option<(Error, Inbox)> {
+        (&mut self.ended).await.ok()
+    }
+}
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        self.ended.close();
+        // A thread that panicked has said so already.
+        let _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
+
+struct Driver {
+    orderer: Box<dyn Ordering>,
+    start: Instant,
+    store: Arc<Store>,
+    board: Arc<Board>,
+    reading: Inlet,
+    peers: Inbox,
+    clients: mpsc::Receiver<Input>,
+    committer: Committer,
+    standing: Standing,
+    next_summary: Duration,
+}
+
+impl Driver {
+    async fn run(&mut self) -> Result<Infallible, Failed> {
+        loop {
+            let step = self.orderer.poll(self.start.elapsed());
+            let wake = self.orderer.deadline().min(self.summarise());
+            self.committer.carry_out(step).await?;
+            // Spending Tokio's budget makes a busy loop look up to see whether it should stop.
+            tokio::task::consume_budget().await;
+            tokio::select! {
+                biased;
+                Err(failed) = self.committer.failed() => return Err(failed),
+                event = self.peers.recv() => self.hear(event),
+                Some(input) = self.clients.recv() => self.handle(input),
+                () = tokio::time::sleep_until((self.start + wake).into()) => {}
+            }
+            self.take_what_is_ready();
+        }
+    }
+
+    /// Peers and clients take turns, so that neither can starve the other.
+    fn take_what_is_ready(&mut self) {
+        let until = Instant::now() + LONGEST_INTAKE;
+        loop {
+            let heard = self.peers.try_recv().map(|event| self.hear(event));
+            let asked = self.clients.try_recv().ok().map(|input| self.handle(input));
+            if heard.or(asked).is_none() || Instant::now() >= until {
+                return;
+            }
+        }
+    }
+
+    fn hear(&mut self, event: Event) {
+        match event {
+            Event::Connected { peer, .. } => self.handle(Input::Connected(peer)),
+            // Its owner offers it again, and agreement, which frees room, goes on meanwhile.
+            Event::Message { channel: Channel::Chunks, .. }
+                if !self.store.has_room_for_chunks() => {}
+            Event::Message { peer, channel, bytes } => match codec::decode(&bytes) {
+                Ok(message) if channel_of(&message) == channel => {
+                    self.handle(Input::Message { from: peer, message });
+                }
+                Ok(_) => tracing::debug!(%peer, "dropped a message that came on the wrong channel"),
+                Err(error) => tracing::debug!(%peer, "dropped a message: {error}"),
+            },
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        self.orderer.handle(self.start.elapsed(), input);
+    }
+
+    /// Puts a summary on the board unless the last is still fresh, and then says when to come back.
+    fn summarise(&mut self) -> Duration {
+        let now = self.start.elapsed();
+        if now < self.next_summary && self.standing == Standing::Voting {
+            return self.next_summary;
+        }
+        let summary = self.orderer.summary();
+        match (self.standing, summary.standing) {
+            (Standing::Checking, Standing::Recovering { .. }) => {
+                tracing::warn!("this disk is old, empty or damaged: recovering from the peers");
+                self.reading.recovering();
+            }
+            (Standing::Checking | Standing::Recovering { .. }, Standing::Voting) => {
+                tracing::info!(block = summary.block.0, "voting");
+            }
+            _ => {}
+        }
+        self.standing = summary.standing;
+        self.next_summary = now + SUMMARY_AGE;
+        self.board.post(summary);
+        Duration::MAX
+    }
+}

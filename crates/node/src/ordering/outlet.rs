@@ -1,0 +1,54 @@
+//! Where a step's messages and events go.
+
+use tidelog_core::codec;
+use tidelog_net::{Channel, Mesh, Outbox, Urgency};
+use tidelog_protocol::{Event, Message, Outgoing, Step};
+use tokio::sync::mpsc;
+
+use crate::reading::Inlet;
+
+/// The mesh, reading and the client port, as ordering sees them. No method waits.
+#[derive(Clone)]
+pub(crate) struct Outlet {
+    pub mesh: Mesh,
+    pub reading: Inlet,
+    /// Each event answers something that the port asked for, and the port bounds that.
+    pub port: mpsc::UnboundedSender<Event>,
+}
+
+impl Outlet {
+    /// Sends messages that commit this validator to nothing.
+    pub(super) fn send(&self, messages: Vec<Outgoing>) {
+        let mut outbox = self.mesh.outbox();
+        messages.into_iter().for_each(|outgoing| post(&mut outbox, outgoing));
+    }
+
+    /// Lets out what `steps` held back. Their writes, and all earlier ones, must be durable.
+    pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
+        let mut outbox = self.mesh.outbox();
+        for Step { after_sync, events, .. } in steps {
+            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, outgoing));
+            for event in events {
+                match event {
+                    Event::Block(block) => self.reading.block(block),
+                    // The port is gone only when the validator is stopping.
+                    event => drop(self.port.send(event)),
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn channel_of(message: &Message) -> Channel {
+    match message.channel() {
+        tidelog_protocol::Channel::Control => Channel::Control,
+        tidelog_protocol::Channel::Chunks => Channel::Chunks,
+    }
+}
+
+fn post(outbox: &mut Outbox<'_>, Outgoing { to, message, lazy }: Outgoing) {
+    let channel = channel_of(&message);
+    let urgency = if lazy { Urgency::Lazy } else { Urgency::Prompt };
+    let bytes = codec::encode(&message);
+    to.iter().for_each(|peer| outbox.send(peer, channel, bytes.clone(), urgency));
+}

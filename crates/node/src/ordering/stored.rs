@@ -1,0 +1,52 @@
+//! Between the orderer and the stores, in both directions.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::{BlockNumber, Digest, FullBlock};
+use tidelog_protocol::{Orderer, Setup, Shelf, Write};
+use tidelog_store::{Commit, Disk, FolderArchive, Found, Result, Settings, Store};
+
+/// Writes the genesis record of a validator that has never signed anything (rule K2). Never call it
+/// to replace a lost disk.
+pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
+    Store::create(disk.clone(), settings)?;
+    let (store, _) = Store::open(disk.clone(), Arc::new(FolderArchive::new(disk)), *settings)?;
+    let mut commit = Commit::default();
+    Orderer::genesis().into_iter().for_each(|write| stage(&mut commit, write));
+    store.commit(&commit)
+}
+
+/// The orderer that goes on from what was `found` in `store`, or recovers if that is nothing.
+pub fn open(store: &Arc<Store>, found: Found, setup: &Setup, now: Duration) -> Orderer {
+    let records = match found {
+        Found::Intact(records) => records,
+        Found::Empty | Found::Damaged => Default::default(),
+    };
+    Orderer::new(setup, now, records.into_values(), Box::new(Stored(store.clone())))
+}
+
+/// Adds one of a step's writes to `commit`.
+pub fn stage(commit: &mut Commit, write: Write) {
+    match write {
+        Write::Record { key, value } => commit.put_record(key, value),
+        Write::Forget { key } => commit.delete_record(key),
+        Write::Chunk(header, chunk) => commit.put_chunk(header, chunk),
+        Write::Block(block) => commit.put_block(block),
+        Write::OwnBatch(header, bytes) => commit.put_own_batch(header.root, bytes),
+        Write::Retire { root, slot } => commit.retire_own_batch(root, slot),
+    }
+}
+
+struct Stored(Arc<Store>);
+
+impl Shelf for Stored {
+    fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
+        self.0.blocks().get(number)
+    }
+
+    fn own_batch(&self, root: &Digest) -> Option<Bytes> {
+        self.0.own_batch(root)
+    }
+}

@@ -1,0 +1,82 @@
+//! This validator's end of the mesh, and what it lets each peer cost.
+
+use ed25519_dalek::{SigningKey, VerifyingKey};
+use tidelog_core::{Verifier, chunk_size};
+use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::{Config, Error};
+
+/// Enough for every peer to dial at once after a restart.
+const BACKLOG: u32 = 4096;
+/// What an offer holds besides its chunk: a header, a Merkle path and a certificate.
+const OFFER_OVERHEAD: usize = 4096;
+
+/// Opens the peer port and starts dialing, on the current runtime.
+pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
+    let address = config.file.listen.peers;
+    let listen = || -> std::io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    let listener = listen().map_err(|error| {
+        let problem = format!("cannot listen for peers on {address}: {error}");
+        config.refuse(problem, "stop what is using that port, or change `listen.peers`")
+    })?;
+
+    let committee = &config.cluster.committee;
+    let members = committee.charter().members.iter().zip(&config.cluster.addresses);
+    let peers = members.map(|(member, addresses)| Peer {
+        key: VerifyingKey::from_bytes(&member.signing_key).expect("the committee has checked it"),
+        address: addresses.peer.clone(),
+    });
+    let mesh = MeshConfig {
+        cluster: committee.id().0,
+        me: config.id(),
+        key: SigningKey::from_bytes(&config.secrets.signing),
+        peers: peers.collect(),
+        limits: PerChannel::from_fn(|channel| limits(&**committee, channel)),
+    };
+    Ok(Mesh::start(mesh, listener)?)
+}
+
+/// These are a fence against floods, well outside what an honest peer does. The lane quota itself
+/// is the orderer's to enforce (rule L7).
+fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
+    let (thresholds, quota) = (committee.thresholds(), committee.rules().quota);
+    let batches_per_s = u64::from(quota.batches_per_s);
+    match channel {
+        Channel::Control => {
+            let message_bytes = tidelog_protocol::Channel::Control.largest_message();
+            Limits {
+                message_bytes,
+                queued_bytes: message_bytes + (1 << 20),
+                unprocessed_bytes: 256 << 10,
+                bytes_per_second: 8_000_000,
+                messages_per_second: 4000 + 4 * batches_per_s,
+            }
+        }
+        Channel::Chunks => {
+            let message_bytes =
+                chunk_size(thresholds, quota.largest_batch() as u32) + OFFER_OVERHEAD;
+            let chunk_bytes_per_s = quota.bytes_per_s / thresholds.k as u64;
+            Limits {
+                message_bytes,
+                queued_bytes: 4 * message_bytes + (1 << 20),
+                unprocessed_bytes: 256 << 10,
+                bytes_per_second: 2 * chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD as u64,
+                messages_per_second: 50 + 2 * batches_per_s,
+            }
+        }
+        // Retrieval is pulled by the receiver, which sets its own pace.
+        Channel::Bulk => Limits {
+            message_bytes: 600_000,
+            queued_bytes: 4 << 20,
+            unprocessed_bytes: 2 << 20,
+            bytes_per_second: u64::MAX,
+            messages_per_second: 5000,
+        },
+    }
+}

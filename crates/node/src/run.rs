@@ -1,0 +1,250 @@
+//! A validator from start to stop.
+//!
+//! The mesh, the client port and reading last as long as the process. Ordering lasts as long as the
+//! disk can be written: after a failed commit its memory may be ahead of its disk, so it is dropped,
+//! and begins a new life from what the disk holds once that works again.
+//!
+//! The mesh has the calling thread to itself, so that no client can delay a vote.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidelog_core::{FileError, Verifier};
+use tidelog_net::{Inbox, Mesh};
+use tidelog_protocol::{Ordering, Setup};
+use tidelog_store::{Disk, FolderDisk, Found, Store};
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use crate::ordering::{self, Life, Outlet, Surroundings};
+use crate::port::{Backend, Port, PortError};
+use crate::reading::{self, Reading};
+use crate::status::Board;
+use crate::{Config, Hooks, peers};
+
+const PORT_THREADS: usize = 2;
+/// Threads on which the client port may wait for the disk.
+const PORT_BLOCKING_THREADS: usize = 8;
+/// Requests of the client port that may wait for the orderer.
+const CLIENT_INPUTS: usize = 256;
+/// How often a disk that cannot be written is tried again.
+const RETRY: Duration = Duration::from_millis(500);
+/// How long a stop waits for a slow disk or archive. Stopping short is as safe as a crash.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// Why a validator cannot start, or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] FileError),
+    #[error(transparent)]
+    Store(#[from] tidelog_store::Error),
+    #[error(transparent)]
+    Port(#[from] PortError),
+    #[error(transparent)]
+    Key(#[from] tidelog_net::UnusableKey),
+    #[error("the operating system refused a thread, a socket or a signal handler: {0}")]
+    System(#[from] io::Error),
+    #[error("one of the validator's threads has crashed; start it again")]
+    Crashed,
+}
+
+/// Runs a validator until SIGTERM or SIGINT.
+pub fn run(config: Config, hooks: Hooks) -> Result<(), Error> {
+    // Three connections a peer soon pass the customary soft limit. The hard one is the operator's.
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    let main = Builder::new_current_thread().max_blocking_threads(8).enable_all().build()?;
+    let clients = Builder::new_multi_thread()
+        .worker_threads(PORT_THREADS)
+        .max_blocking_threads(PORT_BLOCKING_THREADS)
+        .thread_name("port")
+        .enable_all()
+        .build()?;
+    let mut running = Running::default();
+    let outcome = main.block_on(async {
+        tokio::select! {
+            () = stop_signal()? => Ok(()),
+            Err(error) = serve(&config, hooks, clients.handle(), &mut running) => Err(error),
+        }
+    });
+    clients.shutdown_background();
+    main.spawn_blocking(move || drop(running));
+    main.shutdown_timeout(GRACE);
+    outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+/// Starts listening for SIGTERM and SIGINT, on the current runtime, and waits for the first.
+pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// The parts whose threads are waited for at a stop, in this order.
+#[derive(Default)]
+struct Running {
+    ordering: Option<Life>,
+    reading: Option<Reading>,
+}
+
+async fn serve(
+    config: &Config,
+    hooks: Hooks,
+    clients: &Handle,
+    running: &mut Running,
+) -> Result<Infallible, Error> {
+    let mut disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&config.file.data)?);
+    if let Some(wrap) = hooks.disk {
+        disk = wrap(disk);
+    }
+    let (mesh, inboxes) = peers::start(config)?;
+    let committee = &config.cluster.committee;
+    let board = Arc::new(Board::new(config.id(), committee.thresholds(), mesh.clone()));
+    tokio::spawn(board.clone().sample());
+    let port = open_port(config, &board, hooks.port, clients).await?;
+    let (peers_at, clients_at) = (config.file.listen.peers, port.address());
+    tracing::info!(validator = config.id().0, cluster = %committee.id(), %peers_at, %clients_at, "starting");
+
+    let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
+    let open = move || Store::open(disk.clone(), archive.clone(), settings);
+    let (store, mut found) = insist(&board, open, is_full).await?;
+    let store = Arc::new(store);
+
+    let Setup { verifier, signer, .. } = setup(config);
+    let parts = reading::Setup {
+        verifier,
+        signer,
+        store: store.clone(),
+        mesh: mesh.clone(),
+        inbox: inboxes.bulk,
+    };
+    let reading =
+        running.reading.insert(reading::start(parts, |retriever| match hooks.retrieval {
+            Some(wrap) => wrap(retriever, &setup(config)),
+            None => Box::new(retriever),
+        })?);
+    board.watch_stores(store.clone(), reading.reader());
+    if let Some(hand_over) = hooks.mesh {
+        hand_over(mesh.clone(), &setup(config));
+    }
+
+    let lasting = Lasting { store, board, mesh, reading, port, clients };
+    let mut inbox = inboxes.ordering;
+    loop {
+        let setup = setup(config);
+        let mut orderer: Box<dyn Ordering> =
+            Box::new(ordering::open(&lasting.store, found, &setup, Duration::ZERO));
+        if let Some(wrap) = &hooks.ordering {
+            orderer = wrap(orderer, &setup);
+        }
+        let life = running.ordering.insert(lasting.begin(orderer, inbox)?);
+        let failure;
+        (failure, inbox) = life.ended().await.ok_or(Error::Crashed)?;
+        found = lasting.reopen(failure, &mut inbox).await?;
+    }
+}
+
+fn setup(config: &Config) -> Setup {
+    Setup {
+        verifier: config.cluster.committee.clone(),
+        signer: config.keyring.clone(),
+        tuning: config.file.ordering,
+        seed: rand::random(),
+    }
+}
+
+async fn open_port(
+    config: &Config,
+    board: &Arc<Board>,
+    tamper: Option<Arc<dyn crate::port::Tamper>>,
+    clients: &Handle,
+) -> Result<Port, Error> {
+    let (address, settings, board) =
+        (config.file.listen.clients, config.file.port.clone(), board.clone());
+    let status = Arc::new(move || board.status());
+    let bind = clients.spawn(async move { Port::bind(address, &settings, status, tamper).await });
+    Ok(bind.await.map_err(|_| Error::Crashed)??)
+}
+
+/// What outlasts each life of ordering.
+struct Lasting<'a> {
+    store: Arc<Store>,
+    board: Arc<Board>,
+    mesh: Mesh,
+    reading: &'a Reading,
+    port: Port,
+    clients: &'a Handle,
+}
+
+impl Lasting<'_> {
+    fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbox) -> io::Result<Life> {
+        let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
+        let (port, events) = mpsc::unbounded_channel();
+        let (store, board) = (self.store.clone(), self.board.clone());
+        let on_its_own_threads = self.clients.enter();
+        self.port.attach(Backend {
+            inputs,
+            events,
+            log: self.reading.reader(),
+            store: store.clone(),
+        });
+        drop(on_its_own_threads);
+        let outlet = Outlet { mesh: self.mesh.clone(), reading: self.reading.inlet(), port };
+        ordering::begin(orderer, Surroundings { store, board, peers, clients, outlet })
+    }
+
+    /// Waits until the disk works again. What peers send meanwhile is dropped: the next life asks
+    /// for what it needs, as after any restart.
+    async fn reopen(
+        &self,
+        failure: tidelog_store::Error,
+        inbox: &mut Inbox,
+    ) -> Result<Found, Error> {
+        self.board.halt(&failure);
+        let store = self.store.clone();
+        let reopen = async {
+            tokio::time::sleep(RETRY).await;
+            insist(&self.board, move || store.reopen(), |_| true).await
+        };
+        tokio::pin!(reopen);
+        loop {
+            tokio::select! {
+                found = &mut reopen => return found,
+                _ = inbox.recv() => {}
+            }
+        }
+    }
+}
+
+/// Repeats `attempt` for as long as it fails in a way that `may_pass`, and says so on the board.
+async fn insist<T: Send + 'static>(
+    board: &Board,
+    attempt: impl Fn() -> tidelog_store::Result<T> + Clone + Send + 'static,
+    may_pass: fn(&tidelog_store::Error) -> bool,
+) -> Result<T, Error> {
+    loop {
+        match spawn_blocking(attempt.clone()).await.map_err(|_| Error::Crashed)? {
+            Err(error) if may_pass(&error) => board.halt(&error),
+            outcome => return Ok(outcome.inspect(|_| board.resume())?),
+        }
+        tokio::time::sleep(RETRY).await;
+    }
+}
+
+fn is_full(error: &tidelog_store::Error) -> bool {
+    matches!(error, tidelog_store::Error::Disk { cause, .. }
+        if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}

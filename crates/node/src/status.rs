@@ -1,0 +1,195 @@
+//! The board on which a validator's threads note how they are doing, and the [`Status`] that is
+//! read off it. Reading it waits for no other thread's work, so a stuck validator can still say so.
+
+use std::fmt::Display;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tidelog_api::{State, Status};
+use tidelog_core::{Thresholds, ValidatorId};
+use tidelog_net::{Channel, Mesh, Traffic};
+use tidelog_protocol::{Standing, Summary};
+use tidelog_store::Store;
+
+use crate::reading::Reader;
+
+const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// A live peer's heartbeats are never this far apart.
+const SILENCE: Duration = Duration::from_secs(6);
+
+pub(crate) struct Board {
+    me: ValidatorId,
+    thresholds: Thresholds,
+    mesh: Mesh,
+    stores: OnceLock<(Arc<Store>, Reader)>,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Clone)]
+struct Notes {
+    /// The orderer's last word, and when that was.
+    summary: Option<(Summary, Instant)>,
+    /// Why it cannot write.
+    halted: Option<String>,
+    committing_since: Option<Instant>,
+    /// When it last had heard from enough peers to make a quorum with itself.
+    quorum_heard: Instant,
+    up_bits_per_s: u64,
+    down_bits_per_s: u64,
+}
+
+impl Board {
+    pub fn new(me: ValidatorId, thresholds: Thresholds, mesh: Mesh) -> Self {
+        let notes = Notes {
+            summary: None,
+            halted: None,
+            committing_since: None,
+            quorum_heard: Instant::now(),
+            up_bits_per_s: 0,
+            down_bits_per_s: 0,
+        };
+        Self { me, thresholds, mesh, stores: OnceLock::new(), notes: Mutex::new(notes) }
+    }
+
+    pub fn watch_stores(&self, store: Arc<Store>, reader: Reader) {
+        self.stores.get_or_init(|| (store, reader));
+    }
+
+    pub fn post(&self, summary: Summary) {
+        self.notes.lock().summary = Some((summary, Instant::now()));
+    }
+
+    /// Says that the validator has stopped voting, and logs it the first time.
+    pub fn halt(&self, why: &impl Display) {
+        if self.notes.lock().halted.replace(why.to_string()).is_none() {
+            tracing::error!("not voting until it can write again: {why}");
+        }
+    }
+
+    pub fn resume(&self) {
+        if self.notes.lock().halted.take().is_some() {
+            tracing::warn!("it can write again");
+        }
+    }
+
+    /// Counts as a stall for as long as the result is kept.
+    pub fn time_commit(&self) -> impl Drop {
+        struct Timed<'a>(&'a Board);
+        impl Drop for Timed<'_> {
+            fn drop(&mut self) {
+                self.0.notes.lock().committing_since = None;
+            }
+        }
+        self.notes.lock().committing_since = Some(Instant::now());
+        Timed(self)
+    }
+
+    /// Keeps the figures about the mesh up to date, for ever.
+    pub async fn sample(self: Arc<Self>) {
+        let mut before = (self.traffic(), Instant::now());
+        let mut heard: Vec<_> = self.peers().map(|peer| (before.1, 0, peer)).collect();
+        loop {
+            tokio::time::sleep(SAMPLE_EVERY).await;
+            let (traffic, now) = (self.traffic(), Instant::now());
+            for (when, bytes, peer) in &mut heard {
+                let received = self.mesh.traffic_with(*peer, Channel::Control).bytes_received;
+                if received > *bytes {
+                    (*when, *bytes) = (now, received);
+                }
+            }
+            heard.sort_unstable();
+            let rate = |bytes: u64| (8.0 * bytes as f64 / (now - before.1).as_secs_f64()) as u64;
+            let mut notes = self.notes.lock();
+            notes.quorum_heard = heard[self.thresholds.f].0;
+            notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);
+            notes.down_bits_per_s = rate(traffic.bytes_received - before.0.bytes_received);
+            before = (traffic, now);
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let (notes, traffic) = (self.notes.lock().clone(), self.traffic());
+        let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
+        let peers = peers.count();
+        let silence = notes.quorum_heard.elapsed();
+        let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
+        let mut status = Status {
+            validator: self.me.0.into(),
+            sent_bytes: traffic.bytes_sent,
+            received_bytes: traffic.bytes_received,
+            up_bits_per_s: notes.up_bits_per_s,
+            down_bits_per_s: notes.down_bits_per_s,
+            peers: peers as u32,
+            ..Status::default()
+        };
+        let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
+        let mut details = Vec::from_iter(notes.halted.clone());
+        if lacks_quorum {
+            stalls.push(silence);
+            let needed = self.thresholds.q - 1;
+            details.push(format!("it hears fewer than the {needed} peers that a quorum needs"));
+        }
+        if let Some((summary, posted)) = &notes.summary {
+            describe_ordering(summary, &mut status, &mut details);
+            stalls.extend((!summary.stalled.is_zero()).then(|| summary.stalled + posted.elapsed()));
+        }
+        if let Some((store, reader)) = self.stores.get() {
+            describe_stores(store, reader, &mut status, &mut details);
+        }
+        if notes.halted.is_some() {
+            status.set_state(State::Halted);
+        }
+        status.stalled_ms = stalls.into_iter().max().unwrap_or_default().as_millis() as u64;
+        status.detail = details.join("; ");
+        status
+    }
+
+    fn peers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.thresholds.validators().filter(|id| *id != self.me)
+    }
+
+    fn traffic(&self) -> Traffic {
+        Channel::ALL.into_iter().fold(Traffic::default(), |sum, it| sum + self.mesh.traffic(it))
+    }
+}
+
+fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
+    status.block = summary.block.0;
+    status.ordered = summary.ordered.0;
+    status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
+    status.set_state(match summary.standing {
+        Standing::Checking => State::Starting,
+        Standing::Recovering { .. } => State::Recovering,
+        Standing::Voting => State::Voting,
+    });
+    if let Standing::Recovering { horizon } = summary.standing {
+        details.push(
+            horizon.map_or("it is asking its peers how far the log goes".into(), |last| {
+                format!("it abstains up to block {last}")
+            }),
+        );
+    }
+}
+
+fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details: &mut Vec<String>) {
+    let (health, reading) = (store.health(), reader.status());
+    status.retrieved = reading.retrieved.0;
+    // The summary can be a moment older than what has been retrieved since.
+    status.ordered = status.ordered.max(status.retrieved);
+    status.lag_ms = reading.lag.as_millis() as u64;
+    status.bytes_read = reading.bytes_read;
+    status.invalid_batches = reading.invalid_batches;
+    status.unrestored_slots = reading.restoring.map_or(0, |it| it.total.minus(it.done.0).0);
+    status.accused.extend(reading.accused.iter().map(|id| u32::from(id.0)));
+    status.accused.sort_unstable();
+    status.accused.dedup();
+    status.chunk_store_bytes = health.chunk_bytes;
+    status.whole_log_bytes = health.log_bytes;
+    status.archive_bytes = health.archived_bytes;
+    details.extend(health.archive_alarm);
+    details.extend(health.damaged_files.first().map(|file| format!("it has met damage in {file}")));
+    if !store.has_room_for_chunks() {
+        details.push("its chunk store is too full to vote for new batches".into());
+    }
+}
