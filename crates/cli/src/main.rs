@@ -1,0 +1,87 @@
+//! The `tidelog` command. Each subcommand is a module with its arguments and a `run`.
+//!
+//! Results go to standard output, and all else to standard error. An error says what was wrong and,
+//! on a line of its own, the remedy.
+
+mod access;
+mod dev;
+mod found;
+mod node;
+mod read;
+mod status;
+mod submit;
+mod verify;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+/// A replicated transaction log that keeps its speed when some validators lie and others lag.
+#[derive(Parser)]
+#[command(name = "tidelog", version)]
+enum Command {
+    /// Create or reopen a cluster on this machine, and run it until Ctrl-C
+    Dev(dev::Args),
+    /// Run one validator
+    Node(node::Args),
+    /// Submit transactions, and wait until they are saved
+    Submit(submit::Args),
+    /// Check a receipt against the cluster file, offline
+    Verify(verify::Args),
+    /// Print verified entries of the log
+    Read(read::Args),
+    /// Show what every validator says about itself
+    Status(status::Args),
+    /// Take part in founding a cluster, with no trusted party
+    Found(found::Args),
+    /// Print the completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            let _ = writeln!(io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Node(args) => node::run(args),
+        Command::Submit(args) => block_on(submit::run(args)),
+        Command::Verify(args) => verify::run(args),
+        Command::Read(args) => unless_output_closed(block_on(read::run(args))),
+        Command::Status(args) => unless_output_closed(block_on(status::run(args))),
+        Command::Found(args) => found::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "tidelog", &mut script);
+            unless_output_closed(io::stdout().write_all(&script).map_err(Into::into))
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(command);
+    // A thread may be stuck reading standard input, and nothing is lost by leaving it.
+    runtime.shutdown_background();
+    result
+}
+
+/// Piping a listing into `head` is no failure.
+fn unless_output_closed(result: Result<()>) -> Result<()> {
+    let closed = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
+    result
+        .or_else(|error| if error.downcast_ref().is_some_and(closed) { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,171 @@
+//! `tidelog submit`: sends transactions, and waits for a receipt that verifies.
+
+mod lines;
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
+use serde_json::json;
+use tidelog_client::{Client, Options, Receipts};
+use tidelog_core::{Cluster, Digest, MAX_TRANSACTION_BYTES, Position, Receipt, Verifier};
+
+use crate::access::{Access, with_remedy};
+use crate::status;
+
+/// How long to wait before asking whether any validator is there at all.
+const FIRST_DOUBT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    source: Source,
+    /// Write the receipt to this file; with --lines, one on each line
+    #[arg(long, value_name = "F")]
+    receipt: Option<PathBuf>,
+    /// Wait for a compact receipt, which is small but waits for f + 1 downloads
+    #[arg(long)]
+    compact: bool,
+    /// Keep to --node even when it is slow or down, so that nothing is saved twice
+    #[arg(long)]
+    no_failover: bool,
+    /// Give up after this long with nothing saved
+    #[arg(long, default_value_t = 30, value_name = "SECONDS")]
+    timeout: u32,
+    #[command(flatten)]
+    access: Access,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Source {
+    /// The transaction; - is standard input
+    text: Option<OsString>,
+    /// A file that is one transaction; - is standard input
+    #[arg(long, value_name = "F")]
+    file: Option<PathBuf>,
+    /// A file in which each line that is not empty is a transaction; - is standard input
+    #[arg(long, value_name = "F")]
+    lines: Option<PathBuf>,
+}
+
+struct Job {
+    cluster: Cluster,
+    client: Client,
+    receipts: Option<ReceiptFile>,
+    json: bool,
+    timeout: Duration,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Source { text, file, lines } = args.source;
+    // A file of batch receipts would hold each batch once for every transaction in it.
+    let compact = args.compact || (lines.is_some() && args.receipt.is_some());
+    let timeout = Duration::from_secs(args.timeout.into());
+    let options = Options {
+        failover: !args.no_failover,
+        receipts: if compact { Receipts::Compact } else { Receipts::Quickest },
+        timeout,
+        ..Options::default()
+    };
+    let cluster = args.access.load()?;
+    let client = args.access.client(&cluster, options)?;
+    let job = || -> Result<Job> {
+        let receipts = args.receipt.map(ReceiptFile::create).transpose()?;
+        Ok(Job { cluster, client, receipts, json: args.access.json, timeout })
+    };
+    let transaction = match (lines, text) {
+        (Some(path), _) => {
+            let input = open(&path)?;
+            return lines::submit(job()?, input).await;
+        }
+        (None, Some(text)) if text != "-" => text.into_vec(),
+        _ => read_transaction(&file.unwrap_or("-".into()))?,
+    };
+    submit_one(job()?, transaction.into()).await
+}
+
+async fn submit_one(job: Job, transaction: Bytes) -> Result<()> {
+    let (id, start) = (Digest::of(&transaction), Instant::now());
+    let saved = tokio::select! {
+        saved = job.client.submit(transaction) => saved.map_err(with_remedy)?,
+        error = nobody_answers(&job.cluster, &job.client) => return Err(error),
+    };
+    let (ms, acks, n) = (start.elapsed().as_millis(), saved.acks(), job.cluster.addresses.len());
+    let (receipt, position @ Position { slot, index }) = (saved.receipt(0), saved.position);
+    if let Some(mut file) = job.receipts {
+        let written = file.append(&receipt).and_then(|()| file.finish());
+        written.with_context(|| format!("saved at {position}, but the receipt is not written"))?;
+    }
+    let line = if job.json {
+        json!({"id": id, "slot": slot, "index": index, "acks": acks, "ms": ms, "receipt": receipt})
+            .to_string()
+    } else {
+        format!("saved at {position} with {acks} of {n} acks in {ms} ms")
+    };
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+/// Returns only if no validator can be reached, which is not worth a whole timeout.
+async fn nobody_answers(cluster: &Cluster, client: &Client) -> anyhow::Error {
+    tokio::time::sleep(FIRST_DOUBT).await;
+    let answers = status::ask(client, cluster.committee.thresholds().validators()).await;
+    let Some(error) = status::total_failure(answers) else { return std::future::pending().await };
+    with_remedy(error)
+        .context("no validator answers, so the outcome is unknown and a retry is safe")
+}
+
+/// The file at `path`, or standard input for `-`.
+pub fn open(path: &Path) -> Result<Box<dyn Read + Send>> {
+    if path == Path::new("-") {
+        return Ok(Box::new(io::stdin()));
+    }
+    let file = File::open(path).map_err(|error| {
+        anyhow!("cannot read {}: {error}\nremedy: check the path", path.display())
+    })?;
+    Ok(Box::new(file))
+}
+
+fn read_transaction(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = open(path)?.take(MAX_TRANSACTION_BYTES as u64 + 1).read_to_end(&mut bytes);
+    ensure!(
+        read.with_context(|| format!("cannot read {}", path.display()))? <= MAX_TRANSACTION_BYTES,
+        "a transaction has at most {MAX_TRANSACTION_BYTES} bytes, and this has more\n\
+         remedy: split it, or submit its hash"
+    );
+    Ok(bytes)
+}
+
+/// Opened before anything is sent, so that a wrong path is found while it is still harmless, and
+/// emptied only when there is a receipt to put in place of an older one.
+struct ReceiptFile {
+    file: BufWriter<File>,
+    is_fresh: bool,
+}
+
+impl ReceiptFile {
+    fn create(path: PathBuf) -> Result<Self> {
+        let file = File::options().append(true).create(true).open(&path).map_err(|error| {
+            anyhow!("cannot write {}: {error}\nremedy: give --receipt another path", path.display())
+        })?;
+        Ok(Self { file: BufWriter::new(file), is_fresh: true })
+    }
+
+    fn append(&mut self, receipt: &Receipt) -> Result<()> {
+        if std::mem::take(&mut self.is_fresh) && self.file.get_ref().metadata()?.is_file() {
+            self.file.get_ref().set_len(0)?;
+        }
+        serde_json::to_writer(&mut self.file, receipt)?;
+        Ok(writeln!(self.file)?)
+    }
+
+    fn finish(mut self) -> Result<()> {
+        Ok(self.file.flush()?)
+    }
+}
