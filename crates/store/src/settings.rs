@@ -54,6 +54,6 @@ impl Settings {
 
     /// Room is freed a segment at a time, so a budget must be good for many.
     pub(crate) fn segment_bytes_within(&self, budget: Option<u64>) -> u64 {
-        u64::from(self.segment_bytes).min(budget.unwrap_or(u64::MAX) / 16)
+        u64::from(self.segment_bytes).min(budget.unwrap_or(u64::MAX) / 32)
     }
 }

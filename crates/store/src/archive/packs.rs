@@ -15,7 +15,7 @@ use tidelog_core::Slot;
 use super::Archive;
 use crate::{
     Error, Result,
-    disk::Files,
+    disk::{Files, folder_of},
     format::{Draft, Frame, Scan},
 };
 
@@ -239,7 +239,7 @@ impl Packs {
         let mut seen = self.seen.lock();
         seen.changes += 1;
         seen.packs.pop(name);
-        seen.listings.pop(name.rsplit_once('/').map_or("", |(folder, _)| folder));
+        seen.listings.pop(folder_of(name));
         match &outcome {
             Err(error) => raise(&mut seen.write_fault, error),
             Ok(()) if seen.write_fault.take().is_some() => {

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | 10/16 | housekeeping [evicts](evict) the oldest segment |
 //! | 13/16 | the validator is told to take no more chunks |
-//! | all but one segment | commits with chunks are refused; the rest is for eviction's own copying |
+//! | all but two segments | commits with chunks are refused: an eviction may copy one, and a restart in its midst another |
 
 mod evict;
 mod fate;
@@ -124,10 +124,10 @@ impl Chunks {
         self.budget.saturating_sub(self.budget / 128 + 512)
     }
 
-    /// Whether `charge` more bytes leave room to copy any one segment.
+    /// Whether `charge` more bytes leave room to copy any two segments.
     fn fits(&self, index: &Index, charge: u64) -> bool {
         let largest = index.charges.values().copied().fold(self.segment_bytes, u64::max);
-        index.used() + charge + largest <= self.ceiling()
+        index.used() + charge + 2 * largest <= self.ceiling()
     }
 
     pub fn has_room(&self) -> bool {
@@ -158,9 +158,9 @@ impl Chunks {
             return Ok(true);
         }
         let work = |series: &mut Series<Progress>| {
-            // A chunk that outgrows a segment also enlarges the room to keep for copying one.
+            // A chunk that outgrows a segment also enlarges the room to keep for copying.
             let largest = news.iter().map(|stored| self.charge_all([stored])).max().unwrap_or(0);
-            let charge = self.charge_all(&news) + largest.saturating_sub(self.segment_bytes);
+            let charge = self.charge_all(&news) + 2 * largest.saturating_sub(self.segment_bytes);
             let mut index = self.index.lock();
             let fits = self.fits(&index, charge);
             index.wanted = if fits { 0 } else { charge };

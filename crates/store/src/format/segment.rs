@@ -6,7 +6,10 @@ use super::{
     Draft, Scan,
     frame::{mark, opening},
 };
-use crate::{Result, disk::Files};
+use crate::{
+    Result,
+    disk::{Files, folder_of},
+};
 
 /// The writing end of a segment. After an error it must be dropped, and the file reopened.
 pub(crate) struct Segment {
@@ -16,11 +19,12 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Starts an empty segment. Its name is durable only once its folder is synced.
+    /// Starts an empty segment, durably: a manifest must not name a file that a crash can lose.
     pub fn create(files: &Files, path: &str) -> Result<Self> {
         files.truncate(path, 0)?;
         files.write(path, 0, &opening(path, Draft::EMPTY))?;
         files.sync(path)?;
+        files.sync_folder(folder_of(path))?;
         Ok(Self { files: files.clone(), unwritten: Draft::new(path), older_mark: 0 })
     }
 
@@ -36,19 +40,20 @@ impl Segment {
         let file = files.read_whole(path)?.unwrap_or_default();
         let scan = Scan::new(path, &file)?;
         let end = scan.end();
-        files.truncate(path, end)?;
-        if scan.is_cut_short() || !scan.has_preamble {
+        if scan.is_damaged() {
             files.report_damage(path);
-            files.write(path, 0, &opening(path, end.min(scan.synced.unwrap_or(0))))?;
         }
-        // Good frames past the mark may be the cache's memory of a sync that failed. Syncing again
-        // would not write them; writing them again does.
-        let start = scan.synced.unwrap_or(0).clamp(Draft::EMPTY, end);
-        let bytes = file.get(start as usize..end as usize).unwrap_or_default().to_vec();
-        let unwritten = Draft { start, bytes, ..Draft::new(path) };
-        let mut segment = Self { files: files.clone(), unwritten, older_mark: scan.older_mark };
-        segment.write_and_sync()?;
-        Ok(segment)
+        if scan.synced != Some(end) || !scan.has_preamble {
+            // Good frames past the mark may be the cache's memory of a sync that failed, which no
+            // later sync would write. They may as well be promises whose mark a power cut took,
+            // which writing them in place could tear. A new file is right in both cases.
+            let bytes = file.get(Draft::EMPTY as usize..end as usize).unwrap_or_default().to_vec();
+            return Self::replace(files, Draft { bytes, ..Draft::new(path) });
+        }
+        files.truncate(path, end)?;
+        files.sync(path)?;
+        let unwritten = Draft { start: end, ..Draft::new(path) };
+        Ok(Self { files: files.clone(), unwritten, older_mark: scan.older_mark })
     }
 
     /// Reads and walks a segment, and reports any damage in it.
@@ -72,10 +77,9 @@ impl Segment {
 
     /// Makes all that was pushed durable.
     pub fn sync(&mut self) -> Result<()> {
-        if self.unwritten.bytes.is_empty() { Ok(()) } else { self.write_and_sync() }
-    }
-
-    fn write_and_sync(&mut self) -> Result<()> {
+        if self.unwritten.bytes.is_empty() {
+            return Ok(());
+        }
         let end = self.end();
         let Draft { path, start, bytes } = &mut self.unwritten;
         self.files.write(path, *start, bytes)?;

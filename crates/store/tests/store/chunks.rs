@@ -1,0 +1,217 @@
+//! The chunk store: the budget holds, and nothing that was vouched for is dropped.
+
+use tidelog_core::Slot;
+use tidelog_store::{Chore, Error, Settings, Store};
+
+use crate::{
+    history::{Dispersed, History, decide, record, settings, vote},
+    machine::{Machine, tidy},
+};
+
+const BUDGET: u64 = 64_000;
+
+struct Voter {
+    machine: Machine,
+    store: Store,
+    history: History,
+}
+
+impl Voter {
+    fn new() -> Self {
+        let machine =
+            Machine::new(Settings { chunk_budget: BUDGET, segment_bytes: 4000, ..settings() });
+        Self { store: machine.open(), machine, history: History::new() }
+    }
+
+    fn vote_for(&mut self, batch: Dispersed) -> Dispersed {
+        self.store.commit(&vote(std::slice::from_ref(&batch))).unwrap();
+        assert!(self.machine.bytes_in("chunks") <= BUDGET);
+        batch
+    }
+
+    fn vote(&mut self, lane: usize) -> Dispersed {
+        let batch = self.history.disperse(lane, 400);
+        self.vote_for(batch)
+    }
+
+    fn order(&mut self, batch: &Dispersed) {
+        self.store.commit(&decide(&self.history.order(std::slice::from_ref(batch)))).unwrap();
+    }
+
+    fn retrieve(&self) {
+        let slots = self.store.log().len().0..self.history.slots.len() as u64;
+        self.store.log().append(&self.history.entries(slots)).unwrap();
+    }
+
+    /// Three budgets' worth of batches go by in lane 0, with `then` after each is ordered.
+    fn run(&mut self, then: impl Fn(&Self)) {
+        for _ in 0..450 {
+            assert!(self.store.has_room_for_chunks());
+            let batch = self.vote(0);
+            self.order(&batch);
+            then(self);
+            while self.store.housekeep(Chore::Chunks).unwrap() {}
+        }
+    }
+
+    fn has(&self, batch: &Dispersed, slot: u64) -> bool {
+        self.store.chunk(&batch.header, Slot(slot)).as_ref() == Some(&batch.chunk)
+    }
+
+    fn has_slot(&self, slot: u64) -> bool {
+        self.has(&self.history.slots[slot as usize], slot)
+    }
+}
+
+#[test]
+fn when_nobody_retrieves_the_budget_holds_and_every_chunk_is_in_the_archive() {
+    let mut voter = Voter::new();
+    voter.run(|_| ());
+    voter.store = voter.machine.open();
+    assert!((0..450).all(|slot| voter.has_slot(slot)));
+    assert!(voter.machine.bytes_in("archive") > 2 * BUDGET);
+}
+
+#[test]
+fn chunks_of_batches_that_are_held_whole_need_no_archive() {
+    let mut voter = Voter::new();
+    voter.machine.archive.set_down(true);
+    voter.run(Voter::retrieve);
+    assert_eq!(voter.machine.archive.calls(), 0);
+    assert!(!voter.has_slot(0) && voter.has_slot(449));
+}
+
+#[test]
+fn the_chunk_of_an_invalid_batch_is_kept_until_it_is_released() {
+    let mut voter = Voter::new();
+    let invalid = voter.history.disperse_invalid(1, 400);
+    let invalid = voter.vote_for(invalid);
+    voter.order(&invalid);
+    voter.run(Voter::retrieve);
+    assert!(voter.has(&invalid, 0));
+
+    voter.store.release(Slot(1));
+    voter.run(Voter::retrieve);
+    assert!(!voter.has(&invalid, 0));
+}
+
+#[test]
+fn a_release_frees_the_archive_up_to_its_slot_and_no_further() {
+    let mut voter = Voter::new();
+    voter.run(|_| ());
+    voter.store.release(Slot(200));
+    tidy(&voter.store).unwrap();
+    assert!((0..190).all(|slot| !voter.has_slot(slot)));
+    assert!((200..450).all(|slot| voter.has_slot(slot)));
+}
+
+#[test]
+fn an_unordered_chunk_outlasts_any_release_and_is_found_once_it_has_a_slot() {
+    let mut voter = Voter::new();
+    let late = voter.vote(1);
+    voter.run(|voter| voter.store.release(Slot(voter.history.slots.len() as u64)));
+    voter.store = voter.machine.open();
+    voter.order(&late);
+    voter.run(|_| ());
+    assert!(voter.has(&late, 450));
+}
+
+#[test]
+fn a_void_chunk_is_deleted() {
+    let mut voter = Voter::new();
+    let void = voter.vote(1);
+    voter.history.open_generation(1);
+    let successor = voter.vote(1);
+    voter.order(&successor);
+    voter.run(|_| ());
+    assert!(!voter.has(&void, 0) && voter.has(&successor, 0));
+}
+
+#[test]
+fn a_chunk_that_a_missing_block_may_have_ordered_is_not_taken_for_void() {
+    let mut voter = Voter::new();
+    let unseen = voter.vote(1);
+    let missed = voter.history.order(std::slice::from_ref(&unseen));
+    voter.run(|_| ());
+    assert!(voter.has(&unseen, 0));
+
+    voter.store.blocks().backfill(&[missed]).unwrap();
+    voter.run(|_| ());
+    assert!(voter.has(&unseen, 0));
+    assert_eq!(voter.machine.files_in("archive/spilled/000000/000/0000000000000-").len(), 1);
+}
+
+#[test]
+fn a_repeated_chunk_is_stored_once_but_replaces_a_damaged_one() {
+    let mut voter = Voter::new();
+    let batch = voter.vote(1);
+    let size = voter.machine.bytes_in("chunks");
+    voter.vote_for(batch.clone());
+    assert_eq!(voter.machine.bytes_in("chunks"), size);
+
+    voter.machine.corrupt("chunks", &batch.chunk.data);
+    voter.vote_for(batch.clone());
+    assert!(voter.has(&batch, 0));
+    assert_eq!(voter.store.health().damaged_files, ["chunks/0000000000"]);
+}
+
+#[test]
+fn with_the_archive_down_it_warns_then_refuses_chunks_and_resumes_by_itself() {
+    let mut voter = Voter::new();
+    voter.machine.archive.set_down(true);
+    let mut warned_at = None;
+    let refused = loop {
+        let batch = voter.history.disperse(0, 400);
+        match voter.store.commit(&vote(std::slice::from_ref(&batch))) {
+            Ok(()) => voter.order(&batch),
+            Err(Error::ChunksFull { .. }) => break batch,
+            Err(error) => panic!("{error}"),
+        }
+        voter.store.housekeep(Chore::Chunks).ok();
+        if !voter.store.has_room_for_chunks() {
+            warned_at.get_or_insert(voter.machine.bytes_in("chunks"));
+        }
+    };
+    assert!((BUDGET * 7 / 10..BUDGET * 8 / 10).contains(&warned_at.unwrap()));
+    assert!((BUDGET * 8 / 10..=BUDGET).contains(&voter.machine.bytes_in("chunks")));
+    assert!(voter.store.health().archive_alarm.unwrap().starts_with("the archive cannot store"));
+    voter.store.commit(&record("agreement", "goes on")).unwrap();
+
+    voter.machine.archive.set_down(false);
+    tidy(&voter.store).unwrap();
+    assert_eq!(voter.store.health().archive_alarm, None);
+    voter.vote_for(refused);
+    assert!((0..voter.history.slots.len() as u64).all(|slot| voter.has_slot(slot)));
+}
+
+#[test]
+fn a_store_full_of_unordered_chunks_stops_copying_them_round() {
+    let mut voter = Voter::new();
+    let mut batches = Vec::new();
+    while voter.store.has_room_for_chunks() {
+        batches.push(voter.vote(1));
+    }
+    tidy(&voter.store).unwrap();
+    assert!(batches.iter().all(|batch| voter.has(batch, 0)));
+
+    voter.store.commit(&decide(&voter.history.order(&batches))).unwrap();
+    tidy(&voter.store).unwrap();
+    assert!(voter.store.has_room_for_chunks());
+}
+
+#[test]
+fn the_budget_holds_at_every_write_of_an_eviction_of_chunks_larger_than_a_segment() {
+    let mut voter = Voter::new();
+    while voter.store.commit(&vote(&[voter.history.disperse(1, 12_000)])).is_ok() {}
+    for writes in 0..60 {
+        let machine = voter.machine.snapshot();
+        let store = machine.open();
+        machine.disk.cut_power_after(writes);
+        tidy(&store).ok();
+        assert!(machine.bytes_in("chunks") <= BUDGET);
+        machine.disk.power_cut();
+        machine.disk.cut_power_after(writes % 20);
+        drop(machine.try_open());
+        assert!(machine.bytes_in("chunks") <= BUDGET);
+    }
+}

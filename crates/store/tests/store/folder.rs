@@ -1,0 +1,31 @@
+//! The real file system.
+
+use std::sync::Arc;
+
+use tidelog_store::{FolderArchive, FolderDisk, Store, fsck};
+
+use crate::life::Life;
+
+#[test]
+fn a_folder_is_held_by_one_at_a_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let held = FolderDisk::open(folder.path()).unwrap();
+    let refusal = FolderDisk::open(folder.path()).err().unwrap().to_string();
+    assert!(refusal.starts_with("another process holds the data folder"), "{refusal}");
+    drop(held);
+}
+
+#[test]
+fn a_whole_life_is_kept_in_a_real_folder() {
+    let (folder, life) = (tempfile::tempdir().unwrap(), Life::new());
+    let disk = Arc::new(FolderDisk::open(folder.path().join("node-2/data")).unwrap());
+    let archive = Arc::new(FolderArchive::new(disk.clone()));
+    let open = || Store::open(disk.clone(), archive.clone(), Life::settings()).unwrap();
+    Store::create(disk.clone(), &Life::settings()).unwrap();
+    assert_eq!(life.live(&open().0, 0), life.len());
+
+    let (store, found) = open();
+    assert_eq!(found, life.records(life.len()));
+    life.assert_kept(&store, life.len());
+    assert!(fsck(disk, archive, Life::settings(), |_, _| ()).unwrap().is_clean());
+}

@@ -1,0 +1,122 @@
+//! What a cluster of four disperses and orders, for a store to keep.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidelog_core::{
+    Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Leaf, Slot, Thresholds, Tip,
+    ValidatorId, check, merkle::Tree,
+};
+use tidelog_store::{Commit, LogEntry, Settings};
+
+pub const ME: ValidatorId = ValidatorId(2);
+
+pub fn thresholds() -> Thresholds {
+    Thresholds::of(4)
+}
+
+/// Segments so small that a few batches fill one.
+pub fn settings() -> Settings {
+    Settings { segment_bytes: 2000, ..Settings::new(Digest::of(b"cluster"), ME, thresholds()) }
+}
+
+#[derive(Clone)]
+pub struct Dispersed {
+    pub header: Header,
+    pub bytes: Bytes,
+    pub chunk: Chunk,
+}
+
+pub struct History {
+    proposed: Vec<Tip>,
+    pub blocks: Vec<Arc<FullBlock>>,
+    pub slots: Vec<Dispersed>,
+}
+
+impl History {
+    pub fn new() -> Self {
+        let genesis = FullBlock::genesis(thresholds());
+        let opening = |tip: &Tip| Header::opening(tip.lane, Generation(1)).tip();
+        let proposed = genesis.tips.iter().map(opening).collect();
+        Self { proposed, blocks: vec![Arc::new(genesis)], slots: Vec::new() }
+    }
+
+    /// A history of `blocks` blocks, each with two batches of `size` bytes.
+    pub fn of(blocks: usize, size: usize) -> Self {
+        let mut history = Self::new();
+        for _ in 0..blocks {
+            let batches = [history.disperse(0, size), history.disperse(1, size)];
+            history.order(&batches);
+        }
+        history
+    }
+
+    pub fn disperse(&mut self, lane: usize, size: usize) -> Dispersed {
+        self.disperse_claiming(lane, size, 1)
+    }
+
+    /// A batch whose header lies about its count.
+    pub fn disperse_invalid(&mut self, lane: usize, size: usize) -> Dispersed {
+        self.disperse_claiming(lane, size, 2)
+    }
+
+    fn disperse_claiming(&mut self, lane: usize, size: usize, count: u32) -> Dispersed {
+        let parent = self.proposed[lane];
+        let transaction: Vec<u8> = parent.digest.0.into_iter().cycle().take(size).collect();
+        let batch = Batch::of([transaction]).unwrap();
+        let encoding = Encoding::of(thresholds(), batch.bytes());
+        let header = Header { count, ..Header::after(&parent, &batch, &encoding, Digest::ZERO) };
+        self.proposed[lane] = header.tip();
+        Dispersed { header, bytes: batch.bytes().clone(), chunk: encoding.chunk(ME) }
+    }
+
+    /// Voids what `lane` has not had ordered, as soon as its next batch is.
+    pub fn open_generation(&mut self, lane: usize) {
+        let Tip { lane: owner, generation, .. } = self.proposed[lane];
+        self.proposed[lane] = Header::opening(owner, generation.next()).tip();
+    }
+
+    pub fn order(&mut self, batches: &[Dispersed]) -> Arc<FullBlock> {
+        let parent = self.blocks.last().unwrap();
+        let headers: Vec<_> = batches.iter().map(|batch| batch.header).collect();
+        let mut tips = parent.tips.clone();
+        headers.iter().for_each(|header| tips[header.lane.index()] = header.tip());
+        let block = Arc::new(parent.child(Digest::ZERO, headers, tips, Bytes::new()));
+        self.blocks.push(block.clone());
+        self.slots.extend_from_slice(batches);
+        block
+    }
+
+    pub fn entry(&self, slot: u64) -> LogEntry {
+        let Dispersed { header, bytes, .. } = self.slots[slot as usize].clone();
+        let verdict = check(thresholds(), &header, bytes);
+        let leaf = Leaf::new(Slot(slot), &header, &verdict);
+        LogEntry { leaf, header, bytes: verdict.unwrap_or_default().bytes().clone() }
+    }
+
+    pub fn entries(&self, slots: std::ops::Range<u64>) -> Vec<LogEntry> {
+        slots.map(|slot| self.entry(slot)).collect()
+    }
+
+    pub fn tree(&self, size: u64) -> Tree {
+        Tree::new((0..size).map(|slot| self.entry(slot).leaf.hash()).collect())
+    }
+}
+
+pub fn vote(batches: &[Dispersed]) -> Commit {
+    let mut commit = Commit::default();
+    batches.iter().for_each(|batch| commit.put_chunk(batch.header, batch.chunk.clone()));
+    commit
+}
+
+pub fn decide(block: &Arc<FullBlock>) -> Commit {
+    let mut commit = Commit::default();
+    commit.put_block(block.clone());
+    commit
+}
+
+pub fn record(key: &str, value: &str) -> Commit {
+    let mut commit = Commit::default();
+    commit.put_record(key, value.to_owned());
+    commit
+}

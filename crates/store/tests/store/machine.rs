@@ -1,0 +1,150 @@
+//! A validator's disk and archive, which outlive its store.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use tidelog_core::{Chunk, Encoding, Slot};
+use tidelog_store::{
+    Archive, Chore, Disk, FolderArchive, Found, Held, Inspection, MemoryDisk, Result, Settings,
+    Store,
+};
+
+use crate::history::{Dispersed, ME, thresholds};
+
+pub struct Machine {
+    pub disk: Arc<MemoryDisk>,
+    pub archive: Arc<FickleArchive>,
+    pub settings: Settings,
+}
+
+impl Machine {
+    /// A new validator's, with its genesis record.
+    pub fn new(settings: Settings) -> Self {
+        Self::seeded(settings, 0)
+    }
+
+    pub fn seeded(settings: Settings, seed: u64) -> Self {
+        let machine = Self::with(MemoryDisk::new(seed), settings);
+        Store::create(machine.disk.clone(), &settings).unwrap();
+        machine
+    }
+
+    pub fn with(disk: MemoryDisk, settings: Settings) -> Self {
+        let disk = Arc::new(disk);
+        let (down, full, calls) = Default::default();
+        let folder = FolderArchive::new(disk.clone());
+        Self { disk, archive: Arc::new(FickleArchive { folder, down, full, calls }), settings }
+    }
+
+    pub fn snapshot(&self) -> Self {
+        Self::with(self.disk.snapshot(), self.settings)
+    }
+
+    pub fn try_open(&self) -> Result<(Store, Found)> {
+        Store::open(self.disk.clone(), self.archive.clone(), self.settings)
+    }
+
+    pub fn open(&self) -> Store {
+        self.try_open().unwrap().0
+    }
+
+    pub fn found(&self) -> Found {
+        self.try_open().unwrap().1
+    }
+
+    pub fn fsck(&self) -> Inspection {
+        tidelog_store::fsck(self.disk.clone(), self.archive.clone(), self.settings, |_, _| ())
+            .unwrap()
+    }
+
+    pub fn files_in(&self, folder: &str) -> Vec<String> {
+        self.disk.files().into_keys().filter(|path| path.starts_with(folder)).collect()
+    }
+
+    pub fn bytes_in(&self, folder: &str) -> u64 {
+        self.files_in(folder).iter().map(|path| self.disk.size(path).unwrap()).sum()
+    }
+
+    /// Flips a bit in every copy of `bytes` in the files of `folder`.
+    pub fn corrupt(&self, folder: &str, bytes: &[u8]) {
+        let mut found = false;
+        for path in self.files_in(folder) {
+            let content = self.disk.read(&path, 0, usize::MAX).unwrap();
+            for (at, _) in content.windows(bytes.len()).enumerate().filter(|(_, w)| *w == bytes) {
+                self.disk.flip_bit(&path, at as u64 * 8);
+                found = true;
+            }
+        }
+        assert!(found, "nothing to corrupt in {folder}");
+    }
+}
+
+/// Does both chores until they have nothing more to do.
+pub fn tidy(store: &Store) -> Result<()> {
+    while store.housekeep(Chore::Chunks)? | store.housekeep(Chore::Archive)? {}
+    Ok(())
+}
+
+/// The own chunk as a validator would serve it: stored, or else encoded from the whole batch.
+pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
+    store.chunk(&batch.header, Slot(slot)).or_else(|| match store.log().read(Slot(slot))? {
+        Held::Whole(entry) if entry.header == batch.header && entry.leaf.contents.is_some() => {
+            Some(Encoding::of(thresholds(), &entry.bytes).chunk(ME))
+        }
+        _ => None,
+    })
+}
+
+/// An archive that can be down, or full.
+pub struct FickleArchive {
+    folder: FolderArchive,
+    down: AtomicBool,
+    full: AtomicBool,
+    calls: AtomicU64,
+}
+
+impl FickleArchive {
+    pub fn set_down(&self, down: bool) {
+        self.down.store(down, Relaxed);
+    }
+
+    pub fn set_full(&self, full: bool) {
+        self.full.store(full, Relaxed);
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.calls.load(Relaxed)
+    }
+
+    fn reach(&self) -> io::Result<&FolderArchive> {
+        self.calls.fetch_add(1, Relaxed);
+        if self.down.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(&self.folder) }
+    }
+}
+
+impl Archive for FickleArchive {
+    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        if self.full.load(Relaxed) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        self.reach()?.put(name, bytes)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        self.reach()?.get(name)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.reach()?.list(folder)
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.reach()?.delete(name)
+    }
+}

@@ -1,0 +1,14 @@
+//! The stores, from outside: what they keep, and what they make of a disk that misbehaves.
+
+mod archive;
+mod blocks;
+mod chunks;
+mod concurrency;
+mod faults;
+mod folder;
+mod fsck;
+mod history;
+mod life;
+mod machine;
+mod safety;
+mod whole_log;

@@ -1,0 +1,143 @@
+//! The whole log: its tree, its budget, and repair.
+
+use tidelog_core::{Leaf, Slot};
+use tidelog_store::{Disk, Error, Held, LogEntry, Retention, Settings, Store};
+
+use crate::{
+    history::{History, settings},
+    machine::{Machine, tidy},
+};
+
+pub const BUDGET: u64 = 32_000;
+
+/// A machine that has retrieved 100 batches of 1 KB under a budget for 32.
+pub fn thinned(retention: Retention) -> (Machine, History) {
+    let machine = Machine::new(Settings { log_budget: Some(BUDGET), retention, ..settings() });
+    let (store, history) = (machine.open(), History::of(50, 1000));
+    for slot in 0..100 {
+        assert!(store.log().has_room());
+        store.log().append(&[history.entry(slot)]).unwrap();
+        tidy(&store).unwrap();
+        assert!(machine.bytes_in("log/0") <= BUDGET);
+    }
+    (machine, history)
+}
+
+fn retrieved(slots: u64) -> (Machine, Store, History) {
+    let (machine, history) = (Machine::new(settings()), History::of(slots as usize / 2, 100));
+    let store = machine.open();
+    store.log().append(&history.entries(0..slots)).unwrap();
+    (machine, store, history)
+}
+
+fn assert_tree(store: &Store, history: &History) {
+    for size in 0..=history.slots.len() as u64 {
+        let tree = history.tree(size);
+        assert_eq!(store.log().root(Slot(size)), Some(tree.root()));
+        for slot in 0..size {
+            assert_eq!(store.log().path(Slot(slot), Slot(size)), Some(tree.path(slot as usize)));
+        }
+    }
+}
+
+#[test]
+fn every_root_and_path_is_that_of_the_tree_in_memory() {
+    let (machine, store, history) = retrieved(70);
+    assert_tree(&store, &history);
+    assert_tree(&machine.open(), &history);
+}
+
+#[test]
+fn nothing_is_served_beyond_the_end() {
+    let (_, store, _) = retrieved(4);
+    for beyond in [Slot(4), Slot(u64::MAX)] {
+        assert_eq!(store.log().read(beyond), None);
+        assert_eq!(store.log().leaf(beyond), None);
+        assert_eq!(store.log().root(beyond.next()), None);
+        assert_eq!(store.log().path(beyond, Slot(4)), None);
+        assert_eq!(store.log().path(Slot(0), beyond.next()), None);
+    }
+}
+
+#[test]
+fn a_slot_cannot_be_skipped_and_a_repeated_one_changes_nothing() {
+    let (machine, history) = (Machine::new(settings()), History::of(3, 100));
+    let store = machine.open();
+    store.log().append(&history.entries(0..3)).unwrap();
+    assert!(matches!(store.log().append(&history.entries(4..6)), Err(Error::Misplaced(Slot(4)))));
+    store.log().append(&history.entries(1..6)).unwrap();
+    assert_tree(&store, &history);
+}
+
+#[test]
+fn a_lost_tree_or_index_is_rebuilt_without_any_peer() {
+    for lost in [&["log/tree"][..], &["log/index"], &["log/tree", "log/index", "log/manifest"]] {
+        let (machine, _, history) = retrieved(40);
+        lost.iter().for_each(|path| machine.disk.remove(path).unwrap());
+        let store = machine.open();
+        assert_tree(&store, &history);
+        assert_eq!(store.log().read(Slot(0)), Some(Held::Whole(history.entry(0))));
+        assert_eq!(store.log().first_damaged(), None);
+    }
+}
+
+#[test]
+fn a_damaged_slot_is_withheld_and_listed_until_it_is_repaired() {
+    // One in an old segment, and one in the segment that a restart replays.
+    for slot in [3, 38] {
+        let (machine, _, history) = retrieved(40);
+        let entry = history.entry(slot);
+        machine.corrupt("log/0", &entry.bytes);
+        let store = machine.open();
+        assert_eq!(store.log().len(), Slot(40));
+        assert_eq!(store.log().read(Slot(slot)), Some(Held::Damaged));
+        assert_eq!(store.log().first_damaged(), Some(Slot(slot)..Slot(slot + 1)));
+
+        let forged = LogEntry { leaf: Leaf { contents: None, ..entry.leaf }, ..entry.clone() };
+        assert!(matches!(store.log().repair(&[forged]), Err(Error::Misplaced(_))));
+        store.log().repair(std::slice::from_ref(&entry)).unwrap();
+        machine.disk.power_cut();
+        let store = machine.open();
+        assert_eq!(store.log().read(Slot(slot)), Some(Held::Whole(entry)));
+        assert_eq!(store.log().first_damaged(), None);
+    }
+}
+
+#[test]
+fn a_thinned_slot_keeps_its_leaf_its_path_and_the_own_chunk() {
+    let (machine, history) = thinned(Retention::Thin);
+    let store = machine.open();
+    assert_eq!(store.log().read(Slot(0)), Some(Held::Thinned(history.entry(0).leaf)));
+    assert_eq!(store.log().read(Slot(99)), Some(Held::Whole(history.entry(99))));
+    assert!(store.log().thinned_below() > Slot(70));
+    for (slot, batch) in (0..store.log().thinned_below().0).zip(&history.slots) {
+        assert_eq!(store.chunk(&batch.header, Slot(slot)).as_ref(), Some(&batch.chunk));
+    }
+    assert_eq!(store.chunk(&history.slots[1].header, Slot(0)), None);
+    assert_tree(&store, &history);
+}
+
+#[test]
+fn a_slot_that_is_archived_whole_reads_as_before() {
+    let (machine, history) = thinned(Retention::Whole);
+    let store = machine.open();
+    for slot in 0..100 {
+        assert_eq!(store.log().read(Slot(slot)), Some(Held::Whole(history.entry(slot))));
+    }
+}
+
+#[test]
+fn thinning_lists_a_slot_that_it_finds_damaged_and_later_thins_its_repair() {
+    let (machine, history) = thinned(Retention::Thin);
+    machine.corrupt("log/0", &history.slots[90].bytes);
+    let machine =
+        Machine { settings: Settings { log_budget: Some(0), ..machine.settings }, ..machine };
+    let store = machine.open();
+    tidy(&store).unwrap();
+    assert_eq!(store.log().first_damaged(), Some(Slot(90)..Slot(91)));
+
+    store.log().repair(&[history.entry(90)]).unwrap();
+    tidy(&store).unwrap();
+    let batch = &history.slots[90];
+    assert_eq!(machine.open().chunk(&batch.header, Slot(90)).as_ref(), Some(&batch.chunk));
+}
