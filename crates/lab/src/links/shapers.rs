@@ -24,9 +24,12 @@ use crate::scenario::Scenario;
 /// What one shaper may spend on its nodes' peers, which leaves room for clients under 20,000.
 const PEER_DESCRIPTORS: usize = 15_000;
 const CONNECTIONS_PER_PAIR: usize = 3;
-/// One thread carries four fast links. Larger clusters on one machine are not loaded as hard,
-/// and more shapers would only take turns with their validators.
-const NODES_PER_SHAPER: usize = 4;
+/// What keeps a shaper about half busy: the small messages of this many nodes, or this many bits.
+const NODES_PER_SHAPER: usize = 8;
+const MBPS_PER_SHAPER: f64 = 1600.0;
+/// No validator is expected to use more, whatever its link allows.
+const FASTEST_MBPS: f64 = 1000.0;
+/// More would only take turns with the validators.
 const ENOUGH_SHAPERS: usize = 8;
 /// A late shaper distorts every link, so it goes before the validators where that is allowed.
 const NICENESS: i32 = -10;
@@ -46,17 +49,25 @@ struct Process {
 }
 
 /// How many shapers each machine has.
-fn per_machine(nodes: usize, machines: usize) -> usize {
-    let share = nodes.div_ceil(machines);
-    let for_speed = share.div_ceil(NODES_PER_SHAPER).min(ENOUGH_SHAPERS);
-    for_speed.max(share.div_ceil(PEER_DESCRIPTORS / (CONNECTIONS_PER_PAIR * nodes)))
+fn per_machine(scenario: &Scenario, machines: usize) -> usize {
+    let share = usize::from(scenario.nodes).div_ceil(machines);
+    let mut for_speed = share.div_ceil(NODES_PER_SHAPER);
+    // Between machines the real network gives out first, and more trunks mean smaller writes.
+    if machines == 1 {
+        let weather = scenario.weather(None);
+        let caps = (0..scenario.nodes).map(|node| weather.link(node).down_mbps);
+        let mbps: f64 = caps.map(|cap| cap.unwrap_or(FASTEST_MBPS).min(FASTEST_MBPS)).sum();
+        for_speed = for_speed.max((mbps / MBPS_PER_SHAPER).ceil() as usize);
+    }
+    let descriptors_per_node = CONNECTIONS_PER_PAIR * usize::from(scenario.nodes);
+    for_speed.min(ENOUGH_SHAPERS).max(share.div_ceil(PEER_DESCRIPTORS / descriptors_per_node))
 }
 
 impl Shapers {
     /// Returns once they are connected to those of all machines.
     pub async fn spawn(setup: &Setup<'_>) -> anyhow::Result<Self> {
         let (nodes, machines) = (usize::from(setup.scenario.nodes), setup.machine.count);
-        let each = per_machine(nodes, machines);
+        let each = per_machine(setup.scenario, machines);
         let home = |node: usize| node % machines * each + node / machines % each;
         let homes: Vec<_> = (0..nodes).map(home).collect();
         // A machine's own port is its rendezvous, and its shapers have those that follow.

@@ -17,10 +17,10 @@ use tidelog_lab::links::{Kind, Links, Ports, Setup};
 use tidelog_lab::machines::Machine;
 use tidelog_lab::scenario::{Node, Scenario};
 
-/// Eight nodes have two shapers, so that some of these connections cross a trunk.
+/// Eight fast nodes have several shapers, so that some of these connections cross a trunk.
 const SCENARIO: &str = "nodes = 8
     seconds = 100
-    network = { regions = ['a', 'b'], rtt_ms = [[20, 80], [80, 20]] }
+    network = { regions = ['a', 'b'], rtt_ms = [[30, 80], [80, 30]] }
     link = [{ mbps = 1000 }, { nodes = '0', up_mbps = 10 }, { nodes = '5', down_mbps = 100 }]";
 /// A link of 1,500-byte packets carries this share as payload.
 const PAYLOAD: f64 = 1448.0 / 1500.0;
@@ -87,7 +87,7 @@ async fn measure(kind: Kind) {
     type Probe = fn((TcpStream, TcpStream)) -> f64;
     let mut probes: Vec<(Node, Node, Probe, f64)> = vec![(0, 1, mbps, 10.0), (2, 5, mbps, 100.0)];
     if !links.description().contains("no delays") {
-        probes.extend([(3, 4, round_trip_ms as Probe, 80.0), (4, 6, round_trip_ms, 20.0)]);
+        probes.extend([(3, 4, round_trip_ms as Probe, 80.0), (4, 6, round_trip_ms, 30.0)]);
     }
     let running = probes.into_iter().map(|(from, to, probe, expected)| {
         let connection = connect(&links, from, to);

@@ -27,10 +27,10 @@ use sockets::Loopback;
 use trunk::Trunk;
 
 /// Turns are at least this far apart, so that a busy shaper works in batches.
-const TURN: Duration = Duration::from_micros(250);
+const TURN: Duration = Duration::from_micros(500);
 /// A packet is seen some time into a turn, and written some time into another. Writing it early by
 /// as much keeps the mean delay right.
-const EARLY: Duration = Duration::from_micros(200);
+const EARLY: Duration = Duration::from_micros(400);
 /// The longest sleep, and so the longest that the start or the end goes unnoticed.
 const NAP: Duration = Duration::from_millis(20);
 /// Trunks have their index as their token, and sockets their [`EndId`].

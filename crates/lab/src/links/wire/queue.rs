@@ -9,7 +9,7 @@ use crate::links::queue_bytes;
 
 /// A segment is about this much of its slower link's time. Real packets overlap on the two links
 /// of their way and segments do not, so this is also the most by which one is late.
-const SEGMENT: Duration = Duration::from_millis(1);
+const SEGMENT: Duration = Duration::from_millis(2);
 const MOST_SEGMENT_PACKETS: usize = 44;
 
 #[derive(Default)]
