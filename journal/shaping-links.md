@@ -1,0 +1,50 @@
+# Shaping links without root
+
+**The problem.** Every speed figure is measured through the lab's links, so they must be right, and
+cheap enough not to be what is measured. The kernel's own tools need root, and the kernel at hand has
+no `netem`, so it cannot add delay at all. Retrieval is meant to watch the queue *in the network*, so a
+shaper that merely limits each socket's rate would hide the very problem that the design must solve.
+
+**Options.**
+
+1. *A token bucket for each connection.* No shared queue, so a download never delays a vote.
+2. *A shared queue that stops reading when it is full.* Right for an uplink. A downlink is fed from many
+   places, some on other machines, and nothing tells them to stop: the queue has no bound, or the
+   senders know more than TCP could.
+3. *Packets through a TUN device.* Real TCP, but it needs privilege and a system call for each packet.
+4. *A shared queue, and a model of TCP around it.* Windows, acknowledgements by the way back, drops at a
+   full downlink, and CUBIC. Packets travel in segments of 2 ms, so the cost hardly grows with the rate.
+
+**The choice** is the fourth, with `--links kernel` beside it as a check. The model is a state machine
+with time as an argument, so most of its tests are exact.
+
+**Processes, not threads.** 128 validators have 24,384 connections, and a shaper holds both ends of
+each: more than two processes' worth of descriptors. Machines need a connection between their shapers
+anyway. So a shaper is one thread in a process of its own, and the same trunk serves within a machine
+and between machines. A port for each pair would run out too, so the loopback address that a validator
+dials says who calls whom.
+
+**Accuracy**, on real sockets (`tests/lab/links.rs`), with headers added back:
+
+| the file says | user space | kernel |
+| --- | --- | --- |
+| 10 Mbps up | 10.00 | 9.87 |
+| 100 Mbps down, 80 ms away | 99.97 | 98.85 (no delay) |
+| 80 ms round trip, least of 20 | 80.34 | |
+
+The kernel's are lower because it counts 14 bytes of Ethernet too.
+
+**Cost**, in cores of all shapers together, with stand-ins for validators, four regions, and other work
+on the machine. One run each:
+
+| traffic | turns of 0.25 ms, segments of 1 ms | 0.5 ms and 2 ms (chosen) |
+| --- | --- | --- |
+| 16 nodes, all links full at 200 Mbps, 4 shapers | 1.6 | 1.1 |
+| the same, 8 shapers | | 1.5 |
+| 16 nodes, all full at 1,000 Mbps, 4 shapers | 3.5, and up to 360 ms late | 3.7, and up to 260 ms late |
+| the same, 8 shapers | | 5.9, at most 14 ms late, links 99% full |
+| 128 nodes, 150,000 messages of 200 bytes a second, 8 shapers | 3.1 | 3.1, messages 0.7 ms late on average |
+
+**A wrong guess.** I expected about a core for each GB a second, and measured two and a half to three.
+The profile has no hot spot: two thirds is system calls, mostly loopback TCP, which charges the receiver's
+work to the sender. So the number of shapers follows the sum of the caps, not only the number of nodes.
