@@ -6,6 +6,7 @@
 mod access;
 mod dev;
 mod found;
+mod fsck;
 mod node;
 mod read;
 mod status;
@@ -36,6 +37,8 @@ enum Command {
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party
     Found(found::Args),
+    /// Verify a stopped validator's data and archive
+    Fsck(fsck::Args),
     /// Print the completion script for a shell
     Completions {
         /// The shell
@@ -62,6 +65,7 @@ fn run(command: Command) -> Result<()> {
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Found(args) => found::run(args),
+        Command::Fsck(args) => fsck::run(args),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "tidelog", &mut script);

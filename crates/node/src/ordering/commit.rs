@@ -20,6 +20,9 @@ const WAITING_BYTES: u32 = 32 << 20;
 const STEP_BYTES: usize = 16 << 10;
 /// How often to see whether a full chunk store has made room.
 const RETRY: Duration = Duration::from_millis(50);
+/// How often before giving the commit up. Its chunks may fit only once agreement has ordered older
+/// ones, and agreement waits behind it; the next life of ordering takes no chunks until there is room.
+const RETRIES: usize = 40;
 
 /// A step, with its share of [`WAITING_BYTES`].
 type Waiting = (Step, OwnedSemaphorePermit);
@@ -116,9 +119,12 @@ impl Writer {
         let mut outcome = self.store.commit(commit);
         if let Err(full @ Error::ChunksFull { .. }) = &outcome {
             self.board.halt(full);
-            while matches!(outcome, Err(Error::ChunksFull { .. })) && !self.waiting.is_closed() {
+            for _ in 0..RETRIES {
                 thread::sleep(RETRY);
                 outcome = self.store.commit(commit);
+                if !matches!(outcome, Err(Error::ChunksFull { .. })) || self.waiting.is_closed() {
+                    break;
+                }
             }
             if outcome.is_ok() {
                 self.board.resume();

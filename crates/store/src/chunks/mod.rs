@@ -84,6 +84,7 @@ impl Chunks {
     }
 
     pub fn reopen(&self) -> Result<()> {
+        self.index.lock().wanted = 0;
         self.writer.reset(|| self.recover())
     }
 
