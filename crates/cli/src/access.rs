@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
-use tidelog_client::{Client, Credentials, Error, Options};
+use tidelog_client::{Client, Credentials, Error, Identity, Options};
 use tidelog_core::{Cluster, ValidatorId};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
@@ -23,6 +23,9 @@ pub struct Access {
     /// A file that holds the token for validators' client ports
     #[arg(long, env = "TIDELOG_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// A PEM file that holds this client's certificate and its key
+    #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
+    identity: Option<PathBuf>,
     /// The PEM certificates by which https addresses are trusted
     #[arg(long, env = "TIDELOG_CA", value_name = "FILE")]
     ca: Option<PathBuf>,
@@ -39,8 +42,10 @@ impl Access {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
         let token = self.token_file.as_ref().map(read).transpose()?;
+        let identity = self.identity.as_ref().map(read).transpose()?;
         let credentials = Credentials {
             token: token.map(|token| token.trim().to_owned()),
+            identity: identity.map(|pem| Identity::from_pem(&pem, &pem)),
             ca_pem: self.ca.as_ref().map(read).transpose()?.map(String::into_bytes),
         };
         let options = Options { home: ValidatorId(self.node.unwrap_or(0)), credentials, ..options };

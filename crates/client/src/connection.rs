@@ -8,7 +8,7 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 
 use crate::Error;
 
@@ -22,8 +22,11 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// How this client proves who it is, and recognises validators' ports.
 #[derive(Clone, Default)]
 pub struct Credentials {
-    /// Sent to every validator that is used, and only over TLS or loopback.
+    /// Sent only over TLS or loopback, but to every validator that is used, and a liar among them
+    /// could present it to the others. A client that fails over is safer with `identity`.
     pub token: Option<String>,
+    /// A client certificate with its key.
+    pub identity: Option<Identity>,
     /// The certificates, in PEM, that `https` addresses are trusted by.
     pub ca_pem: Option<Vec<u8>>,
 }
@@ -68,7 +71,10 @@ impl Connection {
         if endpoint.uri().scheme_str() == Some("https") {
             let pem = credentials.ca_pem.as_ref();
             let pem = pem.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
-            let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem));
+            let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem));
+            if let Some(identity) = &credentials.identity {
+                tls = tls.identity(identity.clone());
+            }
             endpoint = endpoint.tls_config(tls).map_err(|error| wrong(&error))?;
         } else if credentials.token.is_some() && !endpoint.uri().host().is_some_and(is_loopback) {
             return Err(wrong(&"the token would travel in plain text; use https"));

@@ -42,3 +42,4 @@ pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
 pub use saved::{Kind, Saved};
 pub use tidelog_api::{State, Status};
+pub use tonic::transport::Identity;

@@ -16,4 +16,4 @@ mod status;
 
 pub use config::Config;
 pub use hooks::Hooks;
-pub use run::{Error, run, stop_signal};
+pub use run::{Error, run, run_until, stop_signal};

@@ -57,6 +57,18 @@ pub enum Error {
 
 /// Runs a validator until SIGTERM or SIGINT.
 pub fn run(config: Config, hooks: Hooks) -> Result<(), Error> {
+    run_until(config, hooks, async {
+        stop_signal()?.await;
+        Ok(())
+    })
+}
+
+/// Runs a validator until `stop` completes, which is polled on the validator's own runtime.
+pub fn run_until(
+    config: Config,
+    hooks: Hooks,
+    stop: impl Future<Output = io::Result<()>>,
+) -> Result<(), Error> {
     // Three connections a peer soon pass the customary soft limit. The hard one is the operator's.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
@@ -71,7 +83,8 @@ pub fn run(config: Config, hooks: Hooks) -> Result<(), Error> {
     let mut running = Running::default();
     let outcome = main.block_on(async {
         tokio::select! {
-            () = stop_signal()? => Ok(()),
+            biased;
+            stopped = stop => Ok(stopped?),
             Err(error) = serve(&config, hooks, clients.handle(), &mut running) => Err(error),
         }
     });

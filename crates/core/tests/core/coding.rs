@@ -93,6 +93,23 @@ proptest! {
             prop_assert_eq!(root == Some(tree.root()), claimed == index);
         }
     }
+
+    #[test]
+    fn one_path_proves_a_range_of_leaves_at_its_own_place_only(size in 1..70usize, ends: [prop::sample::Index; 2]) {
+        let leaves: Vec<_> = (0..size).map(|leaf| merkle::leaf(&leaf.to_be_bytes())).collect();
+        let [one, other] = ends.map(|end| end.index(size));
+        let (tree, range) = (Tree::new(leaves.clone()), one.min(other)..one.max(other) + 1);
+        let path = tree.range_path(range.clone());
+        let branch = |first| merkle::Branch::new(first, leaves[range.clone()].to_vec(), size, &path);
+        for claimed in 0..=size {
+            let root = branch(claimed).map(|branch| branch.root());
+            prop_assert_eq!(root == Some(tree.root()), claimed == range.start);
+        }
+        for index in range.clone() {
+            prop_assert_eq!(branch(range.start).unwrap().path(index), tree.path(index));
+            prop_assert_eq!(tree.range_path(index..index + 1), tree.path(index));
+        }
+    }
 }
 
 #[test]

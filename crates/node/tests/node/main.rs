@@ -1,3 +1,4 @@
-//! The parts of a validator that can be tried without a cluster.
+//! What can be tried of a validator inside one process.
 
 mod config;
+mod port;

@@ -1,0 +1,170 @@
+//! Validator 0 cheats its clients, and costs them only time.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use tidelog_api::submit_response::Outcome;
+use tidelog_api::{Ack, BarrierProof, Page, Placement, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_client::{Error, Options, Read, Receipts};
+use tidelog_core::ValidatorId;
+use tidelog_node::port::{PortConfig, Tamper};
+
+use super::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
+
+enum Cheat {
+    Submission(fn(&mut SubmitRequest)),
+    /// Changes the acks or the placements of a receipt of either kind.
+    Receipt(fn(&mut Vec<Ack>, &mut Vec<Placement>)),
+    Page(fn(&mut Page)),
+    /// Answers every current read with the barrier of the first.
+    OldBarrier(Mutex<Option<Box<BarrierProof>>>),
+}
+
+struct Cheater {
+    cheat: Cheat,
+    told: AtomicUsize,
+}
+
+impl Cheater {
+    fn change<T: Clone + PartialEq>(&self, message: &mut T, change: impl FnOnce(&mut T)) {
+        let before = message.clone();
+        change(message);
+        self.told.fetch_add(usize::from(*message != before), Ordering::Relaxed);
+    }
+}
+
+impl Tamper for Cheater {
+    fn submission(&self, request: &mut SubmitRequest) {
+        if let Cheat::Submission(change) = self.cheat {
+            self.change(request, change);
+        }
+    }
+
+    fn answer(&self, response: &mut SubmitResponse) {
+        let Cheat::Receipt(change) = self.cheat else { return };
+        self.change(&mut response.outcome, |outcome| match outcome {
+            Some(Outcome::Compact(saved)) => {
+                change(&mut saved.log.as_mut().unwrap().acks, &mut saved.placements);
+            }
+            Some(Outcome::Batch(saved)) => {
+                change(&mut saved.order.as_mut().unwrap().acks, &mut saved.placements);
+            }
+            _ => {}
+        });
+    }
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, page: &mut Page) {
+        match &self.cheat {
+            Cheat::Page(change) => self.change(page, change),
+            Cheat::OldBarrier(first) => {
+                if let Some(barrier) = &mut page.barrier {
+                    *barrier = (**first.lock().get_or_insert(barrier.clone().into())).clone();
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A cluster whose validator 0 is up and cheats.
+async fn cheating(cheat: Cheat) -> (Cluster, Arc<Cheater>) {
+    let cheater = Arc::new(Cheater { cheat, told: AtomicUsize::new(0) });
+    let cluster = Cluster::start_at(own_address(), PortConfig::default(), Some(cheater.clone()));
+    cluster.wait_until_ready().await;
+    (cluster, cheater)
+}
+
+async fn submissions_survive(cheat: impl Fn() -> Cheat) {
+    for receipts in [Receipts::Compact, Receipts::Batch] {
+        let (cluster, cheater) = cheating(cheat()).await;
+        let client = cluster.client(Options { receipts, timeout: LONG, ..Options::default() });
+        let sent = payments(0..20);
+        let saved = save(&client, &sent).await;
+        assert!(cheater.told.load(Ordering::Relaxed) > 0);
+        assert!(saved.iter().all(|saved| saved.validator != ValidatorId(0)));
+        let log = cluster.log().await;
+        assert!(positions(&saved).into_iter().zip(sent).all(|entry| log.contains(&entry)));
+    }
+}
+
+#[tokio::test]
+async fn dropped_submissions() {
+    submissions_survive(|| Cheat::Submission(|request| request.transactions.clear())).await;
+}
+
+#[tokio::test]
+async fn true_receipts_for_other_bytes() {
+    let swap = |request: &mut SubmitRequest| request.transactions = payments(500..520);
+    submissions_survive(|| Cheat::Submission(swap)).await;
+}
+
+#[tokio::test]
+async fn a_forged_ack() {
+    submissions_survive(|| Cheat::Receipt(|acks, _| acks[1].signature = vec![9; 64].into())).await;
+}
+
+#[tokio::test]
+async fn one_ack_twice() {
+    submissions_survive(|| Cheat::Receipt(|acks, _| acks[1] = acks[0].clone())).await;
+}
+
+#[tokio::test]
+async fn too_few_acks() {
+    submissions_survive(|| Cheat::Receipt(|acks, _| acks.truncate(1))).await;
+}
+
+#[tokio::test]
+async fn a_wrong_index() {
+    submissions_survive(|| Cheat::Receipt(|_, placements| placements[0].index += 1)).await;
+}
+
+/// A reader that must keep to the cheater is told so, and any other reads the true log.
+async fn reads_survive(cheat: Cheat) {
+    let (cluster, _) = cheating(cheat).await;
+    let current = Read { current: true, ..Read::default() };
+    let _ = read(&cluster.pinned(0), current).await;
+    save(&cluster.pinned(1), &payments(0..20)).await;
+
+    let told = read(&cluster.pinned(0), current).await;
+    assert!(matches!(told, Err(Error::FalseAnswer { .. })), "{told:?}");
+    assert_eq!(read(&cluster.roaming(), current).await.unwrap(), cluster.log().await);
+}
+
+#[tokio::test]
+async fn a_transaction_left_out_of_a_page() {
+    reads_survive(Cheat::Page(|page| {
+        page.slots.iter_mut().for_each(|slot| drop(slot.transactions.pop()));
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_slot_left_out_of_a_page() {
+    reads_survive(Cheat::Page(|page| page.slots.retain(|slot| slot.transactions.is_empty()))).await;
+}
+
+#[tokio::test]
+async fn a_valid_batch_called_invalid() {
+    reads_survive(Cheat::Page(|page| {
+        page.slots.iter_mut().for_each(|slot| (slot.valid, slot.transactions) = (false, vec![]));
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_current_read_that_ends_early() {
+    reads_survive(Cheat::Page(|page| page.slots.truncate(1))).await;
+}
+
+#[tokio::test]
+async fn a_current_read_with_no_barrier() {
+    reads_survive(Cheat::Page(|page| page.barrier = None)).await;
+}
+
+#[tokio::test]
+async fn a_current_read_with_a_true_but_old_barrier() {
+    reads_survive(Cheat::OldBarrier(Mutex::default())).await;
+}

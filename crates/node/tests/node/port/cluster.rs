@@ -1,0 +1,179 @@
+//! Four validators with real sockets and disks. Validator 0 is the one under test.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tempfile::TempDir;
+use tidelog_client::{Client, Error, Options, Read, Saved, State, Status};
+use tidelog_core::{Addresses, Committee, Position, Rules, ValidatorId};
+use tidelog_node::config::{Listen, NodeFile};
+use tidelog_node::found::Dealt;
+use tidelog_node::port::{PortConfig, Tamper};
+use tidelog_node::{Config, Hooks};
+use tokio::sync::oneshot;
+
+pub struct Cluster {
+    pub committee: Arc<Committee>,
+    pub addresses: Vec<String>,
+    configs: Vec<PathBuf>,
+    running: Vec<Option<Running>>,
+    _folder: TempDir,
+}
+
+struct Running {
+    stop: oneshot::Sender<()>,
+    thread: JoinHandle<()>,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        Self::start_at(own_address(), PortConfig::default(), None)
+    }
+
+    pub fn start_at(ip: Ipv4Addr, port: PortConfig, tamper: Option<Arc<dyn Tamper>>) -> Self {
+        let folder = TempDir::new().unwrap();
+        let at = |port: u16| SocketAddr::from((ip, port));
+        let listen = |id: u16| Listen { peers: at(17500 + id), clients: at(17400 + id) };
+        let addresses = (0..4).map(listen).map(|Listen { peers, clients }| Addresses {
+            peer: peers.to_string(),
+            client: format!("http://{clients}"),
+        });
+        let dealt = Dealt::new(addresses.collect(), Rules::for_size(4), [1; 32]).unwrap();
+        dealt.write_cluster_file(&folder.path().join("cluster.toml")).unwrap();
+        let create = |id| {
+            let port = if id == 0 { port.clone() } else { PortConfig::default() };
+            let file = NodeFile { port, ..NodeFile::new(listen(id)) };
+            let folder = folder.path().join(format!("node-{id}"));
+            dealt.create_node(ValidatorId(id), &folder, &file).unwrap()
+        };
+        let mut cluster = Self {
+            committee: dealt.cluster.committee.clone(),
+            addresses: (0..4).map(|id| listen(id).clients.to_string()).collect(),
+            configs: (0..4).map(create).collect(),
+            running: (0..4).map(|_| None).collect(),
+            _folder: folder,
+        };
+        cluster.run_with(0, Hooks { port: tamper, ..Hooks::default() });
+        (1..4).for_each(|id| cluster.run(id));
+        cluster
+    }
+
+    pub fn run(&mut self, id: usize) {
+        self.run_with(id, Hooks::default());
+    }
+
+    fn run_with(&mut self, id: usize, hooks: Hooks) {
+        let (config, (stop, stopped)) =
+            (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
+        let stopped = async || Ok(stopped.await.unwrap_or(()));
+        let thread =
+            std::thread::spawn(|| tidelog_node::run_until(config, hooks, stopped()).unwrap());
+        self.running[id] = Some(Running { stop, thread });
+    }
+
+    pub fn stop(&mut self, id: usize) {
+        if let Some(Running { stop, thread }) = self.running[id].take() {
+            drop(stop);
+            assert!(thread.join().is_ok() || std::thread::panicking(), "validator {id} failed");
+        }
+    }
+
+    pub async fn wait_until_ready(&self) {
+        let client = self.roaming();
+        for id in (0..4).map(ValidatorId) {
+            let voting = |status: &Status| status.state() == State::Voting;
+            eventually(async || client.status(id).await.ok().filter(voting)).await;
+        }
+    }
+
+    pub fn client(&self, options: Options) -> Client {
+        Client::new(self.committee.clone(), self.addresses.clone(), options).unwrap()
+    }
+
+    /// A client that starts at validator 0, and may use the others.
+    pub fn roaming(&self) -> Client {
+        self.client(Options { timeout: LONG, ..Options::default() })
+    }
+
+    pub fn pinned(&self, id: u16) -> Client {
+        self.client(pinned(id))
+    }
+
+    /// The whole log as validator 1 has it, once that is current.
+    pub async fn log(&self) -> Vec<(Position, Bytes)> {
+        let client = self.pinned(1);
+        eventually(async || read(&client, Read { current: true, ..Read::default() }).await.ok())
+            .await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..4).for_each(|id| self.stop(id));
+    }
+}
+
+/// Long enough that only a test that hangs runs into it.
+pub const LONG: Duration = Duration::from_secs(120);
+
+pub fn pinned(id: u16) -> Options {
+    Options { home: ValidatorId(id), failover: false, timeout: LONG, ..Options::default() }
+}
+
+/// A loopback address that no other cluster of any test has, so ports can be fixed and survive restarts.
+pub fn own_address() -> Ipv4Addr {
+    static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, high, low, CLUSTERS.fetch_add(1, Ordering::Relaxed) + 1)
+}
+
+pub async fn eventually<T>(attempt: impl AsyncFn() -> Option<T>) -> T {
+    let insist = async {
+        loop {
+            match attempt().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::time::timeout(LONG, insist).await.expect("it never happened")
+}
+
+pub async fn read(client: &Client, read: Read) -> Result<Vec<(Position, Bytes)>, Error> {
+    let (mut reader, mut entries) = (client.read(read), Vec::new());
+    while let Some(page) = reader.next().await {
+        entries.extend(page?.entries().map(|(position, bytes)| (position, bytes.clone())));
+    }
+    Ok(entries)
+}
+
+pub fn payments(numbers: std::ops::Range<usize>) -> Vec<Bytes> {
+    numbers.map(|number| format!("payment {number:0>240}").into()).collect()
+}
+
+/// Saves all of `transactions`, and returns what was said of them in the order of their numbers.
+pub async fn save(client: &Client, transactions: &[Bytes]) -> Vec<Saved> {
+    let (mut sender, mut saves) = client.pipeline();
+    sender.send(transactions.to_vec()).await.unwrap();
+    drop(sender);
+    let mut all = Vec::new();
+    while let Some(saved) = tokio::time::timeout(LONG, saves.next()).await.unwrap() {
+        all.push(saved.unwrap());
+    }
+    all.sort_by_key(|saved| saved.numbers.start);
+    assert!(all.iter().flat_map(|saved| saved.numbers.clone()).eq(0..transactions.len() as u64));
+    all
+}
+
+pub fn positions(saved: &[Saved]) -> Vec<Position> {
+    let each = |saved: &Saved| {
+        let Position { slot, index } = saved.position;
+        (index..).take(saved.transactions().len()).map(move |index| Position { slot, index })
+    };
+    saved.iter().flat_map(each).collect()
+}
