@@ -1,0 +1,130 @@
+//! What the README tells a newcomer to type, on a cluster where nothing goes wrong.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Process, until};
+
+/// Starts `tidelog dev`, and waits until it has said what to type next.
+fn dev(cluster: &Cluster) -> Process {
+    let mut command = cluster.command(&["dev", "--base-port", &cluster.client_port(0).to_string()]);
+    let mut dev = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Ctrl-C stops them")));
+    drop(said);
+    dev
+}
+
+fn serves(cluster: &Cluster, node: usize) -> bool {
+    TcpStream::connect(("127.0.0.1", cluster.client_port(node))).is_ok()
+}
+
+#[test]
+fn dev_runs_a_cluster_stops_it_and_reopens_it() {
+    let cluster = Cluster::empty(4);
+    let first = dev(&cluster);
+    let payment = cluster.submit(0, "pay alice 10");
+    assert!(first.terminate().success());
+    assert!(!(0..4).any(|node| serves(&cluster, node)));
+
+    let _second = dev(&cluster);
+    assert_eq!(cluster.log(3), [payment]);
+}
+
+#[test]
+fn validators_do_not_outlive_a_dev_that_is_killed() {
+    let cluster = Cluster::empty(4);
+    drop(dev(&cluster));
+    until("all validators are gone", || !(0..4).any(|node| serves(&cluster, node)));
+}
+
+#[test]
+fn a_receipt_proves_its_own_bytes_and_position_in_its_own_cluster_offline() {
+    let mut cluster = Cluster::running(4);
+    let said = cluster.ok(&["submit", "pay alice 10", "--receipt", "r.json"]);
+    assert!(said.starts_with("saved at ") && said.contains(" of 4 acks in "), "{said}");
+    (0..4).for_each(|node| cluster.kill(node));
+    assert!(cluster.ok(&["verify", "r.json"]).contains("pay alice 10"));
+
+    let receipt: Value =
+        serde_json::from_slice(&fs::read(cluster.path("r.json")).unwrap()).unwrap();
+    for (key, forged) in [("slot", json!(99)), ("index", json!(1)), ("transaction", json!("aGk="))]
+    {
+        let mut receipt = receipt.clone();
+        receipt[key] = forged;
+        fs::write(cluster.path("forged.json"), receipt.to_string()).unwrap();
+        assert!(cluster.refusal(&["verify", "forged.json"]).contains("does not prove"));
+    }
+    cluster.ok(&["dev", "--no-run", "--dir", "other"]);
+    let elsewhere = cluster.refusal(&["verify", "r.json", "--cluster", "other/cluster.toml"]);
+    assert!(elsewhere.contains("does not prove"));
+    assert!(cluster.refusal(&["verify", "-"]).contains("it is empty"));
+}
+
+#[test]
+fn every_validator_of_five_reads_the_same_log_and_has_nothing_to_complain_of() {
+    let mut cluster = Cluster::running(5);
+    let saved: Vec<_> = (0..5).map(|node| cluster.submit(node, &format!("from {node}"))).collect();
+    for node in 0..5 {
+        assert_eq!(cluster.log(node), saved);
+    }
+    let second = saved[1].split(' ').next().unwrap();
+    let two = cluster.ok(&["read", "--from", second, "--limit", "2"]);
+    assert_eq!(two.lines().collect::<Vec<_>>(), saved[1..3]);
+    assert_eq!(cluster.ok(&["status"]).matches("voting").count(), 5);
+
+    for node in 0..5 {
+        assert!(cluster.terminate(node).success());
+        let logged = cluster.logged(node);
+        assert!(!logged.contains("WARN") && !logged.contains("ERROR"), "{logged}");
+    }
+}
+
+#[test]
+fn each_line_of_a_long_file_is_saved_once_with_a_receipt() {
+    let cluster = Cluster::running(4);
+    let lines: BTreeSet<_> = (0..2000).map(|number| format!("payment {number}")).collect();
+    let input = Vec::from_iter(lines.clone()).join("\n\n");
+    let args = ["submit", "--lines", "-", "--receipt", "all.json", "--no-failover"];
+    assert!(cluster.piped(&args, input.as_bytes()).starts_with("saved 2000 transactions"));
+
+    let log = cluster.log(2);
+    let read: BTreeSet<_> =
+        log.iter().map(|entry| entry.split_once(' ').unwrap().1.into()).collect();
+    assert_eq!((log.len(), read), (2000, lines));
+    assert_eq!(cluster.ok(&["verify", "all.json"]).lines().count(), 2000);
+}
+
+#[test]
+fn a_follower_sees_what_comes_later_and_binary_data_stays_on_one_line() {
+    let cluster = Cluster::running(4);
+    let mut follow = cluster.command(&["read", "--follow", "--node", "3"]);
+    let mut follower = Process(follow.stdout(Stdio::piped()).spawn().unwrap());
+    let mut seen = BufReader::new(follower.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+
+    assert_eq!(Some(cluster.submit(1, "pay bob 5")), seen.next());
+    cluster.piped(&["submit", "-"], b"two\nlines");
+    assert!(seen.next().unwrap().ends_with(" base64:dHdvCmxpbmVz"));
+}
+
+#[test]
+fn the_largest_transaction_is_saved_and_a_larger_or_empty_one_is_refused() {
+    let cluster = Cluster::running(4);
+    fs::write(cluster.path("largest"), vec![b'x'; 1_000_000]).unwrap();
+    fs::write(cluster.path("larger"), vec![b'x'; 1_000_001]).unwrap();
+    cluster.ok(&["submit", "--file", "largest", "--receipt", "r.json"]);
+    cluster.ok(&["verify", "r.json"]);
+    assert!(cluster.refusal(&["submit", "--file", "larger"]).contains("at most 1000000 bytes"));
+    assert!(cluster.refusal(&["submit", ""]).contains("this has 0"));
+    assert_eq!(cluster.log(1).len(), 1);
+}
+
+#[test]
+fn completions_know_the_commands() {
+    assert!(Cluster::empty(0).ok(&["completions", "bash"]).contains("--no-run"));
+}

@@ -1,0 +1,119 @@
+//! Validators are killed, paused, wiped and rolled back. What was saved stays where it was.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Cluster, Process, until};
+
+/// With `absent` killed, every quorum of the four needs `node`.
+fn assert_full_member(cluster: &mut Cluster, node: usize, absent: usize, mut log: Vec<String>) {
+    cluster.until_voting(node);
+    cluster.kill(absent);
+    log.push(cluster.submit(node, "needs its vote"));
+    assert_eq!(cluster.log(node), log);
+}
+
+#[test]
+fn the_log_goes_on_without_a_killed_validator_which_then_catches_up() {
+    let mut cluster = Cluster::running(4);
+    let before = cluster.submit(3, "before");
+    cluster.kill(3);
+    let during = cluster.submit(0, "during");
+    assert!(cluster.ok(&["status"]).contains("unreachable"));
+    cluster.start(3);
+    assert_full_member(&mut cluster, 3, 0, vec![before, during]);
+}
+
+#[test]
+fn a_client_moves_on_from_a_dead_validator() {
+    let mut cluster = Cluster::running(4);
+    cluster.kill(0);
+    cluster.ok(&["submit", "pay alice 10"]);
+    assert!(cluster.ok(&["read", "--current"]).contains("pay alice 10"));
+}
+
+#[test]
+fn nothing_saved_is_lost_when_all_are_killed_under_load() {
+    let mut cluster = Cluster::running(4);
+    let mut saved = BTreeSet::new();
+    for round in 0..3 {
+        let mut submit = cluster.command(&["submit", "--lines", "-", "--json"]);
+        submit.args(["--node", &round.to_string()]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut client = Process(submit.stderr(Stdio::null()).spawn().unwrap());
+        let (mut input, output) = (client.0.stdin.take().unwrap(), client.0.stdout.take().unwrap());
+        let load = std::thread::spawn(move || {
+            for number in 0.. {
+                std::thread::sleep(std::time::Duration::from_micros(100));
+                if writeln!(input, "round {round} payment {number}").is_err() {
+                    return;
+                }
+            }
+        });
+        for line in BufReader::new(&mut { output }).lines().take(3000) {
+            let told: Value = serde_json::from_str(&line.unwrap()).unwrap();
+            let (slot, index, number) = (&told["slot"], &told["index"], &told["number"]);
+            saved.insert(format!("{slot}.{index} round {round} payment {number}"));
+        }
+        (0..4).for_each(|node| cluster.signal(node, Signal::KILL));
+        (0..4).for_each(|node| cluster.kill(node));
+        drop(client);
+        load.join().unwrap();
+        cluster.start_all();
+    }
+
+    assert_eq!(saved.len(), 9000);
+    let logs: Vec<_> = (0..4).map(|node| cluster.log(node)).collect();
+    for log in &logs {
+        assert!(saved.is_subset(&log.iter().cloned().collect()));
+        assert!(log.iter().zip(&logs[0]).all(|(one, other)| one == other));
+    }
+    assert!((0..4).all(|node| !cluster.logged(node).contains("recovering")));
+}
+
+#[test]
+fn a_wiped_validator_recovers_in_an_idle_cluster_of_four() {
+    let mut cluster = Cluster::running(4);
+    let before = cluster.submit(2, "before");
+    cluster.kill(2);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.start(2);
+    assert_full_member(&mut cluster, 2, 1, vec![before]);
+    assert!(cluster.logged(2).contains("recovering"));
+}
+
+#[test]
+fn a_validator_notices_that_its_disk_is_an_old_copy() {
+    let mut cluster = Cluster::running(4);
+    let first = cluster.submit(1, "first");
+    cluster.kill(1);
+    let copy = Command::new("cp").arg("-R").args([cluster.data(1), cluster.path("copy")]).status();
+    assert!(copy.unwrap().success());
+    cluster.start(1);
+    cluster.until_voting(1);
+    let forgotten: Vec<_> = (0..5).map(|i| cluster.submit(1, &format!("forgotten {i}"))).collect();
+
+    cluster.kill(1);
+    fs::remove_dir_all(cluster.data(1)).unwrap();
+    fs::rename(cluster.path("copy"), cluster.data(1)).unwrap();
+    cluster.start(1);
+    assert_full_member(&mut cluster, 1, 3, [vec![first], forgotten].concat());
+    assert!(cluster.logged(1).contains("recovering"));
+}
+
+#[test]
+fn without_a_quorum_nothing_is_saved_and_status_says_why() {
+    let cluster = Cluster::running(4);
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let refusal = cluster.refusal(&["submit", "patient", "--timeout", "1", "--no-failover"]);
+    assert!(refusal.contains("the outcome is unknown"), "{refusal}");
+    until("the halt is noticed", || cluster.status(0)["detail"].to_string().contains("quorum"));
+
+    [2, 3].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    let retried = cluster.submit(0, "patient");
+    assert_eq!(cluster.log(3), [retried]);
+}

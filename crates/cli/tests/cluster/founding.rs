@@ -1,0 +1,40 @@
+//! From `tidelog found` to a saved transaction, with no dealer.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::Cluster;
+
+#[test]
+fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
+    let mut cluster = Cluster::empty(7);
+    let firms: Vec<_> = (0..7).map(|firm| format!("firm-{firm}")).collect();
+    let step = |args: &[&str], firm: &str| cluster.ok(&[&["found", "--dir", firm], args].concat());
+    for (place, firm) in firms.iter().enumerate() {
+        let peer = format!("127.0.0.1:{}", cluster.peer_port(place));
+        let client = format!("http://127.0.0.1:{}", cluster.client_port(place));
+        step(&["enrol", firm, "--peer", &peer, "--client", &client], firm);
+    }
+    firms.iter().for_each(|firm| drop(step(&["deal"], firm)));
+
+    fs::write(cluster.path("exchange/firm-6.dealing"), [7; 500]).unwrap();
+    assert!(cluster.refusal(&["found", "check", "--dir", "firm-0"]).contains("firm-6.dealing"));
+    firms.iter().for_each(|firm| drop(step(&["check", "--without", "firm-6"], firm)));
+    firms.iter().for_each(|firm| drop(step(&["close"], firm)));
+    let fingerprints: BTreeSet<_> = firms.iter().map(|firm| step(&["finish"], firm)).collect();
+    assert_eq!(fingerprints.len(), 1);
+    for secret in ["firm-0/founding.key", "firm-0/node.key"] {
+        let mode = fs::metadata(cluster.path(secret)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600);
+    }
+
+    fs::create_dir(cluster.path(".tidelog")).unwrap();
+    fs::copy(cluster.path("firm-3/cluster.toml"), cluster.path(".tidelog/cluster.toml")).unwrap();
+    for (place, firm) in firms.iter().enumerate() {
+        cluster.start_from(place, &format!("{firm}/node.toml"));
+    }
+    (0..7).for_each(|node| cluster.until_voting(node));
+    let payment = cluster.submit(0, "pay alice 10");
+    assert_eq!(cluster.log(6), [payment]);
+}

@@ -1,0 +1,213 @@
+//! A cluster in a temporary folder, with a process for each validator.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Only turns a hang into a failure. No test depends on how fast anything is.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Below the ports that the kernel hands out by itself.
+const PORTS: std::ops::Range<u16> = 10_000..30_000;
+const PORT_BLOCK: u16 = 50;
+
+pub struct Cluster {
+    processes: Vec<Option<Process>>,
+    folder: TempDir,
+    base_port: u16,
+    _claim: TcpListener,
+}
+
+/// A child that is killed when its test ends, however that ends.
+pub struct Process(pub Child);
+
+impl Process {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub fn terminate(mut self) -> ExitStatus {
+        self.signal(Signal::TERM);
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+impl Cluster {
+    /// A folder and ports for `n` validators, and nothing in them.
+    pub fn empty(n: usize) -> Self {
+        let (claim, base_port) = std::iter::repeat_with(claim_ports).flatten().next().unwrap();
+        let processes = (0..n).map(|_| None).collect();
+        Self { processes, folder: TempDir::new().unwrap(), base_port, _claim: claim }
+    }
+
+    /// The files of `n` validators, none of which runs.
+    pub fn created(n: usize) -> Self {
+        let cluster = Self::empty(n);
+        let (n, base_port) = (n.to_string(), cluster.base_port.to_string());
+        cluster.ok(&["dev", "--no-run", "--nodes", &n, "--base-port", &base_port]);
+        cluster
+    }
+
+    /// `n` validators that all vote.
+    pub fn running(n: usize) -> Self {
+        let mut cluster = Self::created(n);
+        cluster.start_all();
+        cluster
+    }
+
+    pub fn start_all(&mut self) {
+        let all = 0..self.processes.len();
+        all.clone().for_each(|node| self.start(node));
+        all.for_each(|node| self.until_voting(node));
+    }
+
+    pub fn start(&mut self, node: usize) {
+        self.start_from(node, &format!(".tidelog/node-{node}/node.toml"));
+    }
+
+    pub fn start_from(&mut self, node: usize, config: &str) {
+        let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
+        let mut command = self.command(&["node", "--config", config, "--stop-with-input"]);
+        let child = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
+        self.processes[node] = Some(Process(child));
+    }
+
+    /// SIGKILL.
+    pub fn kill(&mut self, node: usize) {
+        self.processes[node] = None;
+    }
+
+    /// SIGTERM.
+    pub fn terminate(&mut self, node: usize) -> ExitStatus {
+        self.processes[node].take().unwrap().terminate()
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        self.processes[node].as_ref().unwrap().signal(signal);
+    }
+
+    pub fn client_port(&self, node: usize) -> u16 {
+        self.base_port + node as u16
+    }
+
+    pub fn peer_port(&self, node: usize) -> u16 {
+        self.client_port(self.processes.len() + node)
+    }
+
+    /// A path in the folder in which all commands run. The cluster's files are in `.tidelog`.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn data(&self, node: usize) -> PathBuf {
+        self.path(&format!(".tidelog/node-{node}/data"))
+    }
+
+    /// All that `node` has logged, over all its starts.
+    pub fn logged(&self, node: usize) -> String {
+        fs::read_to_string(self.log_path(node)).unwrap_or_default()
+    }
+
+    fn log_path(&self, node: usize) -> PathBuf {
+        self.path(&format!("node-{node}.log"))
+    }
+
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidelog"));
+        command.args(args).current_dir(self.folder.path());
+        command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_LOG");
+        command
+    }
+
+    pub fn run(&self, args: &[&str], input: &[u8]) -> Output {
+        let mut command = self.command(args);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let mut stdin = child.stdin.take().unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(move || stdin.write_all(input));
+            child.wait_with_output().unwrap()
+        })
+    }
+
+    /// The standard output of a command that must succeed.
+    pub fn ok(&self, args: &[&str]) -> String {
+        self.piped(args, b"")
+    }
+
+    /// The same, for a command that is given `input`.
+    pub fn piped(&self, args: &[&str], input: &[u8]) -> String {
+        let Output { status, stdout, stderr } = self.run(args, input);
+        assert!(status.success(), "{args:?} failed: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    /// The standard error of a command that must fail.
+    pub fn refusal(&self, args: &[&str]) -> String {
+        let Output { status, stderr, .. } = self.run(args, b"");
+        assert_eq!(status.code(), Some(1), "{args:?} was not refused");
+        String::from_utf8(stderr).unwrap()
+    }
+
+    /// Saves `text` through `node`, and returns the line that `read` will show for it.
+    pub fn submit(&self, node: usize, text: &str) -> String {
+        let (node, patience) = (node.to_string(), PATIENCE.as_secs().to_string());
+        let args = ["submit", text, "--node", &node, "--no-failover", "--timeout", &patience];
+        let said = self.ok(&args);
+        format!("{} {text}", said.split(' ').nth(2).unwrap())
+    }
+
+    /// The current log according to `node`, an entry a line.
+    pub fn log(&self, node: usize) -> Vec<String> {
+        let read = self.ok(&["read", "--current", "--node", &node.to_string()]);
+        read.lines().map(String::from).collect()
+    }
+
+    pub fn status(&self, node: usize) -> Value {
+        let output = self.run(&["status", "--json", "--node", &node.to_string()], b"");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()[0].take()
+    }
+
+    pub fn until_voting(&self, node: usize) {
+        until("a validator votes", || self.status(node)["state"] == "voting");
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in 0..self.processes.len() {
+                eprintln!("validator {node} logged:\n{}", self.logged(node));
+            }
+        }
+    }
+}
+
+pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Holding the first port of a block keeps other tests, also in other processes, off the rest.
+fn claim_ports() -> Option<(TcpListener, u16)> {
+    let first = rand::random_range(PORTS) / PORT_BLOCK * PORT_BLOCK;
+    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    let claim = bind(first)?;
+    (first + 1..first + PORT_BLOCK).all(|port| bind(port).is_some()).then_some((claim, first + 1))
+}

@@ -1,0 +1,7 @@
+//! The `tidelog` binary from outside: real processes, sockets and disks.
+
+mod commands;
+mod crashes;
+mod founding;
+mod harness;
+mod refusals;

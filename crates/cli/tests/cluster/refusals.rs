@@ -1,0 +1,84 @@
+//! Mistakes and garbage. Each gets a clear answer, and harms nothing.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+
+use crate::harness::Cluster;
+
+const NODE_0: [&str; 3] = ["node", "--config", ".tidelog/node-0/node.toml"];
+
+#[test]
+fn a_wrong_configuration_is_refused_with_file_key_and_remedy() {
+    let cluster = Cluster::created(4);
+    let text = fs::read_to_string(cluster.path(NODE_0[2])).unwrap();
+    fs::write(cluster.path(NODE_0[2]), text.replace("chunk_store_mb", "chunk_store")).unwrap();
+    let refusal = cluster.refusal(&NODE_0);
+    for named in ["node-0/node.toml", "`chunk_store`", "`chunk_store_mb`", "remedy: "] {
+        assert!(refusal.contains(named), "{refusal}");
+    }
+}
+
+#[test]
+fn a_port_in_use_is_named_with_its_key() {
+    let cluster = Cluster::created(4);
+    let ports =
+        [(cluster.peer_port(0), "listen.peers"), (cluster.client_port(0), "listen.clients")];
+    for (port, key) in ports {
+        let _squatter = TcpListener::bind(("127.0.0.1", port)).unwrap();
+        for refusal in [cluster.refusal(&NODE_0), cluster.refusal(&["dev"])] {
+            assert!(refusal.contains(&port.to_string()) && refusal.contains(key), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_data_folder_serves_one_process_and_one_validator() {
+    let mut cluster = Cluster::running(4);
+    assert!(cluster.refusal(&NODE_0).contains("another process holds the data folder"));
+
+    (0..2).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    fs::rename(cluster.data(1), cluster.data(0)).unwrap();
+    assert!(cluster.refusal(&NODE_0).contains("belongs to another validator"));
+}
+
+#[test]
+fn dev_does_not_reopen_a_cluster_as_another_size() {
+    let refusal = Cluster::created(4).refusal(&["dev", "--nodes", "7"]);
+    assert!(refusal.contains("already holds a cluster of 4"), "{refusal}");
+}
+
+#[test]
+fn clients_say_what_to_do_when_there_is_no_cluster() {
+    let (missing, stopped) = (Cluster::empty(4), Cluster::created(4));
+    for command in [&["status"][..], &["read"], &["submit", "pay alice 10"]] {
+        assert!(missing.refusal(command).contains("`tidelog dev`"));
+        assert!(stopped.refusal(command).contains("`tidelog dev`"));
+    }
+    assert!(stopped.refusal(&["status", "--node", "4"]).contains("they are 0 to 3"));
+}
+
+#[test]
+fn garbage_at_either_port_harms_nobody() {
+    let cluster = Cluster::running(4);
+    let noise: Vec<u8> = (0..100_000).map(|_| rand::random()).collect();
+    let openings: [&[u8]; 4] = [
+        b"",
+        b"\x16\x03\x01\xff\xff",
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
+        b"POST /v1/transactions HTTP/1.1\r\ncontent-length: 99999999999999\r\n\r\n",
+    ];
+    for port in [cluster.peer_port(3), cluster.client_port(3)] {
+        for opening in openings {
+            let mut stranger = TcpStream::connect(("127.0.0.1", port)).unwrap();
+            // The validator may hang up at any point.
+            let _ = stranger.write_all(&[opening, &noise].concat());
+            let _ = stranger.shutdown(Shutdown::Write);
+            let _ = stranger.read_to_end(&mut Vec::new());
+        }
+    }
+    let payment = cluster.submit(3, "pay alice 10");
+    assert_eq!(cluster.log(3), [payment]);
+    assert!(!cluster.logged(3).contains("WARN"), "strangers must not fill the log");
+}
