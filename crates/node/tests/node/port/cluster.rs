@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tempfile::TempDir;
 use tidelog_client::{Client, Error, Options, Read, Saved, State, Status};
 use tidelog_core::{Addresses, Committee, Position, Rules, ValidatorId};
@@ -70,9 +71,9 @@ impl Cluster {
     fn run_with(&mut self, id: usize, hooks: Hooks) {
         let (config, (stop, stopped)) =
             (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
-        let stopped = async || Ok(stopped.await.unwrap_or(()));
+        let stopped = stopped.map(|_| Ok(()));
         let thread =
-            std::thread::spawn(|| tidelog_node::run_until(config, hooks, stopped()).unwrap());
+            std::thread::spawn(|| tidelog_node::run_until(config, hooks, stopped).unwrap());
         self.running[id] = Some(Running { stop, thread });
     }
 
