@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Header, Leaf, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Leaf, Slot, Thresholds, ValidatorId};
 
 use super::calls::{Calls, News};
 use super::judge::Material;
@@ -72,10 +72,13 @@ impl Download {
         self.start(now, new);
     }
 
-    fn start(&mut self, now: Duration, new: Vec<(Slot, Header)>) {
-        for (slot, _) in new.into_iter().filter(|(_, header)| header.length > 0) {
-            self.to_look_up.insert(slot);
-            self.sleeping.insert((now + LOOK_UP_TIME, slot));
+    fn start(&mut self, now: Duration, new: Vec<Slot>) {
+        for slot in new {
+            if let Some((_, search)) = self.window.search(slot) {
+                search.paused = true;
+                self.to_look_up.insert(slot);
+                self.sleeping.insert((now + LOOK_UP_TIME, slot));
+            }
         }
     }
 
@@ -86,7 +89,11 @@ impl Download {
                 Holding::Whole(bytes) => self.window.gather(slot, Material::Whole(bytes)),
                 holding => _ = self.take(slot, self.me, holding),
             }
-            self.short.insert(slot);
+            if let Some((_, search)) = self.window.search(slot).filter(|(_, it)| !it.is_under_way())
+            {
+                search.paused = false;
+                self.short.insert(slot);
+            }
         }
     }
 
@@ -156,11 +163,19 @@ impl Download {
 
     pub fn poll(&mut self, calls: &mut Calls, timer: &mut Timer, step: &mut Step) {
         while let Some(&(at, slot)) = self.sleeping.first() {
-            if self.window.search(slot).is_some() && !timer.reached(at) {
-                break;
+            if let Some((_, search)) = self.window.search(slot).filter(|(_, search)| search.paused)
+            {
+                if !timer.reached(at) {
+                    break;
+                }
+                search.paused = false;
+                self.short.insert(slot);
+                if search.is_under_way() {
+                    // A chunk that no peer had may have turned up here.
+                    self.to_look_up.insert(slot);
+                }
             }
             self.sleeping.pop_first();
-            self.short.insert(slot);
         }
         while let Some(slot) = self.next_short()
             && calls.has_room(timer)
@@ -188,7 +203,7 @@ impl Download {
             let front = self.short.range(self.window.retrieved()..).next();
             let slot = *front.filter(|_| self.fronts_turn).or(self.short.first())?;
             let search = self.window.search(slot);
-            if search.is_some_and(|(_, search)| search.shortfall(self.thresholds) > 0) {
+            if search.is_some_and(|(_, search)| search.is_short(self.thresholds)) {
                 return Some(slot);
             }
             self.short.remove(&slot);
@@ -206,12 +221,9 @@ impl Download {
             calls.ask(now, suspect, Question::Chunks { slots: vec![first], bytes }, patience, step);
         }
         let Some(peer) = calls.best(now, |peer| search.may_ask(peer)) else {
-            // A chunk that has not turned up at any peer may have turned up here.
-            self.to_look_up.insert(first);
             let until = now + search.next_round();
             timer.reached(until);
             self.sleeping.insert((until, first));
-            self.short.remove(&first);
             return;
         };
 
@@ -220,7 +232,7 @@ impl Download {
             let Some((header, search)) = self.window.search(slot) else { continue };
             // A suspect is the last resort of the first slot, but hardly that of the later ones.
             let wanted = slot == first || !calls.is_suspect(peer) || search.is_under_way();
-            if wanted && search.shortfall(thresholds) > 0 && search.may_ask(peer) {
+            if wanted && search.is_short(thresholds) && search.may_ask(peer) {
                 let weight = weight(thresholds, header);
                 if slot != first && bytes + weight > calls.pace.piece() {
                     break;

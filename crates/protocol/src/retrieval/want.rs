@@ -46,15 +46,17 @@ pub(super) struct Search {
     open: ValidatorSet,
     awaited: ValidatorSet,
     round: u32,
+    /// Whether it waits for the own stores, or for the next round.
+    pub paused: bool,
     /// Whether somebody was busy in this round, and in how many earlier ones.
     met_busy: bool,
     busy_rounds: u32,
 }
 
 impl Search {
-    /// How many more peers should be asked.
-    pub fn shortfall(&self, thresholds: Thresholds) -> usize {
-        thresholds.k.saturating_sub(self.chunks.len() + self.awaited.len())
+    /// Whether one more peer should be asked now.
+    pub fn is_short(&self, thresholds: Thresholds) -> bool {
+        !self.paused && self.chunks.len() + self.awaited.len() < thresholds.k
     }
 
     pub fn may_ask(&self, peer: ValidatorId) -> bool {
@@ -92,7 +94,7 @@ impl Search {
     /// Makes everybody worth asking again, and says how long to wait before doing so.
     pub fn next_round(&mut self) -> Duration {
         let pause = PAUSE * (1 << self.round.min(5));
-        self.tried = ValidatorSet::default();
+        (self.tried, self.paused) = (ValidatorSet::default(), true);
         self.round = self.round.saturating_add(1);
         self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
         pause

@@ -65,23 +65,24 @@ impl Window {
     }
 
     /// Extends the front towards `ordered`, as far as there are room and blocks.
-    pub fn admit(&mut self, ordered: Slot, shelf: &dyn Shelf) -> Vec<(Slot, Header)> {
+    pub fn admit(&mut self, ordered: Slot, shelf: &dyn Shelf) -> Vec<Slot> {
         let room = WINDOW_BYTES.saturating_sub(self.front_bytes);
-        let new = self.enter(self.admitted..ordered, room, shelf);
+        let (new, used) = self.enter(self.admitted..ordered, room, shelf);
         self.admitted = self.admitted.plus(new.len() as u64);
-        self.front_bytes += new.iter().map(|(_, header)| charge(header)).sum::<usize>();
+        self.front_bytes += used;
         new
     }
 
     /// Takes in the start of `slots` again, unless that is under way or there is no room.
-    pub fn recall(&mut self, slots: Range<Slot>, shelf: &dyn Shelf) -> Vec<(Slot, Header)> {
+    pub fn recall(&mut self, slots: Range<Slot>, shelf: &dyn Shelf) -> Vec<Slot> {
         let room = if self.recalled_bytes <= RECALL_BYTES / 2 { RECALL_BYTES / 2 } else { 0 };
-        let new = self.enter(slots.start..slots.end.min(self.retrieved), room, shelf);
-        self.recalled_bytes += new.iter().map(|(_, header)| charge(header)).sum::<usize>();
+        let (new, used) = self.enter(slots.start..slots.end.min(self.retrieved), room, shelf);
+        self.recalled_bytes += used;
         new
     }
 
-    fn enter(&mut self, slots: Range<Slot>, room: usize, shelf: &dyn Shelf) -> Vec<(Slot, Header)> {
+    /// The slots that came in, and what they are charged.
+    fn enter(&mut self, slots: Range<Slot>, room: usize, shelf: &dyn Shelf) -> (Vec<Slot>, usize) {
         let (mut new, mut slot, mut used) = (Vec::new(), slots.start, 0);
         while slot < slots.end && !self.wants.contains_key(&slot) {
             if !self.block.as_ref().is_some_and(|block| block.block.contains(slot)) {
@@ -93,11 +94,11 @@ impl Window {
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
-            new.push((slot, header));
+            new.push(slot);
             used += charge(&header);
             slot = slot.next();
         }
-        new
+        (new, used)
     }
 
     /// The header and the search at `slot`, while its chunks are being gathered.

@@ -1,0 +1,88 @@
+//! Who signs which checkpoint, and what that proves.
+
+use tidelog_core::{Checkpoint, Digest, Signature, Slot, ValidatorId};
+use tidelog_protocol::retrieval::{Input, Message};
+
+use crate::cluster::{Cluster, seconds};
+use crate::validator::Manner;
+
+#[test]
+fn validators_that_read_at_different_paces_sign_the_same_checkpoint() {
+    let mut cluster = Cluster::new(7);
+    for index in 0..7 {
+        cluster.network.down[index].mbps = 1.0 + 0.4 * index as f64;
+    }
+    cluster.tell(0, Input::Certify(Slot(0))).grow(50, 50_000);
+
+    let prefixes: Vec<_> = (0..7).map(|index| cluster[index].retrieved()).collect();
+    assert!(prefixes[0] < prefixes[3] && prefixes[3] < prefixes[6] && prefixes[6] < cluster.end());
+    let certified = cluster[0].certified.as_ref().expect("no f + 1 acks match");
+    let proof = cluster[0].shelves.prove(Slot(0), certified).unwrap();
+    assert_eq!(proof.verify(&*cluster.committee), Ok(()));
+}
+
+#[test]
+fn a_checkpoint_tells_an_invalid_batch_from_a_valid_one() {
+    let mut cluster = Cluster::new(4);
+    let (valid, invalid) = (cluster.disperse(0, 100), cluster.disperse_garbage(1));
+    cluster.order();
+    cluster.tell(0, Input::Certify(invalid)).run_for(seconds(2));
+
+    let prove = |slot| cluster[0].shelves.prove(slot, cluster[0].certified.as_ref().unwrap());
+    let (valid, mut invalid) = (prove(valid).unwrap(), prove(invalid).unwrap());
+    assert!(valid.leaf.contents.is_some() && invalid.leaf.contents.is_none());
+    assert_eq!(invalid.verify(&*cluster.committee), Ok(()));
+    invalid.leaf.contents = valid.leaf.contents;
+    assert!(invalid.verify(&*cluster.committee).is_err());
+}
+
+#[test]
+fn nothing_is_retrieved_or_signed_before_it_is_durable() {
+    let mut cluster = Cluster::new(4);
+    cluster.disperse(0, 1000);
+    cluster.order();
+    cluster[1].disk.set_full(true);
+    cluster.tell(0, Input::Certify(Slot(0))).run_for(seconds(5));
+    assert_eq!((cluster[1].retrieved(), cluster[1].acks_sent), (Slot(0), 0));
+
+    cluster[1].disk.set_full(false);
+    cluster.run_for(seconds(1)).assert_has_log(1);
+}
+
+#[test]
+fn a_validator_that_lags_gets_the_proof_of_a_slot_from_its_peers() {
+    let mut cluster = Cluster::new(7);
+    cluster[0].stuck_appends = Some(Vec::new());
+    cluster.grow(5, 1000).tell(0, Input::Prove(Slot(13))).run_for(seconds(2));
+
+    let proof = &cluster[0].proofs[&Slot(13)];
+    assert_eq!(proof.verify(&*cluster.committee), Ok(()));
+    assert_eq!(proof.leaf.header, cluster.log[13].0.digest());
+}
+
+#[test]
+fn chunks_are_released_by_q_signers_and_no_fewer() {
+    let mut cluster = Cluster::new(7);
+    (4..7).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.grow(1, 1000).run_for(seconds(10));
+    assert!(cluster[0].certified.is_some());
+    assert_eq!(cluster[0].released, Slot(0));
+
+    let checkpoint = cluster[0].certified.as_ref().unwrap().checkpoint;
+    for (from, root) in [(5, checkpoint.root), (6, Digest::ZERO)] {
+        let envelope = Message::Ack(Checkpoint { root, ..checkpoint }, Signature([1; 64])).into();
+        cluster.tell(0, Input::Message { from: ValidatorId(from), envelope });
+    }
+    assert_eq!(cluster.run_for(seconds(1))[0].released, Slot(0), "forged acks counted");
+
+    cluster.bring_back(4).run_for(seconds(3));
+    assert_eq!(cluster[0].released, cluster.end());
+}
+
+#[test]
+fn an_idle_cluster_falls_silent() {
+    let mut cluster = Cluster::new(7);
+    cluster.tell(0, Input::Certify(Slot(7))).grow(2, 1000).run_for(seconds(10));
+    let before = cluster.network.messages;
+    assert_eq!(cluster.run_for(seconds(60)).network.messages, before);
+}

@@ -1,0 +1,213 @@
+//! Validators on a [`Network`], and the log that they should all end up with.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::merkle::{self, Tree};
+use tidelog_core::{
+    Batch, Chunk, Committee, Digest, Encoding, FullBlock, Header, Keyring, Rules, Slot, Thresholds,
+    ValidatorId, deal,
+};
+use tidelog_protocol::retrieval::{Input, Retrieving};
+use tidelog_store::Settings;
+
+use crate::network::Network;
+use crate::validator::{Manner, Validator};
+
+pub const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub struct Cluster {
+    pub now: Duration,
+    pub committee: Arc<Committee>,
+    pub thresholds: Thresholds,
+    pub network: Network,
+    /// Who gets its chunk of new batches, unless it is away.
+    pub voters: Vec<usize>,
+    /// What belongs at each slot.
+    pub log: Vec<(Header, Option<Batch>)>,
+    validators: Vec<Validator>,
+    /// The newest block, and the tips that the next will have.
+    newest: Arc<FullBlock>,
+    tips: Vec<tidelog_core::Tip>,
+    rng: ChaCha8Rng,
+}
+
+impl Index<usize> for Cluster {
+    type Output = Validator;
+
+    fn index(&self, index: usize) -> &Validator {
+        &self.validators[index]
+    }
+}
+
+impl IndexMut<usize> for Cluster {
+    fn index_mut(&mut self, index: usize) -> &mut Validator {
+        &mut self.validators[index]
+    }
+}
+
+impl Cluster {
+    pub fn new(n: usize) -> Self {
+        Self::with_stores(n, |_| {})
+    }
+
+    pub fn with_stores(n: usize, adjust: impl Fn(&mut Settings)) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let (committee, secrets) = deal(n, Rules::for_size(n), &mut rng).unwrap();
+        let (committee, thresholds) = (Arc::new(committee), Thresholds::of(n));
+        let validator = |(id, secrets)| {
+            let mut settings = Settings::new(committee.id(), id, thresholds);
+            adjust(&mut settings);
+            let keyring = Keyring::new(committee.clone(), secrets).unwrap();
+            Validator::new(committee.clone(), Arc::new(keyring), settings)
+        };
+        let validators = thresholds.validators().zip(&secrets).map(validator).collect();
+        let genesis = FullBlock::genesis(thresholds);
+        Self {
+            now: Duration::ZERO,
+            committee,
+            thresholds,
+            network: Network::new(n, 200.0),
+            voters: (0..n).collect(),
+            log: Vec::new(),
+            validators,
+            tips: genesis.tips.clone(),
+            newest: Arc::new(genesis),
+            rng,
+        }
+    }
+
+    /// Gives the voters their chunks of a new batch of about `bytes`, which the next block orders.
+    pub fn disperse(&mut self, lane: usize, bytes: usize) -> Slot {
+        let mut random = vec![0; bytes];
+        self.rng.fill_bytes(&mut random);
+        let batch = Batch::of(random.chunks(5000)).unwrap();
+        let encoding = Encoding::of(self.thresholds, batch.bytes());
+        let header = Header::after(&self.tips[lane], &batch, &encoding, Digest::ZERO);
+        let chunks = self.thresholds.validators().map(|id| encoding.chunk(id)).collect();
+        self.hand_out(header, Some(batch), chunks)
+    }
+
+    /// The same with chunks that fit their root but are no codeword.
+    pub fn disperse_garbage(&mut self, lane: usize) -> Slot {
+        let mut random = vec![0; self.thresholds.n * 1024];
+        self.rng.fill_bytes(&mut random);
+        let tree = Tree::new(random.chunks(1024).map(merkle::leaf).collect());
+        let chunk = |(i, data)| Chunk { data: Bytes::copy_from_slice(data), path: tree.path(i) };
+        let empty = Encoding::of(self.thresholds, &[]);
+        let header = Header {
+            length: self.thresholds.k as u32 * 1024,
+            count: 1,
+            root: tree.root(),
+            ..Header::after(&self.tips[lane], &Batch::default(), &empty, Digest::ZERO)
+        };
+        self.hand_out(header, None, random.chunks(1024).enumerate().map(chunk).collect())
+    }
+
+    fn hand_out(&mut self, header: Header, batch: Option<Batch>, chunks: Vec<Chunk>) -> Slot {
+        for &voter in self.voters.iter().filter(|voter| !self[**voter].is_away()) {
+            self[voter].keep_house();
+            self[voter].commit(|commit| commit.put_chunk(header, chunks[voter].clone()));
+        }
+        self.tips[header.lane.index()] = header.tip();
+        self.log.push((header, batch));
+        self.end().minus(1)
+    }
+
+    /// Decides a block with all that was dispersed since the last.
+    pub fn order(&mut self) {
+        let new = &self.log[self.newest.block.end_slot().0 as usize..];
+        let headers = new.iter().map(|(header, _)| *header).collect();
+        self.newest =
+            self.newest.child(Digest::ZERO, headers, self.tips.clone(), Bytes::new()).into();
+        (0..self.thresholds.n).for_each(|index| self.show_newest_block(index));
+    }
+
+    fn show_newest_block(&mut self, index: usize) {
+        let (now, newest) = (self.now, self.newest.clone());
+        if !self[index].is_away() {
+            self[index].commit(|commit| commit.put_block(newest.clone()));
+            self[index].handle(now, Input::Block(newest));
+        }
+    }
+
+    /// Adds `blocks` blocks, five a second, each with a batch of `bytes` from each of four lanes.
+    pub fn grow(&mut self, blocks: usize, bytes: usize) -> &mut Self {
+        for _ in 0..blocks {
+            (0..4).for_each(|lane| _ = self.disperse(lane, bytes));
+            self.order();
+            self.run_for(Duration::from_millis(200));
+        }
+        self
+    }
+
+    /// Connects a validator again, and lets it jump to the newest block.
+    pub fn bring_back(&mut self, index: usize) -> &mut Self {
+        let now = self.now;
+        self[index].manner = Manner::Honest;
+        for peer in (0..self.thresholds.n).filter(|peer| *peer != index) {
+            self[peer].handle(now, Input::Connected(ValidatorId(index as u16)));
+            self[index].handle(now, Input::Connected(ValidatorId(peer as u16)));
+        }
+        self.show_newest_block(index);
+        self
+    }
+
+    pub fn tell(&mut self, index: usize, input: Input) -> &mut Self {
+        let now = self.now;
+        self[index].handle(now, input);
+        self
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> &mut Self {
+        let end = self.now + time;
+        loop {
+            while let Some((from, to, envelope)) = self.network.receive(self.now) {
+                if !self[to].is_away() {
+                    self.tell(to, Input::Message { from: ValidatorId(from as u16), envelope });
+                }
+            }
+            let mut next = end;
+            for (from, validator) in self.validators.iter_mut().enumerate() {
+                while !validator.is_away()
+                    && (validator.woken || validator.retriever.deadline() <= self.now)
+                {
+                    for (to, envelope) in validator.poll(self.now) {
+                        self.network.send(self.now, from, to.index(), envelope);
+                    }
+                }
+                if !validator.is_away() {
+                    next = next.min(validator.retriever.deadline());
+                }
+            }
+            if self.now >= end {
+                break;
+            }
+            self.now = next.min(self.network.next_time().unwrap_or(end));
+        }
+        self.validators.iter().for_each(Validator::keep_house);
+        self
+    }
+
+    /// The length of the log.
+    pub fn end(&self) -> Slot {
+        Slot(self.log.len() as u64)
+    }
+
+    /// Requires that a validator has retrieved the whole log, and reads every slot right.
+    #[track_caller]
+    pub fn assert_has_log(&self, index: usize) {
+        assert_eq!(self[index].retrieved(), self.end(), "validator {index} is behind");
+        for (slot, expected) in (0..).map(Slot).zip(&self.log) {
+            let entry = self[index].shelves.read(slot).or(self[index].recalled.get(&slot).cloned());
+            let found = entry.map(|entry| (entry.header, entry.batch));
+            assert!(found.as_ref() == Some(expected), "validator {index} misreads slot {slot}");
+        }
+    }
+}

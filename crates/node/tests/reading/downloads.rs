@@ -1,0 +1,146 @@
+//! Getting batches and blocks from peers, whatever some of them do.
+
+use tidelog_core::{BlockNumber, Digest, Slot, ValidatorId, codec};
+use tidelog_protocol::retrieval::{Answer, Evidence, Holding, Retrieving, WINDOW_BYTES};
+
+use crate::cluster::{Cluster, seconds};
+use crate::validator::Manner;
+
+fn garble(answer: &mut Answer) {
+    match answer {
+        Answer::Holdings(holdings) => {
+            for holding in holdings {
+                if let Holding::Chunk(chunk) = holding {
+                    chunk.data = vec![7; chunk.data.len()].into();
+                }
+            }
+        }
+        Answer::Blocks(blocks) => blocks.iter_mut().for_each(|full| full.headers.reverse()),
+        Answer::BlockHash(hash) => *hash = Digest::of(b"a fork"),
+        Answer::Leaf(leaf, _) => leaf.contents = None,
+        Answer::Nothing => {}
+    }
+}
+
+fn call_everything_invalid(answer: &mut Answer) {
+    match answer {
+        Answer::Holdings(holdings) => holdings.fill(Holding::Invalid),
+        other => garble(other),
+    }
+}
+
+#[test]
+fn every_validator_reads_the_same_log() {
+    for n in [4, 7, 17] {
+        let mut cluster = Cluster::new(n);
+        for bytes in [0, 1, 300, 900_000] {
+            cluster.disperse(1, bytes);
+        }
+        cluster.disperse_garbage(2);
+        cluster.grow(5, 20_000).run_for(seconds(3));
+        (0..n).for_each(|index| cluster.assert_has_log(index));
+        assert_eq!(cluster[0].retriever.behind_since(), None);
+    }
+}
+
+#[test]
+fn the_owner_of_an_invalid_batch_is_named_with_proof() {
+    let mut cluster = Cluster::new(7);
+    let slot = cluster.disperse_garbage(5);
+    cluster.grow(1, 1000).run_for(seconds(2));
+
+    assert_eq!(cluster[0].store().accused(), [ValidatorId(5)]);
+    let kept = cluster[0].store().evidence(ValidatorId(5)).unwrap();
+    let mut evidence: Evidence = codec::decode(&kept).unwrap();
+    assert!(evidence.slot == slot && evidence.holds(cluster.thresholds));
+    evidence.header = cluster.log[1].0;
+    assert!(!evidence.holds(cluster.thresholds), "it can be turned against an honest batch");
+}
+
+#[test]
+fn an_owner_downloads_nothing_of_its_own_batch() {
+    let mut cluster = Cluster::new(4);
+    cluster.disperse(0, 500_000);
+    let (header, batch) = cluster.log[0].clone();
+    cluster[0].commit(|commit| commit.put_own_batch(header.root, batch.unwrap().bytes().clone()));
+    cluster.order();
+    cluster.run_for(seconds(2)).assert_has_log(0);
+
+    assert!(cluster.network.down[0].carried < 5_000);
+    assert!(cluster.network.down[1].carried < 270_000, "the own chunk is half, and is not fetched");
+}
+
+#[test]
+fn whole_bytes_that_fail_the_check_do_not_make_a_batch_invalid() {
+    let mut cluster = Cluster::new(4);
+    cluster.disperse(0, 5_000);
+    let root = cluster.log[0].0.root;
+    cluster[0].commit(|commit| commit.put_own_batch(root, "something else".into()));
+    cluster.order();
+    cluster.run_for(seconds(2)).assert_has_log(0);
+}
+
+#[test]
+fn the_last_k_honest_holders_are_found() {
+    let mut cluster = Cluster::new(16);
+    cluster.voters = (5..16).collect();
+    (5..10).for_each(|index| cluster[index].manner = Manner::Silent);
+    // With nobody retrieving, nobody can stand in by coding a chunk again.
+    (1..16).for_each(|index| cluster[index].stuck_appends = Some(Vec::new()));
+    cluster.grow(3, 30_000).run_for(seconds(10)).assert_has_log(0);
+}
+
+#[test]
+fn bad_holders_next_door_cost_a_moment_once() {
+    let lies = [Manner::Lying(garble), Manner::Lying(call_everything_invalid)];
+    for manner in [Manner::Silent, Manner::Trickling, Manner::Away].into_iter().chain(lies) {
+        let mut cluster = Cluster::new(16);
+        [4, 8, 12, 5, 9].into_iter().for_each(|index| cluster[index].manner = manner);
+        cluster.grow(25, 10_000);
+        for _ in 0..50 {
+            cluster.grow(1, 10_000);
+            let since = cluster[0].retriever.behind_since().unwrap_or(cluster.now);
+            assert!(cluster.now - since < seconds(1), "held up at {:?}", cluster.now);
+        }
+        cluster.run_for(seconds(1)).assert_has_log(0);
+    }
+}
+
+#[test]
+fn requests_lost_with_a_connection_are_made_again() {
+    let mut cluster = Cluster::new(4);
+    (1..4).for_each(|index| cluster[index].manner = Manner::Silent);
+    cluster.grow(1, 10_000).run_for(seconds(20));
+    assert_eq!(cluster[0].retrieved(), Slot(0));
+    cluster.bring_back(3).run_for(seconds(3)).assert_has_log(0);
+}
+
+#[test]
+fn a_laggard_backfills_the_blocks_that_it_jumped_over_in_spite_of_liars() {
+    let mut cluster = Cluster::new(16);
+    cluster.grow(2, 1000);
+    cluster[0].manner = Manner::Away;
+    for block in 0..2500 {
+        cluster.disperse(block % 16, 0);
+        cluster.order();
+    }
+    cluster.grow(2, 1000).run_for(seconds(2));
+    [4, 8, 12, 5, 9].into_iter().for_each(|index| cluster[index].manner = Manner::Lying(garble));
+
+    cluster.bring_back(0).run_for(seconds(2));
+    let gap = cluster[0].store().blocks().first_gap();
+    assert!(gap.is_none_or(|gap| gap.start > BlockNumber(3)), "the oldest blocks come first");
+    cluster.run_for(seconds(10)).assert_has_log(0);
+}
+
+#[test]
+fn a_stuck_disk_stops_the_download_at_the_window() {
+    let mut cluster = Cluster::new(4);
+    (0..4).for_each(|index| cluster[index].stuck_appends = Some(Vec::new()));
+    (2..4).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.grow(40, 1_000_000).run_for(seconds(10));
+
+    // Half of each batch is the own chunk.
+    let downloaded = 2 * cluster.network.down[0].carried;
+    assert!((WINDOW_BYTES / 2..WINDOW_BYTES).contains(&downloaded), "{downloaded}");
+}

@@ -1,0 +1,10 @@
+//! Retrieval and the real stores, on a modelled network. Batches are dispersed and ordered by fiat,
+//! so that each story says exactly who holds what.
+
+mod checkpoints;
+mod cluster;
+mod downloads;
+mod network;
+mod serving;
+mod storage;
+mod validator;

@@ -1,0 +1,96 @@
+//! Whatever the stores have moved, thinned or lost, the log can still be read.
+
+use tidelog_core::Slot;
+use tidelog_protocol::retrieval::Input;
+
+use crate::cluster::{Cluster, seconds};
+use crate::validator::Manner;
+
+/// Seven validators whose chunk stores hold some sixty batches of 12 KB.
+fn small_stores(log_budget: Option<u64>) -> Cluster {
+    Cluster::with_stores(7, |settings| {
+        (settings.chunk_budget, settings.log_budget) = (300_000, log_budget);
+    })
+}
+
+fn holds_chunk(cluster: &Cluster, index: usize, slot: Slot) -> bool {
+    cluster[index].store().chunk(&cluster.log[slot.0 as usize].0, slot).is_some()
+}
+
+#[test]
+fn a_wiped_validator_restores_its_chunks_and_serves_them() {
+    let mut cluster = small_stores(None);
+    cluster[6].manner = Manner::Away;
+    cluster.grow(40, 12_000).run_for(seconds(5));
+    assert!(!holds_chunk(&cluster, 1, Slot(0)), "so that it must be coded again");
+    cluster[0].wipe();
+    cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
+
+    (3..6).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.bring_back(6).run_for(seconds(15)).assert_has_log(6);
+}
+
+#[test]
+fn the_first_slot_is_read_after_all_have_thinned_it_and_f_are_gone() {
+    let mut cluster = small_stores(Some(400_000));
+    cluster.grow(40, 12_000).run_for(seconds(5));
+    assert!((0..7).all(|index| cluster[index].shelves.read(Slot(0)).is_none()));
+
+    (1..3).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.tell(0, Input::Recall(Slot(0))).run_for(seconds(5)).assert_has_log(0);
+}
+
+#[test]
+fn a_laggard_learns_that_a_batch_is_invalid_after_its_chunks_were_released() {
+    let mut cluster = small_stores(None);
+    cluster[0].manner = Manner::Away;
+    let invalid = cluster.disperse_garbage(1);
+    cluster.grow(40, 12_000).run_for(seconds(5));
+    assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
+
+    cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
+}
+
+#[test]
+fn voters_keep_the_chunks_of_an_invalid_batch_until_they_are_released() {
+    let mut cluster = small_stores(None);
+    // Two of the quorum vote and vanish, and one of the three that remain reads nothing.
+    cluster.voters = vec![2, 3, 4];
+    [0, 1, 5, 6].into_iter().for_each(|index| cluster[index].manner = Manner::Away);
+    cluster[4].stuck_appends = Some(Vec::new());
+    cluster.disperse_garbage(6);
+    cluster.grow(40, 12_000).run_for(seconds(5)).assert_has_log(2);
+
+    cluster.bring_back(0).run_for(seconds(15)).assert_has_log(0);
+}
+
+#[test]
+fn damage_is_never_served_and_is_repaired_from_peers() {
+    let mut cluster = Cluster::with_stores(4, |settings| settings.segment_bytes = 20_000);
+    cluster.grow(60, 3_000).run_for(seconds(2));
+    let files = cluster[0].disk.files();
+    for folder in ["log/", "blocks/"] {
+        let is_segment = |path: &&String| path.starts_with(folder) && path.contains('0');
+        let path = files.keys().find(is_segment).unwrap();
+        cluster[0].disk.flip_bit(path, 8 * 300);
+    }
+    cluster[0].restart();
+    assert_eq!(cluster[0].shelves.read(Slot(0)), None);
+
+    cluster.bring_back(0).run_for(seconds(5));
+    cluster[0].recalled.clear();
+    cluster.assert_has_log(0);
+    assert_eq!(cluster[0].store().blocks().first_gap(), None);
+    assert!(cluster[0].store().health().damage_found >= 2);
+}
+
+#[test]
+fn a_power_cut_loses_nothing_that_was_called_retrieved() {
+    let mut cluster = Cluster::new(4);
+    cluster.grow(10, 3_000);
+    let retrieved = cluster[0].retrieved();
+    cluster[0].disk.power_cut();
+    cluster[0].restart();
+    assert!(cluster[0].retrieved() >= retrieved && retrieved > Slot(0));
+    cluster.bring_back(0).run_for(seconds(3)).assert_has_log(0);
+}

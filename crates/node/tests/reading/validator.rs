@@ -1,0 +1,166 @@
+//! One validator's retrieval on its own stores, with what it may do wrong and all that it has said.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{CheckpointProof, Committee, Keyring, Signer, Slot, ValidatorId, Verifier};
+use tidelog_node::reading::Shelves;
+use tidelog_protocol::retrieval::{
+    Answer, Certified, Entry, Envelope, Event, Input, Message, Outcome, Retriever, Retrieving, Task,
+};
+use tidelog_store::{Chore, Commit, FolderArchive, MemoryDisk, Settings, Store};
+
+/// How a validator treats those who ask it.
+#[derive(Clone, Copy)]
+pub enum Manner {
+    Honest,
+    /// It sends nothing, and nothing reaches it.
+    Away,
+    /// It takes requests and never answers.
+    Silent,
+    /// It sends a byte of each answer now and then.
+    Trickling,
+    /// It changes its answers.
+    Lying(fn(&mut Answer)),
+}
+
+pub struct Validator {
+    pub manner: Manner,
+    pub disk: Arc<MemoryDisk>,
+    pub archive: Arc<MemoryDisk>,
+    pub shelves: Shelves,
+    pub retriever: Retriever,
+    /// While this is `Some`, appends are put here and not done.
+    pub stuck_appends: Option<Vec<Task>>,
+    pub recalled: BTreeMap<Slot, Entry>,
+    pub proofs: BTreeMap<Slot, CheckpointProof>,
+    pub certified: Option<Certified>,
+    pub released: Slot,
+    pub acks_sent: usize,
+    /// Whether it has had input since it was polled.
+    pub woken: bool,
+    pub settings: Settings,
+    committee: Arc<Committee>,
+    keyring: Arc<Keyring>,
+}
+
+impl Validator {
+    pub fn new(committee: Arc<Committee>, keyring: Arc<Keyring>, settings: Settings) -> Self {
+        let disks = [0, 1].map(|_| Arc::new(MemoryDisk::new(keyring.id().0.into())));
+        Self::on(disks, committee, keyring, settings)
+    }
+
+    fn on(
+        [disk, archive]: [Arc<MemoryDisk>; 2],
+        committee: Arc<Committee>,
+        keyring: Arc<Keyring>,
+        settings: Settings,
+    ) -> Self {
+        let folder = Arc::new(FolderArchive::new(archive.clone()));
+        let store = Arc::new(Store::open(disk.clone(), folder, settings).unwrap().0);
+        let mut retriever = Retriever::new(committee.clone(), keyring.clone(), store.log().len());
+        if let Some(newest) = store.blocks().newest() {
+            retriever.handle(Duration::ZERO, Input::Block(newest));
+        }
+        Self {
+            manner: Manner::Honest,
+            disk,
+            archive,
+            shelves: Shelves::new(store, keyring.id(), committee.thresholds()),
+            retriever,
+            stuck_appends: None,
+            recalled: BTreeMap::new(),
+            proofs: BTreeMap::new(),
+            certified: None,
+            released: Slot(0),
+            acks_sent: 0,
+            woken: true,
+            settings,
+            committee,
+            keyring,
+        }
+    }
+
+    pub fn restart(&mut self) {
+        let disks = [self.disk.clone(), self.archive.clone()];
+        *self = Self::on(disks, self.committee.clone(), self.keyring.clone(), self.settings);
+    }
+
+    pub fn wipe(&mut self) {
+        *self = Self::new(self.committee.clone(), self.keyring.clone(), self.settings);
+    }
+
+    pub fn store(&self) -> &Store {
+        self.shelves.store()
+    }
+
+    pub fn retrieved(&self) -> Slot {
+        self.retriever.retrieved()
+    }
+
+    pub fn is_away(&self) -> bool {
+        matches!(self.manner, Manner::Away)
+    }
+
+    pub fn commit(&self, fill: impl FnOnce(&mut Commit)) {
+        let mut commit = Commit::default();
+        fill(&mut commit);
+        self.store().commit(&commit).unwrap();
+    }
+
+    pub fn keep_house(&self) {
+        for chore in [Chore::Chunks, Chore::Archive] {
+            while self.store().housekeep(chore).unwrap_or(false) {}
+        }
+    }
+
+    pub fn handle(&mut self, now: Duration, input: Input) {
+        self.retriever.handle(now, input);
+        self.woken = true;
+    }
+
+    /// Polls once, does the tasks, and returns what there is to send.
+    pub fn poll(&mut self, now: Duration) -> Vec<(ValidatorId, Envelope)> {
+        self.woken = false;
+        let step = self.retriever.poll(now, &self.shelves);
+        step.tasks.into_iter().for_each(|task| self.perform(now, task));
+        for event in step.events {
+            self.shelves.note(&event);
+            match event {
+                Event::Retrieved(_) => {}
+                Event::Recalled(all) => {
+                    self.recalled.extend(all.into_iter().map(|e| (e.slot(), e)))
+                }
+                Event::Certified(certified) => self.certified = Some(certified),
+                Event::Proved(proof) => _ = self.proofs.insert(proof.leaf.slot, proof),
+                Event::Released(slots) => self.released = slots,
+            }
+        }
+        let mut sends = step.sends;
+        sends.retain_mut(|(_, envelope)| match (&mut envelope.message, self.manner) {
+            (Message::Part(_) | Message::Busy(_), Manner::Silent) => false,
+            (Message::Part(part), Manner::Trickling) => {
+                (part.bytes, part.last) = (part.bytes.slice(..1), false);
+                true
+            }
+            _ => true,
+        });
+        self.acks_sent +=
+            sends.iter().filter(|(_, it)| matches!(it.message, Message::Ack(..))).count();
+        sends
+    }
+
+    pub fn perform(&mut self, now: Duration, task: Task) {
+        if let (Task::Append(_), Some(stuck)) = (&task, &mut self.stuck_appends) {
+            return stuck.push(task);
+        }
+        let mut done = self.shelves.perform(task);
+        if let (Input::Done(Outcome::Served(_, answer)), Manner::Lying(lie)) =
+            (&mut done, self.manner)
+        {
+            lie(answer);
+        }
+        self.handle(now, done);
+    }
+}
