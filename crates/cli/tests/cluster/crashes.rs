@@ -117,3 +117,18 @@ fn without_a_quorum_nothing_is_saved_and_status_says_why() {
     let retried = cluster.submit(0, "patient");
     assert_eq!(cluster.log(3), [retried]);
 }
+
+#[test]
+fn with_more_than_f_disks_gone_the_log_halts_and_the_survivors_can_export_it() {
+    let mut cluster = Cluster::running(4);
+    let saved = vec![cluster.submit(0, "pay alice 10")];
+    (0..2).for_each(|node| assert_eq!(cluster.log(node), saved));
+    (0..4).for_each(|node| cluster.kill(node));
+    (2..4).for_each(|node| fs::remove_dir_all(cluster.data(node)).unwrap());
+    (0..4).for_each(|node| cluster.start(node));
+
+    let export = || cluster.run(&["read", "--node", "0"], b"").stdout;
+    until("a survivor serves its log", || export().trim_ascii_end() == saved[0].as_bytes());
+    cluster.refusal(&["submit", "too late", "--timeout", "3"]);
+    assert!((2..4).all(|node| cluster.status(node)["state"] == "recovering"));
+}

@@ -158,10 +158,7 @@ impl Driver {
         }
         let summary = self.orderer.summary();
         match (self.standing, summary.standing) {
-            (Standing::Checking, Standing::Recovering { .. }) => {
-                tracing::warn!("this disk is old, empty or damaged: recovering from the peers");
-                self.reading.recovering();
-            }
+            (Standing::Checking, Standing::Recovering { .. }) => self.reading.recovering(),
             (Standing::Checking | Standing::Recovering { .. }, Standing::Voting) => {
                 tracing::info!(block = summary.block.0, "voting");
             }
