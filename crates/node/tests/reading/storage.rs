@@ -81,7 +81,7 @@ fn damage_is_never_served_and_is_repaired_from_peers() {
     cluster[0].recalled.clear();
     cluster.assert_has_log(0);
     assert_eq!(cluster[0].store().blocks().first_gap(), None);
-    assert!(cluster[0].store().health().damage_found >= 2);
+    assert!(cluster[0].store().health().damaged_files.len() >= 2);
 }
 
 #[test]
