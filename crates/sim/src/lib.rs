@@ -1,1 +1,39 @@
 //! Tidelog's validators on a seeded network, clock and disk, and the lies they must survive.
+//!
+//! The state machines, the stores and the glue between them are the ones that `tidelog` runs. Only
+//! what lies outside them is played: sockets, threads, the file system, and usually signatures.
+//!
+//! | to | use |
+//! | --- | --- |
+//! | tell one story | [`Cluster`] |
+//! | let a seed draw the story | [`play`], [`play_all`], or the `tidelog-sim` command |
+//! | make a validator lie, here or on a real network | [`lies`] |
+//!
+//! ```
+//! let mut cluster = tidelog_sim::Cluster::new(4);
+//! let payment = cluster.submit(3, "pay alice 10");
+//! cluster.hold_messages_from(3).run_for_blocks(0, 20);
+//! cluster.release().run_until_quiet();
+//! assert_eq!(cluster.positions_of(payment).len(), 1);
+//! ```
+
+mod ambush;
+mod audit;
+mod chaos;
+mod cluster;
+mod keys;
+pub mod lies;
+mod network;
+mod seeds;
+mod shape;
+mod witness;
+mod world;
+
+pub use ambush::Foresight;
+pub use audit::{Outcome, Request};
+pub use chaos::{History, play};
+pub use cluster::Cluster;
+pub use keys::Signatures;
+pub use network::{Packet, Payload, Weather};
+pub use seeds::{Tally, play_all};
+pub use shape::Shape;

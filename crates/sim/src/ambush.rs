@@ -1,0 +1,132 @@
+//! A scheduler that goes after each view's winner, so that instances reach late views with locks
+//! in few hands. That is where agreement's rules matter, and chance alone seldom gets there.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet, View};
+use tidelog_protocol::Message;
+use tidelog_protocol::agreement::Says;
+use tidelog_protocol::ledger::LedgerMessage;
+
+use crate::keys::Keys;
+use crate::network::Packet;
+
+/// When the scheduler learns a coin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Foresight {
+    /// As soon as the shares that have left honest validators make q with those of f liars, as a
+    /// real adversary would. The cluster must stay live.
+    Earliest,
+    /// From the start, which no real adversary can, and it spoils every view below this one. The
+    /// cluster must stay safe.
+    Until(View),
+}
+
+pub(crate) struct Ambush {
+    foresight: Foresight,
+    plots: BTreeMap<(BlockNumber, View), Plot>,
+}
+
+struct Plot {
+    winner: ValidatorId,
+    shares: ValidatorSet,
+    stops_at: Stage,
+    /// Who is shown the winner's lock.
+    shown: ValidatorSet,
+    /// Who hears no share or status, and so leaves the view without its coin.
+    blind: Option<ValidatorId>,
+    /// Whose status reaches nobody.
+    mute: Option<ValidatorId>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Proposal,
+    Lock,
+    /// The winner decides, and nobody hears of it until another validator has decided too.
+    Finish,
+}
+
+impl Ambush {
+    pub fn new(foresight: Foresight) -> Self {
+        Self { foresight, plots: BTreeMap::new() }
+    }
+
+    /// Notes a message as it leaves.
+    pub fn overhear(&mut self, keys: &Keys, rng: &mut ChaCha8Rng, from: ValidatorId, it: &Message) {
+        let Message::Agreement(message) = it else { return };
+        let (instance, view) = (message.instance, message.view);
+        let plot = match message.says {
+            Says::Propose(_) => Some(
+                self.plots
+                    .entry((instance, view))
+                    .or_insert_with(|| Plot::draw(keys, rng, keys.winner(instance, view))),
+            ),
+            _ => self.plots.get_mut(&(instance, view)),
+        };
+        if let (Some(plot), Says::Share(_)) = (plot, &message.says) {
+            plot.shares.insert(from);
+        }
+    }
+
+    /// Whether a packet is lost as it is about to arrive.
+    pub fn catches(&self, keys: &Keys, packet: &Packet) -> bool {
+        match (packet.message(), self.foresight) {
+            (Some(Message::Agreement(message)), foresight) => {
+                let Some(plot) = self.plots.get(&(message.instance, message.view)) else {
+                    return false;
+                };
+                match foresight {
+                    Foresight::Until(view) => {
+                        message.view < view && plot.catches(packet, &message.says)
+                    }
+                    Foresight::Earliest => {
+                        plot.shares.len() >= keys.verifier.thresholds().k
+                            && packet.from == plot.winner
+                            && matches!(message.says, Says::Lock(_) | Says::Finish(_))
+                    }
+                }
+            }
+            (
+                Some(Message::Ledger(LedgerMessage::Decided(decision, _))),
+                Foresight::Until(view),
+            ) => decision.proof.ballot().view < view,
+            _ => false,
+        }
+    }
+}
+
+impl Plot {
+    fn draw(keys: &Keys, rng: &mut ChaCha8Rng, winner: ValidatorId) -> Self {
+        let thresholds = keys.verifier.thresholds();
+        let stops_at = match rng.random_range(0..8) {
+            0..3 => Stage::Proposal,
+            3..7 => Stage::Lock,
+            _ => Stage::Finish,
+        };
+        let share = if stops_at == Stage::Finish { 0.8 } else { rng.random() };
+        let shown = thresholds.validators().filter(|_| rng.random_bool(share)).collect();
+        let somebody = ValidatorId(rng.random_range(0..thresholds.n as u16));
+        let (blind, mute) = match rng.random_range(0..3) {
+            0 => (Some(somebody), None),
+            1 => (None, Some(winner)),
+            _ => (None, None),
+        };
+        Self { winner, shares: ValidatorSet::default(), stops_at, shown, blind, mute }
+    }
+
+    fn catches(&self, packet: &Packet, says: &Says) -> bool {
+        let from_winner = packet.from == self.winner;
+        match says {
+            Says::Propose(_) => from_winner && self.stops_at == Stage::Proposal,
+            Says::Lock(_) => from_winner && !self.shown.contains(packet.to),
+            Says::CommitVote(_) => packet.to == self.winner && self.stops_at != Stage::Finish,
+            Says::Finish(_) => from_winner,
+            Says::Share(_) => self.blind == Some(packet.to),
+            Says::Status(_) => self.blind == Some(packet.to) || self.mute == Some(packet.from),
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! The promises, held against all that honest validators announce, as they announce it.
+//!
+//! | promise | is broken if |
+//! | --- | --- |
+//! | saved stays | a proof of order is false, or the log has other bytes at its position |
+//! | prefix | two blocks have one number, or two headers one slot, or a log skips a slot |
+//! | same bytes | two verdicts on one slot differ, or an honest batch is invalid |
+//! | no stale reads | a barrier passes before a slot that was ordered when it was asked for |
+//! | all committed | [`Audit::owed`] stays non-empty in a calm network |
+//!
+//! Besides, a transaction that was refused is never in the log, and no other is in it twice.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use tidelog_core::{
+    BlockNumber, Digest, FullBlock, Leaf, OrderProof, Position, Slot, ValidatorId, ValidatorSet,
+    Verifier,
+};
+use tidelog_protocol::retrieval::Entry;
+use tidelog_protocol::{Event, Refusal, Ticket};
+
+/// A transaction or a barrier that a client has handed in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Request(pub(crate) Ticket);
+
+/// What has become of a [`Request`].
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// Where it was handed in.
+    pub validator: ValidatorId,
+    /// Why it was not taken.
+    pub refused: Option<Refusal>,
+    /// The root of the batch that has it on disk, and its index there.
+    pub accepted: Option<(Digest, u32)>,
+    /// Where f + 1 acks put it. A barrier has the first position of its slot once it has passed.
+    pub saved: Option<Position>,
+    /// Where readers have found it.
+    pub positions: Vec<Position>,
+    /// How long the log was when it was handed in.
+    floor: Slot,
+    /// Its validator has since lost a disk, which may have held the only copy.
+    excused: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    pub liars: ValidatorSet,
+    blocks: BTreeMap<BlockNumber, Digest>,
+    headers: BTreeMap<Slot, Digest>,
+    leaves: BTreeMap<Slot, Leaf>,
+    /// The longest log that an honest validator has ordered.
+    pub ordered: Slot,
+    outcomes: Vec<Outcome>,
+    by_bytes: BTreeMap<Bytes, usize>,
+    by_root: BTreeMap<(ValidatorId, Digest), Vec<usize>>,
+}
+
+/// The first word on `key` stands, and every later one must match it.
+fn agree<K: Ord + Debug + Copy, V: PartialEq + Debug>(
+    promise: &str,
+    known: &mut BTreeMap<K, V>,
+    key: K,
+    value: V,
+) -> bool {
+    if let Some(first) = known.get(&key) {
+        assert!(*first == value, "{promise}: {key:?} is both {first:?} and {value:?}");
+        return false;
+    }
+    known.insert(key, value).is_none()
+}
+
+impl Audit {
+    /// Notes a transaction, which must differ from all before it, or with `None` a barrier.
+    pub fn hand_in(&mut self, validator: ValidatorId, transaction: Option<Bytes>) -> Request {
+        let number = self.outcomes.len();
+        self.outcomes.push(Outcome { validator, floor: self.ordered, ..Outcome::default() });
+        let repeated = transaction.and_then(|bytes| self.by_bytes.insert(bytes, number));
+        assert_eq!(repeated, None, "the audit tells transactions apart by their bytes");
+        Request(Ticket(number as u64))
+    }
+
+    pub fn outcome(&self, request: Request) -> &Outcome {
+        &self.outcomes[request.0.0 as usize]
+    }
+
+    pub fn newest_block(&self) -> (BlockNumber, Digest) {
+        self.blocks.last_key_value().map_or((BlockNumber(0), Digest::ZERO), |it| (*it.0, *it.1))
+    }
+
+    pub fn invalid_slots(&self) -> Vec<Slot> {
+        self.leaves.values().filter(|leaf| leaf.contents.is_none()).map(|leaf| leaf.slot).collect()
+    }
+
+    pub fn saved(&self) -> usize {
+        self.outcomes.iter().filter(|outcome| outcome.saved.is_some()).count()
+    }
+
+    /// What an honest validator has promised, and no reader has found yet.
+    pub fn owed(&self) -> impl Iterator<Item = &Outcome> {
+        self.outcomes.iter().filter(|it| {
+            let promised = it.accepted.is_some() && (!it.excused || it.saved.is_some());
+            promised && it.positions.is_empty()
+        })
+    }
+
+    pub fn excuse(&mut self, validator: ValidatorId) {
+        let own = self.outcomes.iter_mut().filter(|outcome| outcome.validator == validator);
+        own.for_each(|outcome| outcome.excused = true);
+    }
+
+    pub fn on_event(&mut self, verifier: &dyn Verifier, who: ValidatorId, event: &Event) {
+        match *event {
+            Event::Block(ref full) => self.on_block(full),
+            Event::Saved(ref proof) => self.on_saved(verifier, who, proof),
+            Event::Refused { ticket, why } => self.outcomes[ticket.0 as usize].refused = Some(why),
+            Event::Accepted { ticket, root, first_index } => {
+                self.outcomes[ticket.0 as usize].accepted = Some((root, first_index));
+                self.by_root.entry((who, root)).or_default().push(ticket.0 as usize);
+            }
+            Event::BarrierPassed { ticket, slot } => {
+                let outcome = &mut self.outcomes[ticket.0 as usize];
+                assert!(slot >= outcome.floor, "no stale reads: {outcome:?} passed at slot {slot}");
+                outcome.saved = Some(Position { slot, index: 0 });
+            }
+            Event::Sealed(..) | Event::Ordered { .. } => {}
+        }
+    }
+
+    pub fn on_block(&mut self, full: &FullBlock) {
+        let block = &full.block;
+        if block.number > BlockNumber(1) {
+            agree("prefix", &mut self.blocks, block.number.minus(1), block.parent);
+        }
+        agree("prefix", &mut self.blocks, block.number, block.hash());
+        if block.end_slot() > self.ordered {
+            assert!(full.is_consistent(), "prefix: block {} is not its roots", block.number);
+            self.ordered = block.end_slot();
+            for (slot, header) in full.slots() {
+                agree("prefix", &mut self.headers, slot, header.digest());
+            }
+        }
+    }
+
+    fn on_saved(&mut self, verifier: &dyn Verifier, who: ValidatorId, proof: &OrderProof) {
+        assert_eq!(
+            proof.verify(verifier),
+            Ok(()),
+            "saved stays: validator {who} gave a false proof"
+        );
+        agree("saved stays", &mut self.blocks, proof.block.number, proof.block.hash());
+        agree("saved stays", &mut self.headers, proof.slot, proof.header.digest());
+        if proof.header.lane != who {
+            return;
+        }
+        for number in self.by_root.remove(&(who, proof.header.root)).unwrap_or_default() {
+            let outcome = &mut self.outcomes[number];
+            outcome.saved = outcome.accepted.map(|(_, index)| Position { slot: proof.slot, index });
+        }
+    }
+
+    pub fn on_leaf(&mut self, leaf: Leaf) {
+        agree("prefix", &mut self.headers, leaf.slot, leaf.header);
+        if let Some(first) = self.leaves.get(&leaf.slot) {
+            assert_eq!(*first, leaf, "same bytes");
+        }
+    }
+
+    pub fn on_entry(&mut self, entry: &Entry) {
+        let (slot, lane) = (entry.slot(), entry.header.lane);
+        let verdict = entry.batch.clone().ok_or(tidelog_core::Invalid::Root);
+        let leaf = Leaf::new(slot, &entry.header, &verdict);
+        assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
+        assert!(
+            verdict.is_ok() || self.liars.contains(lane),
+            "same bytes: the batch of honest validator {lane} at slot {slot} is called invalid"
+        );
+        self.on_leaf(leaf);
+        if !agree("same bytes", &mut self.leaves, slot, leaf) {
+            return;
+        }
+        for (index, bytes) in (0..).zip(entry.batch.iter().flat_map(|batch| batch.transactions())) {
+            let Some(outcome) = self.by_bytes.get(bytes).map(|it| &mut self.outcomes[*it]) else {
+                continue;
+            };
+            outcome.positions.push(Position { slot, index });
+            let once = outcome.positions.len() == 1 && outcome.refused.is_none();
+            assert!(
+                once || outcome.excused || self.liars.contains(lane),
+                "in the log too often: {outcome:?}"
+            );
+        }
+    }
+
+    /// Holds every saved transaction against what readers found at its position.
+    pub fn check_saved(&self) {
+        for outcome in self.outcomes.iter().filter(|outcome| outcome.accepted.is_some()) {
+            let read = outcome.saved.filter(|saved| self.leaves.contains_key(&saved.slot));
+            let stayed = read.is_none_or(|saved| outcome.positions.contains(&saved));
+            assert!(stayed, "saved stays: {outcome:?}");
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! What a seed draws before anything happens.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Thresholds, ValidatorId};
+
+use crate::lies::Lie;
+use crate::{Shape, Signatures, Weather};
+
+/// One seed in this many, of those with four validators, uses real signatures.
+const REAL_EVERY: u64 = 250;
+
+pub(super) fn one_of<T: Copy, const N: usize>(rng: &mut ChaCha8Rng, choices: [T; N]) -> T {
+    choices[rng.random_range(0..N)]
+}
+
+pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape {
+    let real = seed.is_multiple_of(REAL_EVERY) && n.is_none();
+    let drawn = match rng.random_range(0..100) {
+        _ if real => 4,
+        0..66 => 4,
+        66..82 => 5,
+        82..99 => 7,
+        _ => 16,
+    };
+    let mut shape = Shape { seed, ..Shape::of(n.unwrap_or(drawn)) };
+    let f = shape.thresholds().f;
+    let liars = one_of(rng, [0, f, f / 2]);
+    shape.liars = shape.thresholds().validators().sample(rng, liars);
+    shape.twins = shape.liars.iter().copied().filter(|_| rng.random_ratio(1, 3)).collect();
+    shape.signatures = if real { Signatures::Real } else { Signatures::Modelled };
+    shape.rules.window = one_of(rng, [1, 1, 2, 2, 3, 4]);
+    shape.rules.quota.batches_per_s = one_of(rng, [4, 8, shape.rules.quota.batches_per_s]);
+    shape.rules.quota.unordered_bytes = 4_000_000;
+    shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
+    if rng.random_ratio(1, 3) {
+        shape.chunk_budget = 64_000 * shape.n as u64;
+        shape.log_budget = one_of(rng, [None, Some(32_000)]);
+    }
+    shape
+}
+
+pub(super) fn weather(rng: &mut ChaCha8Rng) -> Weather {
+    Weather {
+        latency: Duration::from_millis(one_of(rng, [10, 25, 25, 60, 150])),
+        stragglers: one_of(rng, [0.0, 0.002, 0.03]),
+        unruly: one_of(rng, [None, None, None, Some(0.0), Some(0.01), Some(0.08)]),
+    }
+}
+
+/// How many moments an act has, and how long each is. A block takes a few of them.
+pub(super) fn length(shape: &Shape, weather: &Weather, rng: &mut ChaCha8Rng) -> (usize, Duration) {
+    let most = match (shape.signatures, shape.n) {
+        (Signatures::Real, _) | (_, 17..) => 30,
+        (_, 8..) => 60,
+        _ => 160,
+    };
+    let moment = weather.latency * one_of(rng, [1, 2, 4]) * shape.n.div_ceil(16) as u32;
+    (rng.random_range(most / 4..=most), moment)
+}
+
+pub(super) fn lies(thresholds: Thresholds, rng: &mut ChaCha8Rng) -> Vec<Lie> {
+    let victims = vec![ValidatorId(rng.random_range(0..thresholds.n as u16))];
+    let bad_encoding = Lie::BadEncoding {
+        batches_per_s: one_of(rng, [1.0, 10.0]),
+        batch_bytes: one_of(rng, [4, 300, 3000]),
+    };
+    let odds = [
+        (Lie::Equivocate, 0.5),
+        (bad_encoding, 0.2),
+        (Lie::Withhold, 0.25),
+        (Lie::BadChunks, 0.25),
+        (Lie::Censor { victims }, 0.2),
+        (Lie::Stall, 0.15),
+        (Lie::Flood, 0.06),
+    ];
+    odds.into_iter().filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
+}

@@ -1,0 +1,112 @@
+//! Random histories: one seed draws a cluster and everything that happens to it.
+//!
+//! A history has one to three acts. In each, faults strike at random while clients submit and read.
+//! Then the faults end, the liars fall silent or go on lying, and the cluster must converge: every
+//! honest validator votes, saves a new transaction, passes a barrier, and can read the whole log.
+//!
+//! Crashes, power cuts, full disks and partitions strike anybody, and any number at once. Liars
+//! and validators whose disk is harmed in the same act are together at most f.
+
+mod draw;
+mod nemesis;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Slot, View};
+
+use self::nemesis::Nemesis;
+use crate::{Cluster, Weather};
+
+/// What a history came to, so that a test can tell that it tested something.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct History {
+    /// A hash of the time of every event, and of the log.
+    pub fingerprint: u64,
+    /// How many events there were.
+    pub events: u64,
+    /// How many blocks were decided.
+    pub blocks: u64,
+    /// How many transactions were saved, and barriers passed.
+    pub saved: usize,
+    /// The highest view in which an honest validator spoke.
+    pub highest_view: View,
+    /// How often each fault struck, and each lie was told.
+    pub troubles: BTreeMap<&'static str, u64>,
+}
+
+/// Plays the history of `seed`, with `n` validators or as many as the seed draws.
+///
+/// # Panics
+///
+/// If a promise is broken, or a validator panics.
+pub fn play(seed: u64, n: Option<usize>) -> History {
+    let mut rng = ChaCha8Rng::seed_from_u64(!seed);
+    let shape = draw::shape(seed, n, &mut rng);
+    tracing::info!("{shape:?}");
+    let acts = if shape.n <= 7 { *[1, 1, 2, 3].choose(&mut rng).unwrap_or(&1) } else { 1 };
+    let mut cluster = Cluster::starting(shape);
+    let mut troubles = BTreeMap::new();
+    for _ in 0..acts {
+        let weather = draw::weather(&mut rng);
+        tracing::info!(at = ?cluster.now(), "an act begins in {weather:?}");
+        cluster.set_weather(weather);
+        let mut nemesis = Nemesis::new(&mut cluster, &mut rng, &mut troubles);
+        let (moments, moment) = draw::length(&nemesis.cluster.world.shape, &weather, nemesis.rng);
+        for _ in 0..moments {
+            nemesis.meddle(moment);
+            use_the_log(nemesis.cluster, nemesis.rng);
+            nemesis.cluster.run_for(moment);
+        }
+        nemesis.cluster.world.check_bounds();
+        nemesis.relent();
+        cluster.set_weather(Weather { unruly: None, ..weather });
+        converge(&mut cluster);
+    }
+    troubles.extend(cluster.lies_told());
+    History {
+        fingerprint: cluster.world.history(),
+        events: cluster.world.events,
+        blocks: cluster.newest_block().0,
+        saved: cluster.world.audit.saved(),
+        highest_view: cluster.highest_view(),
+        troubles,
+    }
+}
+
+/// One thing that a client might do.
+fn use_the_log(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
+    let at = rng.random_range(0..cluster.world.hosts.len() as u16);
+    match rng.random_range(0..20) {
+        0 | 1 => _ = cluster.read_current(at),
+        2 => {
+            let slot = Slot(rng.random_range(0..=cluster.ordered().0));
+            cluster.ask_for_proofs(at, slot);
+        }
+        3 => _ = cluster.submit_any(at, rng.random_range(0..8000)),
+        4..14 => _ = cluster.submit_any(at, rng.random_range(0..300)),
+        _ => {}
+    }
+}
+
+fn converge(cluster: &mut Cluster) {
+    tracing::info!(at = ?cluster.now(), "the faults have ended");
+    cluster.run_until_quiet();
+    let honest: Vec<_> = cluster.world.honest().map(|host| host.id.0).collect();
+    let mut last: Vec<_> = honest.iter().map(|id| (*id, None)).collect();
+    cluster.run_until("a last transaction and barrier of everybody", |cluster| {
+        last.retain_mut(|(id, asked)| {
+            let requests = *asked
+                .get_or_insert_with(|| [cluster.submit_any(*id, 0), cluster.read_current(*id)]);
+            // A late message can still show a validator that its disk is old.
+            asked.take_if(|_| requests.iter().any(|it| cluster.outcome(*it).refused.is_some()));
+            !requests.iter().all(|request| cluster.is_saved(*request))
+        });
+        last.is_empty()
+    });
+    cluster.run_until_quiet().read_everything().run_for(Duration::from_millis(100));
+    cluster.world.check_bounds();
+}

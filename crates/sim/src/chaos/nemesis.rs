@@ -1,0 +1,241 @@
+//! The faults of one act. Each act has only a few kinds of them, since a cluster that suffers all
+//! at once mostly stands still, and shows little.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::View;
+use tidelog_store::MemoryDisk;
+
+use super::draw::{self, one_of};
+use crate::network::{Fate, ObstacleId};
+use crate::{Cluster, Foresight};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerCut,
+    /// The power goes in the middle of some later write or sync.
+    TornWrite,
+    Blackout,
+    FullDisk,
+    FailedSync,
+    SlowDisk,
+    Wipe,
+    RollBack,
+    FlipBits,
+    Partition,
+    OneWayPartition,
+    Reconnect,
+    Starve,
+    NewLies,
+}
+
+/// The name of every fault that a history can have.
+const FAULTS: [(Fault, &str); 15] = [
+    (Fault::Kill, "kill"),
+    (Fault::PowerCut, "power-cut"),
+    (Fault::TornWrite, "torn-write"),
+    (Fault::Blackout, "blackout"),
+    (Fault::FullDisk, "full-disk"),
+    (Fault::FailedSync, "failed-sync"),
+    (Fault::SlowDisk, "slow-disk"),
+    (Fault::Wipe, "wipe"),
+    (Fault::RollBack, "roll-back"),
+    (Fault::FlipBits, "flip-bits"),
+    (Fault::Partition, "partition"),
+    (Fault::OneWayPartition, "one-way-partition"),
+    (Fault::Reconnect, "reconnect"),
+    (Fault::Starve, "starve"),
+    (Fault::NewLies, "new-lies"),
+];
+
+#[derive(Debug)]
+enum Remedy {
+    Start(u16),
+    Restart(u16),
+    FreeDisk(u16),
+    SpeedUp(u16),
+    Lift(ObstacleId),
+}
+
+pub(super) struct Nemesis<'a> {
+    pub cluster: &'a mut Cluster,
+    pub rng: &'a mut ChaCha8Rng,
+    struck: &'a mut BTreeMap<&'static str, u64>,
+    faults: Vec<(Fault, &'static str)>,
+    /// The chance of a fault in each moment.
+    odds: f64,
+    /// The honest validators whose disks may be harmed, each with an old copy.
+    frail: BTreeMap<u16, MemoryDisk>,
+    remedies: Vec<(Duration, Remedy)>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(
+        cluster: &'a mut Cluster,
+        rng: &'a mut ChaCha8Rng,
+        struck: &'a mut BTreeMap<&'static str, u64>,
+    ) -> Self {
+        let kinds = rng.random_range(1..=6);
+        let spare = cluster.world.shape.thresholds().f - cluster.world.shape.liars.len();
+        let frail = cluster.world.honest().map(|host| host.id.0).sample(rng, spare);
+        let nemesis = Self {
+            faults: FAULTS.sample(rng, kinds).copied().collect(),
+            odds: one_of(rng, [0.02, 0.06, 0.15, 0.4]),
+            frail: frail.into_iter().map(|id| (id, cluster.disk(id).snapshot())).collect(),
+            remedies: Vec::new(),
+            cluster,
+            rng,
+            struck,
+        };
+        for liar in nemesis.liars() {
+            let lies = draw::lies(nemesis.cluster.world.shape.thresholds(), nemesis.rng);
+            tracing::info!("host {liar} will tell {lies:?}");
+            nemesis.cluster.lie(liar, lies).start(liar);
+        }
+        let spoiled = Foresight::Until(View(nemesis.rng.random_range(2..=6)));
+        if let Some(it) =
+            one_of(nemesis.rng, [None, None, Some(Foresight::Earliest), Some(spoiled)])
+        {
+            tracing::info!("winners are ambushed with foresight {it:?}");
+            nemesis.cluster.ambush_winners(it);
+        }
+        nemesis
+    }
+
+    fn liars(&self) -> Vec<u16> {
+        let hosts = (0..).zip(&self.cluster.world.hosts);
+        hosts.filter(|(_, host)| host.mischief.is_some()).map(|(host, _)| host).collect()
+    }
+
+    /// Ends the faults whose time is up, and perhaps begins one.
+    pub fn meddle(&mut self, moment: Duration) {
+        let now = self.cluster.now();
+        for (_, remedy) in self.remedies.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
+            self.apply(remedy);
+        }
+        if let Some(&(fault, name)) = self.faults.choose(self.rng)
+            && self.rng.random_bool(self.odds)
+        {
+            let lasts = moment * one_of(self.rng, [0, 0, 1, 3, 10, 40]);
+            let Some(remedies) = self.strike(fault, moment) else { return };
+            tracing::info!(at = ?now, "{name}, then after {lasts:?} {remedies:?}");
+            *self.struck.entry(name).or_default() += 1;
+            self.remedies.extend(remedies.into_iter().map(|remedy| (now + lasts, remedy)));
+        }
+    }
+
+    /// Returns what will end the fault, or `None` if there is nobody whom it may strike.
+    fn strike(&mut self, fault: Fault, moment: Duration) -> Option<Vec<Remedy>> {
+        let liars = self.liars();
+        let (cluster, rng) = (&mut *self.cluster, &mut *self.rng);
+        let hosts = cluster.world.hosts.len();
+        let host = match fault {
+            Fault::Wipe | Fault::RollBack | Fault::FlipBits => {
+                self.frail.keys().chain(&liars).copied().choose(rng)?
+            }
+            Fault::NewLies => *liars.choose(rng)?,
+            _ => rng.random_range(0..hosts as u16),
+        };
+        let remedy = match fault {
+            Fault::Kill => {
+                cluster.kill(host);
+                Remedy::Start(host)
+            }
+            Fault::PowerCut => {
+                cluster.cut_power(host);
+                Remedy::Start(host)
+            }
+            Fault::TornWrite => {
+                cluster.disk(host).cut_power_after(rng.random_range(0..12));
+                cluster.run_for(moment);
+                Remedy::Restart(host)
+            }
+            Fault::Blackout => {
+                let everybody = 0..hosts as u16;
+                everybody.clone().for_each(|host| _ = cluster.cut_power(host));
+                return Some(everybody.map(Remedy::Start).collect());
+            }
+            Fault::FullDisk => {
+                cluster.disk(host).set_full(true);
+                Remedy::FreeDisk(host)
+            }
+            Fault::FailedSync => {
+                cluster.disk(host).fail_sync_after(rng.random_range(0..6));
+                return Some(Vec::new());
+            }
+            Fault::SlowDisk => {
+                cluster.slow_disk(host, 10 * moment);
+                Remedy::SpeedUp(host)
+            }
+            Fault::Wipe => {
+                cluster.wipe(host);
+                Remedy::Start(host)
+            }
+            Fault::RollBack => {
+                let copy = self.frail.insert(host, cluster.disk(host).snapshot())?;
+                cluster.roll_back(host, copy);
+                Remedy::Start(host)
+            }
+            Fault::FlipBits => {
+                let folder = one_of(rng, ["", "", "safety", "own", "chunks", "blocks", "log"]);
+                cluster.corrupt(host, folder, one_of(rng, [1, 3, 30]));
+                Remedy::Start(host)
+            }
+            Fault::Partition | Fault::OneWayPartition => {
+                let share = one_of(rng, [0.0, 0.25, 0.5]);
+                let mut inside: Vec<_> = (0..hosts).map(|_| rng.random_bool(share)).collect();
+                inside[usize::from(host)] = true;
+                let (both_ways, out) = (matches!(fault, Fault::Partition), rng.random_bool(0.5));
+                let fate = one_of(rng, [Fate::Held, Fate::Broken]);
+                Remedy::Lift(cluster.world.network.obstruct(fate, move |packet| {
+                    let (from, to) = (inside[packet.hosts.0], inside[packet.hosts.1]);
+                    from != to && (both_ways || from == out)
+                }))
+            }
+            Fault::Reconnect => {
+                cluster.world.reconnect(host.into(), rng.random_range(0..hosts));
+                return Some(Vec::new());
+            }
+            Fault::Starve => {
+                cluster.world.network.lag[usize::from(host)] = moment * one_of(rng, [2, 8, 30]);
+                Remedy::SpeedUp(host)
+            }
+            Fault::NewLies => {
+                cluster.lie(host, draw::lies(cluster.world.shape.thresholds(), rng));
+                return Some(Vec::new());
+            }
+        };
+        Some(vec![remedy])
+    }
+
+    fn apply(&mut self, remedy: Remedy) {
+        let cluster = &mut *self.cluster;
+        match remedy {
+            Remedy::Start(host) => _ = cluster.start(host),
+            Remedy::Restart(host) => _ = cluster.restart(host),
+            Remedy::FreeDisk(host) => cluster.disk(host).set_full(false),
+            Remedy::SpeedUp(host) => {
+                cluster.slow_disk(host, cluster.world.shape.sync_time);
+                cluster.world.network.lag[usize::from(host)] = Duration::ZERO;
+            }
+            Remedy::Lift(obstacle) => cluster.world.lift(obstacle),
+        }
+    }
+
+    /// Ends every fault. The liars fall silent, or else go on lying.
+    pub fn relent(mut self) {
+        for (_, remedy) in std::mem::take(&mut self.remedies) {
+            self.apply(remedy);
+        }
+        self.cluster.release();
+        if self.rng.random_ratio(2, 3) {
+            tracing::info!("the liars fall silent");
+            self.liars().into_iter().for_each(|liar| _ = self.cluster.cut_power(liar));
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What can go wrong in a story: with the network, with a process, with a disk, with a conscience.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidelog_store::MemoryDisk;
+
+use super::Cluster;
+use crate::ambush::Ambush;
+use crate::lies::Lie;
+use crate::network::Fate;
+use crate::{Foresight, Packet, Weather};
+
+impl Cluster {
+    /// Changes how the network treats every message.
+    pub fn set_weather(&mut self, weather: Weather) -> &mut Self {
+        self.world.network.weather = weather;
+        self
+    }
+
+    /// Holds back the messages that `which` picks, until [`Self::release`].
+    pub fn hold(&mut self, which: impl FnMut(&Packet) -> bool + 'static) -> &mut Self {
+        self.world.network.obstruct(Fate::Held, which);
+        self
+    }
+
+    /// Holds back all that a validator sends, until [`Self::release`].
+    pub fn hold_messages_from(&mut self, sender: u16) -> &mut Self {
+        self.hold(move |packet| packet.from.0 == sender)
+    }
+
+    /// Loses the messages that `which` picks until [`Self::release`], and never tells anybody.
+    pub fn lose(&mut self, which: impl FnMut(&Packet) -> bool + 'static) -> &mut Self {
+        self.world.network.obstruct(Fate::Lost, which);
+        self
+    }
+
+    /// Breaks all connections of a validator. They are made anew at [`Self::release`].
+    pub fn cut_off(&mut self, id: u16) -> &mut Self {
+        self.world.network.obstruct(Fate::Broken, move |it| it.from.0 == id || it.to.0 == id);
+        self
+    }
+
+    /// Sets the scheduler on the winner of every view, until [`Self::release`].
+    pub fn ambush_winners(&mut self, foresight: Foresight) -> &mut Self {
+        self.world.ambush = Some(Ambush::new(foresight));
+        self
+    }
+
+    /// Ends all that holds back or loses messages.
+    pub fn release(&mut self) -> &mut Self {
+        self.world.ambush = None;
+        self.world.network.obstacles().into_iter().for_each(|id| self.world.lift(id));
+        self
+    }
+
+    /// Ends a validator's process at once. What it wrote stays in the disk's cache.
+    pub fn kill(&mut self, id: u16) -> &mut Self {
+        self.world.stop(id.into());
+        self
+    }
+
+    /// Kills a validator, and keeps, drops or tears each thing that it had not synced.
+    pub fn cut_power(&mut self, id: u16) -> &mut Self {
+        self.kill(id).disk(id).power_cut();
+        self
+    }
+
+    /// Starts a validator that is not running.
+    pub fn start(&mut self, id: u16) -> &mut Self {
+        self.world.start(id.into());
+        self
+    }
+
+    /// Cuts a validator's power, and starts it again.
+    pub fn restart(&mut self, id: u16) -> &mut Self {
+        self.cut_power(id).start(id)
+    }
+
+    /// A validator's disk, to fill, to fail or to copy.
+    pub fn disk(&self, of: u16) -> &MemoryDisk {
+        &self.host(of).disk
+    }
+
+    /// Makes each of a validator's syncs take up to `longest`.
+    pub fn slow_disk(&mut self, of: u16, longest: Duration) -> &mut Self {
+        self.host_mut(of).sync_time = longest;
+        self
+    }
+
+    /// Kills a validator, and gives it an empty disk.
+    pub fn wipe(&mut self, id: u16) -> &mut Self {
+        let empty = MemoryDisk::new(self.world.rng.random());
+        self.host_mut(id).disk = Arc::new(empty);
+        self.harm(id)
+    }
+
+    /// Kills a validator, and gives it back an old copy of its disk.
+    pub fn roll_back(&mut self, id: u16, copy: MemoryDisk) -> &mut Self {
+        copy.set_full(false);
+        copy.power_cut();
+        let host = self.host_mut(id);
+        (host.disk, host.rolled_back) = (Arc::new(copy), true);
+        self.harm(id)
+    }
+
+    /// Kills a validator, and flips `bits` random bits in files whose path starts with `prefix`.
+    pub fn corrupt(&mut self, id: u16, prefix: &str, bits: usize) -> &mut Self {
+        let mut paths: Vec<_> = self.disk(id).files().into_keys().collect();
+        paths.retain(|path| path.starts_with(prefix));
+        for _ in 0..bits.min(bits * paths.len()) {
+            let rng = &mut self.world.rng;
+            let (path, bit) = (&paths[rng.random_range(0..paths.len())], rng.random());
+            self.disk(id).flip_bit(path, bit);
+        }
+        self.harm(id)
+    }
+
+    /// A validator whose disk is harmed may lose what it had only accepted, and its lane votes.
+    fn harm(&mut self, id: u16) -> &mut Self {
+        self.world.audit.excuse(self.host(id).id);
+        self.host_mut(id).witness.pardon_lanes();
+        self.kill(id)
+    }
+
+    /// From now on one of the [`Shape::liars`](crate::Shape::liars) tells exactly these lies.
+    pub fn lie(&mut self, liar: u16, lies: impl IntoIterator<Item = Lie>) -> &mut Self {
+        let mischief = self.host(liar).mischief.as_ref().expect("the shape names it as a liar");
+        mischief.set_lies(lies.into_iter().collect());
+        self
+    }
+
+    /// How often each lie has been told, by all liars together.
+    pub fn lies_told(&self) -> BTreeMap<&'static str, u64> {
+        let mut told = BTreeMap::new();
+        for mischief in self.world.hosts.iter().filter_map(|host| host.mischief.as_ref()) {
+            for (name, times) in mischief.told() {
+                *told.entry(name).or_default() += times;
+            }
+        }
+        told
+    }
+}

@@ -1,0 +1,33 @@
+//! Speaking for validators, and listening in, for stories that need one exact message.
+
+use std::sync::Arc;
+
+use tidelog_core::{BlockNumber, Signer, ValidatorId, View};
+use tidelog_protocol::Message;
+
+use super::Cluster;
+use crate::Packet;
+
+impl Cluster {
+    /// A validator's keys. The story answers for whatever it signs with them.
+    pub fn signer(&self, of: u16) -> Arc<dyn Signer> {
+        self.world.keys.signer(ValidatorId(of))
+    }
+
+    /// Whom the coin of a view will pick.
+    pub fn winner(&self, instance: BlockNumber, view: View) -> u16 {
+        self.world.keys.winner(instance, view).0
+    }
+
+    /// Sends a message in a validator's name, whether or not it runs.
+    pub fn send(&mut self, from: u16, to: u16, message: impl Into<Message>) -> &mut Self {
+        let to = [ValidatorId(to)].into_iter().collect();
+        self.world.send_order(from.into(), &to, message.into());
+        self
+    }
+
+    /// The packets that have left since the last call. The first call only starts listening.
+    pub fn overhear(&mut self) -> Vec<Packet> {
+        self.world.overheard.replace(Vec::new()).unwrap_or_default()
+    }
+}

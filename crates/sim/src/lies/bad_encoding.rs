@@ -1,0 +1,193 @@
+//! `bad-encoding`: batches whose chunks fit their root and are no codeword.
+//!
+//! The trick takes over the liar's lane, in a generation of its own, and keeps to no quota. A
+//! voter queues only a few offers, so a longer chain would be dropped unseen: when it is that far
+//! ahead of its certificates, it spends its rate on offering the same batches again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use tidelog_core::merkle::{self, Tree};
+use tidelog_core::{
+    Batch, BatchId, Chunk, Digest, Encoding, Generation, Header, MAX_TRANSACTION_BYTES, Statement,
+    Thresholds, Tip, ValidatorId, Vote,
+};
+use tidelog_protocol::lane::{Certificate, LaneMessage, Offer, SignedHeader};
+use tidelog_protocol::{Event, Input, Message, Outgoing, Refusal};
+
+use super::liar::{Scene, Trick};
+
+const MOST_IN_FLIGHT: usize = 4;
+/// A liar that was paused does not make up for more lost time than this.
+const BACKLOG: Duration = Duration::from_millis(50);
+
+/// All chunks of a batch of which one has been changed before the tree was built. Any k of the
+/// others decode to the batch, and any k with the changed one to something else.
+pub struct Miscoding {
+    chunks: Vec<Bytes>,
+    tree: Tree,
+}
+
+impl Miscoding {
+    /// Codes `batch`, which is not empty, and spoils the chunk of `holder`.
+    pub fn of(thresholds: Thresholds, batch: &Batch, holder: ValidatorId) -> Self {
+        let encoding = Encoding::of(thresholds, batch.bytes());
+        let mut chunks: Vec<_> =
+            thresholds.validators().map(|id| encoding.chunk(id).data).collect();
+        chunks[holder.index()] = chunks[holder.index()].iter().map(|byte| !byte).collect();
+        let tree = Tree::new(chunks.iter().map(|chunk| merkle::leaf(chunk)).collect());
+        Self { chunks, tree }
+    }
+
+    /// The header that puts it after `parent`.
+    pub fn header(&self, parent: &Tip, batch: &Batch) -> Header {
+        Header {
+            lane: parent.lane,
+            generation: parent.generation,
+            height: parent.height.next(),
+            parent: parent.digest,
+            length: batch.bytes().len() as u32,
+            count: batch.count(),
+            root: self.tree.root(),
+            nonce: Digest::ZERO,
+        }
+    }
+
+    /// The chunk of `holder`, with a true path.
+    pub fn chunk(&self, holder: ValidatorId) -> Chunk {
+        Chunk { data: self.chunks[holder.index()].clone(), path: self.tree.path(holder.index()) }
+    }
+}
+
+pub(super) struct BadEncoding {
+    interval: Duration,
+    batch_bytes: usize,
+    next_offer: Duration,
+    /// The highest generation of the lane that it knows of.
+    generation: Generation,
+    tip: Option<Tip>,
+    flights: VecDeque<Flight>,
+    newest: Option<Certificate>,
+    turn: usize,
+}
+
+struct Flight {
+    signed: SignedHeader,
+    coding: Miscoding,
+    votes: BTreeMap<ValidatorId, Vote>,
+}
+
+impl BadEncoding {
+    pub fn new(batches_per_s: f64, batch_bytes: usize, generation: Generation) -> Self {
+        Self {
+            interval: Duration::from_secs_f64(1.0 / batches_per_s.clamp(1e-3, 1e5)),
+            batch_bytes,
+            next_offer: Duration::ZERO,
+            generation,
+            tip: None,
+            flights: VecDeque::new(),
+            newest: None,
+            turn: 0,
+        }
+    }
+
+    fn seal(&mut self, scene: &mut Scene) {
+        let parent = self.tip.unwrap_or_else(|| {
+            // The silenced orderer will open the next generation for itself.
+            self.generation = self.generation.plus(2);
+            Header::opening(scene.me, self.generation).tip()
+        });
+        let largest = scene.setup.verifier.rules().quota.largest_batch() - 64;
+        let length = self.batch_bytes.min(largest).saturating_sub(Batch::LENGTH_BYTES);
+        let mut bytes = vec![0_u8; length.max(1)];
+        scene.rng.fill(&mut bytes[..]);
+        let batch = Batch::of(bytes.chunks(MAX_TRANSACTION_BYTES)).expect("sizes within limits");
+        let holder = ValidatorId(scene.rng.random_range(0..scene.thresholds.n as u16));
+        let coding = Miscoding::of(scene.thresholds, &batch, holder);
+        let header = coding.header(&parent, &batch);
+        let signer = &*scene.setup.signer;
+        let votes = [(scene.me, signer.vote(&Statement::Batch(header.tip())))].into();
+        self.flights.push_back(Flight { signed: SignedHeader::new(header, signer), coding, votes });
+        self.tip = Some(header.tip());
+    }
+
+    fn offer(&self, scene: &mut Scene, flight: &Flight) {
+        let parent = flight.signed.header.parent_tip();
+        let parent = self.newest.as_ref().filter(|it| it.header.tip() == parent);
+        for peer in scene.peers().filter(|peer| !flight.votes.contains_key(peer)) {
+            let (chunk, parent) = (flight.coding.chunk(peer), parent.map(|it| it.votes.clone()));
+            let offer = Offer { signed: flight.signed, chunk, parent };
+            scene.send([peer], LaneMessage::Offer(Box::new(offer)));
+        }
+        scene.tell();
+    }
+
+    fn on_vote(&mut self, scene: &mut Scene, voter: ValidatorId, id: BatchId, vote: Vote) {
+        let Some(flight) = self.flights.iter_mut().find(|it| it.signed.header.id() == id) else {
+            return;
+        };
+        flight.votes.insert(voter, vote);
+        if flight.votes.len() < scene.thresholds.q {
+            return;
+        }
+        let (header, verifier) = (flight.signed.header, &scene.setup.verifier);
+        let votes: Vec<_> = std::mem::take(&mut flight.votes).into_iter().collect();
+        let is_true = |sum: &_| verifier.verify_quorum(Statement::Batch(header.tip()), sum);
+        let Some(votes) = verifier.aggregate(&votes).filter(is_true) else {
+            // Another liar has spoiled the sum.
+            return self.start_over(self.generation);
+        };
+        let certificate = Certificate { header, votes };
+        let message = Message::from(LaneMessage::Certified(certificate.clone()));
+        scene.send(scene.peers(), message.clone());
+        scene.whispers.push(Input::Message { from: voter, message });
+        self.flights.retain(|flight| flight.signed.header.id() > id);
+        self.newest = Some(certificate);
+    }
+
+    fn start_over(&mut self, beyond: Generation) {
+        self.generation = self.generation.max(beyond);
+        self.tip = None;
+        self.flights.clear();
+    }
+}
+
+impl Trick for BadEncoding {
+    fn hear(&mut self, scene: &mut Scene, input: Input) -> Option<Input> {
+        match input {
+            Input::Message { from, message: Message::Lane(LaneMessage::Vote(id, vote)) } => {
+                self.on_vote(scene, from, id, vote);
+            }
+            Input::Message { message: Message::Lane(LaneMessage::Conflict(shown)), .. } => {
+                if shown.header.generation >= self.generation {
+                    self.start_over(shown.header.generation);
+                }
+            }
+            Input::Submit { ticket, .. } | Input::Barrier { ticket, .. } => {
+                scene.events.push(Event::Refused { ticket, why: Refusal::Overloaded });
+            }
+            input => return Some(input),
+        }
+        None
+    }
+
+    fn say(&mut self, _: &mut Scene, outgoing: Outgoing) -> Option<Outgoing> {
+        (!matches!(outgoing.message, Message::Lane(LaneMessage::Offer(_)))).then_some(outgoing)
+    }
+
+    fn act(&mut self, scene: &mut Scene) {
+        self.next_offer = self.next_offer.max(scene.now.saturating_sub(BACKLOG));
+        while scene.reached(self.next_offer) {
+            self.next_offer += self.interval;
+            if self.flights.len() < MOST_IN_FLIGHT {
+                self.seal(scene);
+                self.turn = self.flights.len() - 1;
+            } else {
+                self.turn = (self.turn + 1) % MOST_IN_FLIGHT;
+            }
+            self.offer(scene, &self.flights[self.turn]);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! `cheat-clients`: what an entry node can do to those who talk to it.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_api::submit_response::Outcome;
+use tidelog_api::{Ack, Page, Placement, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_node::port::Tamper;
+
+use super::{Lie, Mischief};
+
+pub(super) struct Cheat {
+    mischief: Mischief,
+    rng: Mutex<ChaCha8Rng>,
+}
+
+impl Cheat {
+    pub fn new(mischief: Mischief) -> Self {
+        Self { rng: Mutex::new(ChaCha8Rng::seed_from_u64(mischief.seed())), mischief }
+    }
+
+    /// Which of `ways` to cheat in. It is honest half of the time, to keep its clients coming.
+    fn choose(&self, ways: u32) -> Option<u32> {
+        let way = self.rng.lock().random_range(0..2 * ways);
+        (way < ways && self.mischief.tells(&Lie::CheatClients)).then_some(way)
+    }
+}
+
+fn garble(bytes: &Bytes) -> Bytes {
+    bytes.iter().map(|byte| !byte).collect()
+}
+
+fn falsify(way: u32, acks: &mut Vec<Ack>, slot: &mut u64, placements: &mut [Placement]) {
+    match way {
+        0 => acks.iter_mut().for_each(|ack| ack.signature = garble(&ack.signature)),
+        1 => *acks = acks.iter().take(1).cycle().take(acks.len()).cloned().collect(),
+        2 => acks.truncate(1),
+        3 => *slot += 1,
+        _ => placements.iter_mut().for_each(|placement| placement.index += 1),
+    }
+}
+
+impl Tamper for Cheat {
+    fn submission(&self, request: &mut SubmitRequest) {
+        match self.choose(2) {
+            Some(0) => request.transactions.clear(),
+            // The receipt will be true in every part, for a batch without the client's bytes.
+            Some(_) => request.transactions.iter_mut().for_each(|bytes| *bytes = garble(bytes)),
+            None => {}
+        }
+    }
+
+    fn answer(&self, response: &mut SubmitResponse) {
+        match &mut response.outcome {
+            Some(Outcome::Compact(saved)) => match (self.choose(6), &mut saved.log) {
+                (Some(5), Some(log)) => log.contents = None,
+                (Some(way), Some(log)) => {
+                    falsify(way, &mut log.acks, &mut log.slot, &mut saved.placements);
+                }
+                _ => {}
+            },
+            Some(Outcome::Batch(saved)) => match (self.choose(6), &mut saved.order) {
+                // True order acks, for bytes that fail the check.
+                (Some(5), _) => saved.others = [&saved.others[..], &[0, 0, 1, 0]].concat().into(),
+                (Some(way), Some(order)) => {
+                    falsify(way, &mut order.acks, &mut order.slot, &mut saved.placements);
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn read(&self, request: &mut ReadRequest) {
+        if request.current && self.mischief.tells(&Lie::CheatClients) {
+            request.current = false;
+            request.challenge.clear();
+        }
+    }
+
+    fn page(&self, request: &ReadRequest, page: &mut Page) {
+        if request.current && self.mischief.is_on(&Lie::CheatClients) {
+            page.slots.truncate(page.slots.len() / 2);
+            (page.retrieved, page.current) = (page.retrieved / 2, true);
+        }
+        let Some(slot) = page.slots.iter_mut().find(|it| !it.transactions.is_empty()) else {
+            return;
+        };
+        match self.choose(3) {
+            Some(0) => slot.transactions[0] = garble(&slot.transactions[0]),
+            Some(1) => _ = slot.transactions.pop(),
+            Some(_) => (slot.valid, slot.transactions) = (false, Vec::new()),
+            None => {}
+        }
+    }
+}

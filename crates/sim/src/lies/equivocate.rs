@@ -1,0 +1,176 @@
+//! `equivocate`: different batches, proposals and votes to different peers.
+//!
+//! The orderer's word goes to some peers, and a rival of it to the rest. As a runner the trick
+//! collects votes for the rival cut too, whether or not the view allows that cut. As a voter it
+//! signs whatever it is shown, gives away its coin share at once, and reports that it holds no lock.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tidelog_core::{
+    Ballot, Batch, BlockNumber, Digest, Encoding, Header, Height, Statement, ValidatorId,
+    ValidatorSet, View, Vote,
+};
+use tidelog_protocol::agreement::{AgreementMessage, Cut, Endorsed, Proposal, Says};
+use tidelog_protocol::lane::{LaneMessage, Offer, SignedHeader};
+use tidelog_protocol::{Input, Message, Outgoing};
+
+use super::liar::{Scene, Trick};
+
+/// How many rival runs are remembered.
+const RIVALS: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Equivocate {
+    rivals: BTreeMap<(BlockNumber, View), Rival>,
+}
+
+/// A second run of the liar in one view, for the empty cut.
+struct Rival {
+    ballot: Ballot,
+    audience: ValidatorSet,
+    lock_votes: BTreeMap<ValidatorId, Vote>,
+    commit_votes: BTreeMap<ValidatorId, Vote>,
+}
+
+/// Who hears the rival of the thing that `subject` stands for: f peers, half of them, or all but f.
+fn audience(scene: &Scene, subject: &Digest) -> ValidatorSet {
+    let (peers, f) = (scene.thresholds.n - 1, scene.thresholds.f);
+    let size = [f, f, peers / 2, peers - f][usize::from(subject.0[0] % 4)];
+    let first = usize::from(u16::from_be_bytes([subject.0[1], subject.0[2]])) % peers;
+    scene.peers().chain(scene.peers()).skip(first).take(size).collect()
+}
+
+fn say_in(ballot: &Ballot, says: Says) -> AgreementMessage {
+    AgreementMessage { instance: ballot.instance, view: ballot.view, says }
+}
+
+impl Rival {
+    /// Counts a vote for the rival, and shows everybody the lock or finish that it completes.
+    fn count(&mut self, scene: &mut Scene, voter: ValidatorId, says: &Says) {
+        let ballot = self.ballot;
+        let (votes, vote, statement, shown): (_, _, _, fn(Endorsed) -> Says) = match *says {
+            Says::LockVote(it) => (&mut self.lock_votes, it, Statement::Lock(ballot), Says::Lock),
+            Says::CommitVote(it) => {
+                (&mut self.commit_votes, it, Statement::Commit(ballot), Says::Finish)
+            }
+            _ => return,
+        };
+        votes.entry(scene.me).or_insert_with(|| scene.setup.signer.vote(&statement));
+        if votes.insert(voter, vote).is_none() && votes.len() == scene.thresholds.q {
+            let votes: Vec<_> = votes.iter().map(|(voter, vote)| (*voter, *vote)).collect();
+            if let Some(votes) = scene.setup.verifier.aggregate(&votes) {
+                scene
+                    .send(self.audience.iter(), say_in(&ballot, shown(Endorsed { ballot, votes })));
+            }
+        }
+    }
+}
+
+impl Equivocate {
+    fn propose_rival(
+        &mut self,
+        scene: &mut Scene,
+        ballot: Ballot,
+        told: &Proposal,
+        to: &mut ValidatorSet,
+    ) {
+        let (cut, subject) = (Cut::default(), Digest(scene.rng.random()));
+        let rival = self.rivals.entry((ballot.instance, ballot.view)).or_insert_with(|| Rival {
+            ballot: Ballot { cut: cut.digest(), ..ballot },
+            audience: audience(scene, &subject),
+            lock_votes: BTreeMap::new(),
+            commit_votes: BTreeMap::new(),
+        });
+        let mut justification = told.justification.clone();
+        if let Some(justification) = justification.as_mut().filter(|_| scene.rng.random()) {
+            justification.lock = None;
+        }
+        let proposal = Proposal { cut: cut.digest(), outline: Some(cut.outline()), justification };
+        scene.send(rival.audience.iter(), say_in(&ballot, Says::Propose(Box::new(proposal))));
+        scene.tell();
+        // Some hear both, in case they will vote twice.
+        rival.audience.iter().filter(|_| scene.rng.random()).for_each(|peer| to.remove(peer));
+        if self.rivals.len() > RIVALS {
+            self.rivals.pop_first();
+        }
+    }
+}
+
+fn offer_rival(scene: &mut Scene, told: &Offer, to: &mut ValidatorSet) {
+    let digest = told.signed.header.digest();
+    let batch = Batch::of([digest.0]).expect("32 bytes are a transaction");
+    let encoding = Encoding::of(scene.thresholds, batch.bytes());
+    let header = Header::after(&told.signed.header.parent_tip(), &batch, &encoding, digest);
+    for peer in audience(scene, &digest).iter() {
+        if to.contains(peer) {
+            to.remove(peer);
+            let signed = SignedHeader::new(header, &*scene.setup.signer);
+            let offer = Offer { signed, chunk: encoding.chunk(peer), parent: told.parent.clone() };
+            scene.send([peer], LaneMessage::Offer(Box::new(offer)));
+            scene.tell();
+        }
+    }
+}
+
+impl Trick for Equivocate {
+    fn hear(&mut self, scene: &mut Scene, input: Input) -> Option<Input> {
+        let Input::Message { from, message } = &input else { return Some(input) };
+        let (from, signer) = (*from, scene.setup.signer.clone());
+        match message {
+            Message::Lane(LaneMessage::Offer(offer)) => {
+                let tip = offer.signed.header.tip();
+                scene
+                    .send([from], LaneMessage::Vote(tip.id(), signer.vote(&Statement::Batch(tip))));
+            }
+            &Message::Agreement(AgreementMessage { instance, view, ref says }) => match says {
+                Says::Propose(proposal) => {
+                    let ballot = Ballot { instance, view, runner: from, cut: proposal.cut };
+                    let vote = signer.vote(&Statement::Lock(ballot));
+                    scene.send([from], say_in(&ballot, Says::LockVote(vote)));
+                }
+                Says::Lock(Endorsed { ballot, .. }) => {
+                    let vote = signer.vote(&Statement::Commit(*ballot));
+                    scene.send([from], say_in(ballot, Says::CommitVote(vote)));
+                }
+                Says::LockVote(_) | Says::CommitVote(_) => {
+                    let rival = self.rivals.get_mut(&(instance, view));
+                    if let Some(rival) = rival.filter(|rival| rival.audience.contains(from)) {
+                        rival.count(scene, from, says);
+                        return None;
+                    }
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        Some(input)
+    }
+
+    fn say(&mut self, scene: &mut Scene, mut outgoing: Outgoing) -> Option<Outgoing> {
+        match &mut outgoing.message {
+            Message::Lane(LaneMessage::Offer(offer)) if offer.signed.header.height > Height(1) => {
+                offer_rival(scene, offer, &mut outgoing.to);
+            }
+            &mut Message::Agreement(AgreementMessage { instance, view, ref mut says }) => {
+                match says {
+                    Says::Propose(proposal) => {
+                        let ballot = Ballot { instance, view, runner: scene.me, cut: proposal.cut };
+                        self.propose_rival(scene, ballot, proposal, &mut outgoing.to);
+                        let share = scene.setup.signer.share(&Statement::Coin { instance, view });
+                        scene.send(scene.peers(), say_in(&ballot, Says::Share(share)));
+                    }
+                    Says::Status(status) if status.lock.is_some() => {
+                        status.lock = None;
+                        let statement = Statement::Status { instance, view, lock: None };
+                        status.vote = scene.setup.signer.vote(&statement);
+                        scene.tell();
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Some(outgoing)
+    }
+}

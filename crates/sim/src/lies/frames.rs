@@ -1,0 +1,41 @@
+//! The part of `flood` that lies below the protocol: frames that are too large or mean nothing.
+
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_net::{Channel, Mesh};
+use tidelog_protocol::Setup;
+
+use super::{Lie, Mischief};
+
+const EVERY: Duration = Duration::from_millis(100);
+/// Over the limit of the Bulk channel, and still small enough for the liar's own queue.
+const OVERSIZED_BYTES: usize = 1 << 20;
+
+/// Starts a thread that floods whenever the lie is on, for as long as the process lives.
+pub(super) fn flood(mesh: Mesh, setup: &Setup, mischief: Mischief) {
+    let me = setup.signer.id();
+    let peers: Vec<_> = setup.verifier.thresholds().validators().filter(|id| *id != me).collect();
+    thread::spawn(move || {
+        let mut rng = ChaCha8Rng::seed_from_u64(mischief.seed());
+        let oversized = Bytes::from(vec![0; OVERSIZED_BYTES]);
+        for victim in peers.iter().cycle() {
+            thread::sleep(EVERY);
+            if !mischief.tells(&Lie::Flood) {
+                continue;
+            }
+            mesh.send(*victim, Channel::Bulk, oversized.clone());
+            for channel in Channel::ALL {
+                let mut garbage = vec![0_u8; rng.random_range(1..2000)];
+                rng.fill(&mut garbage[..]);
+                // The first byte picks the kind of message, and a likely one gets further.
+                garbage[0] %= 4;
+                let garbage = Bytes::from(garbage);
+                peers.iter().for_each(|peer| mesh.send(*peer, channel, garbage.clone()));
+            }
+        }
+    });
+}

@@ -1,0 +1,155 @@
+//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its part of `flood`.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{BlockNumber, Checkpoint, Digest, Signature, Slot, ValidatorId};
+use tidelog_protocol::retrieval::{
+    ANSWER_BYTES, Answer, Holding, Input, Message, Outcome, Part, Question, Request, RequestId,
+    Retrieving, Shelf, Step,
+};
+
+use super::{Lie, Mischief};
+
+const TICK: Duration = Duration::from_millis(100);
+/// The most answers that trickle at once, a byte a tick each.
+const TRICKLES: usize = 32;
+/// How many ticks a trickle lasts before it just stops.
+const DROPS: usize = 100;
+
+pub(super) struct LyingHolder {
+    retriever: Box<dyn Retrieving>,
+    mischief: Mischief,
+    rng: ChaCha8Rng,
+    peers: BTreeSet<ValidatorId>,
+    trickles: VecDeque<(ValidatorId, Part)>,
+    next_tick: Duration,
+}
+
+impl LyingHolder {
+    pub fn new(retriever: Box<dyn Retrieving>, mischief: Mischief) -> Self {
+        let rng = ChaCha8Rng::seed_from_u64(mischief.seed());
+        let (peers, trickles, next_tick) = Default::default();
+        Self { retriever, mischief, rng, peers, trickles, next_tick }
+    }
+
+    fn spoil(&mut self, answer: &mut Answer) {
+        match answer {
+            Answer::Holdings(holdings) => holdings.iter_mut().for_each(|it| self.spoil_holding(it)),
+            Answer::Blocks(blocks) => blocks.iter_mut().for_each(|full| match self.rng.random() {
+                true => full.headers.reverse(),
+                false => full.block.cut = Digest(self.rng.random()),
+            }),
+            Answer::BlockHash(hash) => *hash = Digest::ZERO,
+            Answer::Leaf(leaf, _) => leaf.contents = None,
+            Answer::Nothing => {}
+        }
+    }
+
+    fn spoil_holding(&mut self, holding: &mut Holding) {
+        let Holding::Chunk(chunk) = holding else { return };
+        match self.rng.random_range(0..5) {
+            0 => *holding = Holding::Invalid,
+            1 => *holding = Holding::Whole(chunk.data.clone()),
+            2 => chunk.path.reverse(),
+            _ => chunk.data = chunk.data.iter().map(|byte| !byte).collect(),
+        }
+    }
+
+    /// Holds back some answers, to send them a byte at a time.
+    fn begin_trickles(&mut self, step: &mut Step) {
+        step.sends.retain(|(peer, envelope)| match &envelope.message {
+            Message::Part(part)
+                if self.trickles.len() < TRICKLES && self.rng.random_ratio(1, 3) =>
+            {
+                let bytes = part.bytes.slice(..part.bytes.len().min(DROPS));
+                self.trickles.push_back((*peer, Part { bytes, last: false, ..part.clone() }));
+                false
+            }
+            _ => true,
+        });
+    }
+
+    fn trickle(&mut self, step: &mut Step) {
+        self.trickles.retain(|(_, rest)| !rest.bytes.is_empty());
+        for (peer, rest) in &mut self.trickles {
+            let drop = Part { bytes: rest.bytes.split_to(1), ..rest.clone() };
+            rest.offset += 1;
+            step.sends.push((*peer, Message::Part(drop).into()));
+        }
+    }
+
+    fn flood(&mut self, step: &mut Step) {
+        let (retrieved, rng) = (self.retriever.retrieved(), &mut self.rng);
+        let far = Slot(u64::MAX >> rng.random_range(0..64));
+        let slots = (retrieved.minus(64).0..retrieved.0).map(Slot).collect();
+        let questions = [
+            Question::Chunks { slots, bytes: ANSWER_BYTES as u32 },
+            Question::Chunks { slots: vec![far], bytes: rng.random() },
+            Question::Blocks { first: BlockNumber(0), last: BlockNumber(far.0) },
+            Question::Leaf { slot: far, slots: retrieved },
+        ];
+        let requests = questions.map(|question| {
+            let (id, bytes_per_s) = (RequestId(u64::MAX), u32::MAX >> rng.random_range(0..32));
+            Message::Request(Request { id, question, bytes_per_s, patience_ms: u32::MAX })
+        });
+        let checkpoint = Checkpoint { slots: retrieved, root: Digest(rng.random()) };
+        let others = [
+            Message::WantAck { slots: far, oldest: Slot(0) },
+            Message::Ack(checkpoint, Signature(rng.random())),
+        ];
+        for message in requests.into_iter().chain(others) {
+            step.sends.extend(self.peers.iter().map(|peer| (*peer, message.clone().into())));
+        }
+    }
+}
+
+impl Retrieving for LyingHolder {
+    fn handle(&mut self, now: Duration, mut input: Input) {
+        match &mut input {
+            Input::Connected(peer) => _ = self.peers.insert(*peer),
+            Input::Message { envelope, .. } => {
+                if let Message::Request(Request { question: Question::Chunks { .. }, .. }) =
+                    envelope.message
+                    && self.mischief.tells(&Lie::Withhold)
+                {
+                    return;
+                }
+            }
+            Input::Done(Outcome::Served(_, answer)) if self.mischief.tells(&Lie::BadChunks) => {
+                self.spoil(answer);
+            }
+            _ => {}
+        }
+        self.retriever.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Duration, shelf: &dyn Shelf) -> Step {
+        let mut step = self.retriever.poll(now, shelf);
+        if self.mischief.is_on(&Lie::BadChunks) {
+            self.begin_trickles(&mut step);
+        }
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.trickle(&mut step);
+            if self.mischief.tells(&Lie::Flood) {
+                self.flood(&mut step);
+            }
+        }
+        step
+    }
+
+    fn deadline(&self) -> Duration {
+        self.retriever.deadline().min(self.next_tick)
+    }
+
+    fn retrieved(&self) -> Slot {
+        self.retriever.retrieved()
+    }
+
+    fn behind_since(&self) -> Option<Duration> {
+        self.retriever.behind_since()
+    }
+}

@@ -1,0 +1,176 @@
+//! Every lie that a scenario can ask for, as wrappers around the real validator. The simulator and
+//! the lab use the same ones, and none is compiled into `tidelog`.
+//!
+//! | lie | around the orderer | around retrieval | elsewhere |
+//! | --- | --- | --- | --- |
+//! | `bad-encoding` | batches that are no codeword | | |
+//! | `equivocate` | rival batches, proposals and votes | | |
+//! | `withhold` | disperses to a bare quorum | ignores requests for chunks | |
+//! | `bad-chunks` | | garbage, or a trickle | |
+//! | `censor` | hides its victims' batches | | |
+//! | `stall` | runs late and never finishes | | |
+//! | `flood` | far futures, requests, forgeries | requests, forgeries | oversized and random frames |
+//! | `cheat-clients` | | | false receipts, stale reads, dropped submissions |
+//!
+//! A validator starts with the wrappers in place and dormant. [`Mischief`] switches lies on and off
+//! while it runs, and counts each time that one changes what the validator does.
+
+mod bad_encoding;
+mod cheat;
+mod equivocate;
+mod flood;
+mod frames;
+mod full_disk;
+mod holder;
+mod liar;
+mod omissions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidelog_core::ValidatorId;
+use tidelog_node::Hooks;
+use tidelog_protocol::retrieval::{Retriever, Retrieving};
+use tidelog_protocol::{Ordering, Setup};
+
+pub use self::bad_encoding::Miscoding;
+use self::cheat::Cheat;
+use self::full_disk::FillableDisk;
+use self::holder::LyingHolder;
+use self::liar::Liar;
+
+/// One way to be Byzantine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Lie {
+    /// Offers batches whose chunks fit their root and are no codeword, ignoring any pacing.
+    BadEncoding {
+        /// How many it offers a second.
+        batches_per_s: f64,
+        /// The size of each.
+        batch_bytes: usize,
+    },
+    /// Sends different batches, proposals and votes to different peers.
+    Equivocate,
+    /// Vouches for chunks and never serves them, and disperses to a bare quorum.
+    Withhold,
+    /// Answers downloads with garbage, or a trickle.
+    BadChunks,
+    /// Leaves some lanes out of all that it proposes and votes for.
+    Censor {
+        /// Those lanes.
+        victims: Vec<ValidatorId>,
+    },
+    /// Takes part just enough to slow agreement most.
+    Stall,
+    /// Sends messages for the far future, oversized frames, false signatures and endless requests.
+    Flood,
+    /// Gives its clients false receipts and stale reads, and drops their submissions.
+    CheatClients,
+}
+
+impl Lie {
+    /// Its name in a scenario file.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::BadEncoding { .. } => "bad-encoding",
+            Self::Equivocate => "equivocate",
+            Self::Withhold => "withhold",
+            Self::BadChunks => "bad-chunks",
+            Self::Censor { .. } => "censor",
+            Self::Stall => "stall",
+            Self::Flood => "flood",
+            Self::CheatClients => "cheat-clients",
+        }
+    }
+}
+
+/// The switches of one validator's misbehaviour. Clones share them.
+#[derive(Clone)]
+pub struct Mischief {
+    seed: u64,
+    switches: Arc<Mutex<Switches>>,
+}
+
+#[derive(Default)]
+struct Switches {
+    lies: Vec<Lie>,
+    disk_full: bool,
+    told: BTreeMap<&'static str, u64>,
+}
+
+impl Mischief {
+    /// With everything switched off. The seed fixes the liar's random choices.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, switches: Arc::default() }
+    }
+
+    /// What makes a real validator obey these switches.
+    pub fn hooks(&self) -> Hooks {
+        let [orderer, retriever, disk, mesh] = [(); 4].map(|()| self.clone());
+        Hooks {
+            ordering: Some(Box::new(move |honest, setup| orderer.wrap_orderer(honest, setup))),
+            retrieval: Some(Box::new(move |honest, _| retriever.wrap_retriever(honest))),
+            port: Some(Arc::new(Cheat::new(self.clone()))),
+            disk: Some(Box::new(|honest| Arc::new(FillableDisk { disk: honest, mischief: disk }))),
+            mesh: Some(Box::new(|wires, setup| frames::flood(wires, setup, mesh))),
+        }
+    }
+
+    /// From now on the validator tells exactly these lies.
+    pub fn set_lies(&self, lies: Vec<Lie>) {
+        self.switches.lock().lies = lies;
+    }
+
+    /// While the disk is full, every write fails with "no space left".
+    pub fn set_disk_full(&self, full: bool) {
+        self.switches.lock().disk_full = full;
+    }
+
+    /// How often each lie has been told, by name. One that never was is left out.
+    pub fn told(&self) -> BTreeMap<&'static str, u64> {
+        self.switches.lock().told.clone()
+    }
+
+    pub(crate) fn wrap_orderer(
+        &self,
+        honest: Box<dyn Ordering>,
+        setup: &Setup,
+    ) -> Box<dyn Ordering> {
+        Box::new(Liar::new(honest, setup, self.clone()))
+    }
+
+    pub(crate) fn wrap_retriever(&self, honest: Retriever) -> Box<dyn Retrieving> {
+        Box::new(LyingHolder::new(Box::new(honest), self.clone()))
+    }
+
+    fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    fn lies(&self) -> Vec<Lie> {
+        self.switches.lock().lies.clone()
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.switches.lock().disk_full
+    }
+
+    fn is_on(&self, lie: &Lie) -> bool {
+        self.switches.lock().lies.contains(lie)
+    }
+
+    /// Whether `lie` is on, for a caller that will then tell it once.
+    fn tells(&self, lie: &Lie) -> bool {
+        let on = self.is_on(lie);
+        self.count(lie, on.into());
+        on
+    }
+
+    fn count(&self, lie: &Lie, times: u64) {
+        if times > 0 {
+            *self.switches.lock().told.entry(lie.name()).or_default() += times;
+        }
+    }
+}

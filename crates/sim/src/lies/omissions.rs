@@ -1,0 +1,99 @@
+//! The lies that say nothing false, and only leave things out: `withhold`, `censor` and `stall`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_core::ValidatorSet;
+use tidelog_protocol::agreement::{AgreementMessage, Says};
+use tidelog_protocol::lane::LaneMessage;
+use tidelog_protocol::ledger::LedgerMessage;
+use tidelog_protocol::{Input, Message, Outgoing};
+
+use super::liar::{Scene, Trick};
+
+/// Disperses to a bare quorum, of which it is a member that will not serve its chunk. The quorum
+/// changes now and then, since a dead member would stop the lie.
+pub(super) struct Withhold;
+
+impl Trick for Withhold {
+    fn say(&mut self, scene: &mut Scene, mut outgoing: Outgoing) -> Option<Outgoing> {
+        if let Message::Lane(LaneMessage::Offer(_)) = outgoing.message {
+            let shift = (scene.now.as_secs() / 3) as usize % (scene.thresholds.n - 1);
+            let left_out = scene.peers().chain(scene.peers()).skip(shift).take(scene.thresholds.f);
+            for peer in left_out {
+                if outgoing.to.contains(peer) {
+                    outgoing.to.remove(peer);
+                    scene.tell();
+                }
+            }
+        }
+        Some(outgoing)
+    }
+}
+
+/// Keeps its victims' batches and certificates from its orderer, which so never proposes them, and
+/// also the proposals that contain them.
+pub(super) struct Censor(pub ValidatorSet);
+
+impl Trick for Censor {
+    fn hear(&mut self, scene: &mut Scene, input: Input) -> Option<Input> {
+        let Input::Message { from, message } = &input else { return Some(input) };
+        let censored = match message {
+            Message::Lane(LaneMessage::Offer(_)) => self.0.contains(*from),
+            Message::Lane(LaneMessage::Certified(it)) => self.0.contains(it.header.lane),
+            Message::Agreement(AgreementMessage { says: Says::Propose(proposal), .. }) => {
+                let mut tips = proposal.outline.iter().flat_map(|outline| &outline.tips);
+                tips.any(|(lane, _)| self.0.contains(*lane))
+            }
+            _ => false,
+        };
+        if censored {
+            scene.tell();
+        }
+        (!censored).then_some(input)
+    }
+}
+
+/// Runs late, as far as a lock and never to a finish, so that a view that it wins decides nothing
+/// and binds the next. It gives no vote, share, status or ack, so that every quorum needs the
+/// slowest honest validators. Its own lane goes on, so that it looks alive.
+#[derive(Default)]
+pub(super) struct Stall {
+    held: VecDeque<(Duration, Outgoing)>,
+}
+
+impl Stall {
+    const DELAY: Duration = Duration::from_millis(150);
+}
+
+impl Trick for Stall {
+    fn hear(&mut self, _: &mut Scene, input: Input) -> Option<Input> {
+        let Input::Message { message: Message::Agreement(message), .. } = &input else {
+            return Some(input);
+        };
+        (!matches!(message.says, Says::CommitVote(_))).then_some(input)
+    }
+
+    fn say(&mut self, scene: &mut Scene, outgoing: Outgoing) -> Option<Outgoing> {
+        match &outgoing.message {
+            Message::Agreement(AgreementMessage { says, .. }) => match says {
+                Says::Propose(_) | Says::Lock(_) => {
+                    self.held.push_back((scene.now + Self::DELAY, outgoing));
+                }
+                Says::Cut(..) => return Some(outgoing),
+                _ => {}
+            },
+            Message::Lane(LaneMessage::Vote(..)) => {}
+            Message::Ledger(LedgerMessage::Newest(..) | LedgerMessage::Ack(..)) => {}
+            _ => return Some(outgoing),
+        }
+        scene.tell();
+        None
+    }
+
+    fn act(&mut self, scene: &mut Scene) {
+        while let Some((_, late)) = self.held.pop_front_if(|(due, _)| scene.reached(*due)) {
+            scene.send(late.to.iter(), late.message);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! `tidelog-sim`: plays seeded histories of a cluster, and replays one that failed.
+
+use std::process::ExitCode;
+
+use clap::{ArgAction, Parser, Subcommand};
+use tidelog_core::Thresholds;
+use tracing::Level;
+
+/// Plays seeded histories of a Tidelog cluster, and checks every promise in them.
+#[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The number of validators. Without it, each seed draws 4, 5, 7 or 16.
+    #[arg(long, global = true, value_parser = committee_size)]
+    nodes: Option<usize>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Plays many histories on all cores.
+    Run {
+        /// How many.
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Plays one history, and tells its faults and the validators' warnings.
+    Replay {
+        /// Its seed.
+        seed: u64,
+        /// Once for every event that an orderer announces, twice for every message too.
+        #[arg(short, long, action = ArgAction::Count)]
+        verbose: u8,
+    },
+}
+
+fn committee_size(text: &str) -> Result<usize, &'static str> {
+    let n = text.parse().ok().filter(|n| Thresholds::SIZES.contains(n));
+    n.ok_or("a cluster has 4 to 1,000 validators")
+}
+
+fn main() -> ExitCode {
+    let Arguments { command, nodes } = Arguments::parse();
+    match command {
+        Command::Run { seeds, from } => {
+            let tally = tidelog_sim::play_all(from..from.saturating_add(seeds), nodes);
+            print!("{tally}");
+            if !tally.failures.is_empty() {
+                return ExitCode::FAILURE;
+            }
+        }
+        Command::Replay { seed, verbose } => {
+            let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
+            let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
+            log.without_time().with_target(false).init();
+            println!("{:?}", tidelog_sim::play(seed, nodes));
+        }
+    }
+    ExitCode::SUCCESS
+}

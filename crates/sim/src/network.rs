@@ -1,0 +1,194 @@
+//! The wires between hosts: how long a message takes, and what may stop it.
+//!
+//! As in the real mesh, a connection keeps its order and loses messages only by breaking, after
+//! which both ends are told of a new one. [`Weather::unruly`] takes both comforts away, since no
+//! promise may rest on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::ValidatorId;
+use tidelog_protocol::{Channel, Message, retrieval};
+
+/// A machine. The first n are the validators of their number, and any later one is a twin.
+pub(crate) type HostId = usize;
+
+/// What one validator sends another.
+#[derive(Clone, Debug)]
+pub enum Payload {
+    /// From orderer to orderer.
+    Order(Rc<Message>),
+    /// From retriever to retriever.
+    Bulk(Rc<retrieval::Envelope>),
+}
+
+/// A message on its way.
+#[derive(Clone, Debug)]
+pub struct Packet {
+    /// Its sender.
+    pub from: ValidatorId,
+    /// Its receiver.
+    pub to: ValidatorId,
+    /// What it carries.
+    pub payload: Payload,
+    pub(crate) hosts: (HostId, HostId),
+    pub(crate) connection: u32,
+}
+
+impl Packet {
+    /// What it carries, if that is for the orderer.
+    pub fn message(&self) -> Option<&Message> {
+        match &self.payload {
+            Payload::Order(message) => Some(message),
+            Payload::Bulk(_) => None,
+        }
+    }
+
+    fn channel(&self) -> usize {
+        match self.message().map(Message::channel) {
+            Some(Channel::Control) => 0,
+            Some(Channel::Chunks) => 1,
+            None => 2,
+        }
+    }
+}
+
+/// How the network treats every message.
+#[derive(Clone, Copy, Debug)]
+pub struct Weather {
+    /// A message takes between a tenth of this and all of it.
+    pub latency: Duration,
+    /// The share of messages that take up to twenty times as long.
+    pub stragglers: f64,
+    /// Messages overtake each other, and this share of them is lost, and another doubled.
+    pub unruly: Option<f64>,
+}
+
+impl Weather {
+    /// A local network.
+    pub const CALM: Self =
+        Self { latency: Duration::from_millis(10), stragglers: 0.0, unruly: None };
+}
+
+/// What an obstacle does to the messages that it catches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// They arrive once it is lifted.
+    Held,
+    /// They are lost, and their connections are new once it is lifted.
+    Broken,
+    /// They are lost, and nobody is told.
+    Lost,
+}
+
+pub(crate) struct Obstacle {
+    catches: Box<dyn FnMut(&Packet) -> bool>,
+    fate: Fate,
+    pub held: Vec<Packet>,
+    pub broken: BTreeSet<(HostId, HostId)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ObstacleId(u64);
+
+#[derive(Clone, Default)]
+struct Wire {
+    connection: u32,
+    /// When the last message on each channel arrives.
+    busy_until: [Duration; 3],
+}
+
+pub(crate) struct Network {
+    pub weather: Weather,
+    /// What each host's slowness adds to the messages that it sends and receives.
+    pub lag: Vec<Duration>,
+    wires: Vec<Vec<Wire>>,
+    obstacles: BTreeMap<ObstacleId, Obstacle>,
+    next_obstacle: u64,
+}
+
+impl Network {
+    pub fn new(hosts: usize) -> Self {
+        Self {
+            weather: Weather::CALM,
+            lag: vec![Duration::ZERO; hosts],
+            wires: vec![vec![Wire::default(); hosts]; hosts],
+            obstacles: BTreeMap::new(),
+            next_obstacle: 0,
+        }
+    }
+
+    pub fn connection(&self, (from, to): (HostId, HostId)) -> u32 {
+        self.wires[from][to].connection
+    }
+
+    /// Loses all that is under way from one host to another.
+    pub fn reset(&mut self, (from, to): (HostId, HostId)) {
+        let wire = &mut self.wires[from][to];
+        *wire = Wire { connection: wire.connection + 1, ..Wire::default() };
+    }
+
+    /// When a packet that leaves now arrives: never, once or twice.
+    pub fn arrivals(
+        &mut self,
+        now: Duration,
+        packet: &Packet,
+        rng: &mut ChaCha8Rng,
+    ) -> [Option<Duration>; 2] {
+        let (Weather { latency, stragglers, unruly }, (from, to)) = (self.weather, packet.hosts);
+        let longest = if rng.random_bool(stragglers) { 20 * latency } else { latency };
+        let nanos = rng.random_range(latency.as_nanos() as u64 / 10..=longest.as_nanos() as u64);
+        let arrival = now + Duration::from_nanos(nanos) + self.lag[from] + self.lag[to];
+        match unruly {
+            Some(share) => [
+                (!rng.random_bool(share)).then_some(arrival),
+                rng.random_bool(share).then(|| arrival + rng.random_range(0..100) * latency),
+            ],
+            None => {
+                let busy_until = &mut self.wires[from][to].busy_until[packet.channel()];
+                *busy_until = arrival.max(*busy_until);
+                [Some(*busy_until), None]
+            }
+        }
+    }
+
+    /// The packet, unless its connection has broken or an obstacle catches it.
+    pub fn pass(&mut self, packet: Packet) -> Option<Packet> {
+        if packet.connection != self.connection(packet.hosts) {
+            return None;
+        }
+        for obstacle in self.obstacles.values_mut() {
+            if (obstacle.catches)(&packet) {
+                match obstacle.fate {
+                    Fate::Held => obstacle.held.push(packet),
+                    Fate::Broken => _ = obstacle.broken.insert(packet.hosts),
+                    Fate::Lost => {}
+                }
+                return None;
+            }
+        }
+        Some(packet)
+    }
+
+    pub fn obstruct(
+        &mut self,
+        fate: Fate,
+        catches: impl FnMut(&Packet) -> bool + 'static,
+    ) -> ObstacleId {
+        self.next_obstacle += 1;
+        let (id, catches) = (ObstacleId(self.next_obstacle), Box::new(catches));
+        self.obstacles.insert(id, Obstacle { catches, fate, held: vec![], broken: [].into() });
+        id
+    }
+
+    pub fn obstacles(&self) -> Vec<ObstacleId> {
+        self.obstacles.keys().copied().collect()
+    }
+
+    pub fn lift(&mut self, id: ObstacleId) -> Option<Obstacle> {
+        self.obstacles.remove(&id)
+    }
+}

@@ -1,0 +1,90 @@
+//! Playing many histories at once.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::thread;
+
+use parking_lot::Mutex;
+use tidelog_core::View;
+
+use crate::{History, play};
+
+/// After this many failures the remaining seeds are not played.
+const MOST_FAILURES: usize = 20;
+
+/// What a range of seeds came to.
+#[derive(Debug, Default)]
+pub struct Tally {
+    /// How many histories kept every promise.
+    pub passed: u64,
+    /// The command that replays each of the others.
+    pub failures: Vec<String>,
+    /// The events of all that passed.
+    pub events: u64,
+    /// Their blocks.
+    pub blocks: u64,
+    /// Their saved transactions and passed barriers.
+    pub saved: usize,
+    /// How many of them had each highest view.
+    pub highest_views: BTreeMap<View, u64>,
+    /// How often each fault struck in them, and each lie was told.
+    pub troubles: BTreeMap<&'static str, u64>,
+}
+
+/// Plays the history of every seed, on all cores.
+pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
+    let shared = Mutex::new((seeds, Tally::default()));
+    let next_seed = || {
+        let (seeds, tally) = &mut *shared.lock();
+        seeds.next().filter(|_| tally.failures.len() < MOST_FAILURES)
+    };
+    let player = || {
+        while let Some(seed) = next_seed() {
+            let history = catch_unwind(|| play(seed, n));
+            let tally = &mut shared.lock().1;
+            match history {
+                Ok(history) => tally.add(history),
+                Err(panic) => {
+                    let why = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
+                    let nodes = n.map_or(String::new(), |n| format!(" --nodes {n}"));
+                    let command = format!("cargo run -p tidelog-sim -- replay {seed}{nodes}");
+                    tally.failures.push(format!("{command}  # {}", why.unwrap_or("a panic")));
+                }
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(player);
+        }
+    });
+    shared.into_inner().1
+}
+
+impl Tally {
+    fn add(&mut self, history: History) {
+        self.passed += 1;
+        self.events += history.events;
+        self.blocks += history.blocks;
+        self.saved += history.saved;
+        *self.highest_views.entry(history.highest_view).or_default() += 1;
+        for (name, times) in history.troubles {
+            *self.troubles.entry(name).or_default() += times;
+        }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { passed, events, blocks, saved, .. } = self;
+        writeln!(f, "{passed} histories kept every promise, and {} did not", self.failures.len())?;
+        writeln!(f, "{events} events, {blocks} blocks, {saved} transactions and barriers saved")?;
+        let views = self.highest_views.iter().map(|(view, count)| format!("{count} to {view}"));
+        writeln!(f, "highest view: {}", views.collect::<Vec<_>>().join(", "))?;
+        let troubles = self.troubles.iter().map(|(name, times)| format!("{name} {times}"));
+        writeln!(f, "faults and lies: {}", troubles.collect::<Vec<_>>().join(", "))?;
+        self.failures.iter().try_for_each(|failure| writeln!(f, "{failure}"))
+    }
+}

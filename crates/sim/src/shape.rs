@@ -1,0 +1,74 @@
+//! What a simulated cluster is made of.
+
+use std::time::Duration;
+
+use tidelog_core::{Digest, Rules, Thresholds, ValidatorId};
+use tidelog_protocol::Tuning;
+use tidelog_store::Settings;
+
+use crate::Signatures;
+
+/// All that is fixed for the life of a [`Cluster`](crate::Cluster).
+#[derive(Clone, Debug)]
+pub struct Shape {
+    /// Fixes every random choice.
+    pub seed: u64,
+    /// How many validators there are.
+    pub n: usize,
+    /// The settings of the cluster file.
+    pub rules: Rules,
+    /// The settings of every validator.
+    pub tuning: Tuning,
+    /// Whether signatures are real. With real ones, every message is encoded and decoded too.
+    pub signatures: Signatures,
+    /// The validators that may lie, and count against f whether or not they do.
+    pub liars: Vec<ValidatorId>,
+    /// The liars that run twice, with one key and two disks.
+    pub twins: Vec<ValidatorId>,
+    /// The longest that a sync takes on a healthy disk.
+    pub sync_time: Duration,
+    /// The budget of each chunk store.
+    pub chunk_budget: u64,
+    /// The budget of each whole log.
+    pub log_budget: Option<u64>,
+}
+
+impl Shape {
+    /// `n` honest validators with the default settings.
+    pub fn of(n: usize) -> Self {
+        Self {
+            seed: 0,
+            n,
+            rules: Rules::for_size(n),
+            tuning: Tuning::default(),
+            signatures: Signatures::Modelled,
+            liars: Vec::new(),
+            twins: Vec::new(),
+            sync_time: Duration::from_millis(2),
+            chunk_budget: 1_000_000_000,
+            log_budget: None,
+        }
+    }
+
+    /// Makes `liar` one of the f.
+    #[must_use]
+    pub fn with_liar(mut self, liar: u16) -> Self {
+        self.liars.push(ValidatorId(liar));
+        self
+    }
+
+    /// The committee's thresholds.
+    pub fn thresholds(&self) -> Thresholds {
+        Thresholds::of(self.n)
+    }
+
+    pub(crate) fn settings(&self, id: ValidatorId) -> Settings {
+        Settings {
+            chunk_budget: self.chunk_budget,
+            log_budget: self.log_budget,
+            // Small, so that short runs see many segments.
+            segment_bytes: 32_000,
+            ..Settings::new(Digest::ZERO, id, self.thresholds())
+        }
+    }
+}

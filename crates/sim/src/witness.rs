@@ -1,0 +1,175 @@
+//! Sees all that honest validators send, and fails the run when one contradicts itself.
+//!
+//! A signature counts from when it leaves. One that was made and then lost in a crash, before its
+//! record was durable, binds nobody.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidelog_core::{
+    Ballot, BatchId, BlockNumber, CoinShare, Digest, Seal, Signature, Signer, Statement, Tip,
+    ValidatorId, View, Vote,
+};
+use tidelog_protocol::Message;
+use tidelog_protocol::agreement::Says;
+use tidelog_protocol::lane::LaneMessage;
+
+/// A signer that remembers what each vote was on, which the wire does not say.
+pub(crate) struct Watched {
+    signer: Arc<dyn Signer>,
+    votes: Mutex<HashMap<[u8; 8], Statement>>,
+}
+
+impl Watched {
+    pub fn new(signer: Arc<dyn Signer>) -> Arc<Self> {
+        Arc::new(Self { signer, votes: Mutex::default() })
+    }
+
+    fn name(vote: &Vote) -> [u8; 8] {
+        std::array::from_fn(|index| vote.0[index])
+    }
+
+    fn statement(&self, vote: &Vote) -> Statement {
+        self.votes.lock()[&Self::name(vote)]
+    }
+}
+
+impl Signer for Watched {
+    fn id(&self) -> ValidatorId {
+        self.signer.id()
+    }
+
+    fn sign(&self, statement: &Statement) -> Signature {
+        self.signer.sign(statement)
+    }
+
+    fn vote(&self, statement: &Statement) -> Vote {
+        let vote = self.signer.vote(statement);
+        self.votes.lock().insert(Self::name(&vote), *statement);
+        vote
+    }
+
+    fn share(&self, statement: &Statement) -> CoinShare {
+        self.signer.share(statement)
+    }
+
+    fn seal(&self, counter: u64) -> Seal {
+        self.signer.seal(counter)
+    }
+}
+
+/// What a validator may say only one thing about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Subject {
+    Header(BatchId),
+    Batch(ValidatorId, BatchId),
+    Proposal(BlockNumber, View),
+    Lock(BlockNumber, View, ValidatorId),
+    Commit(BlockNumber, View, ValidatorId),
+}
+
+/// How far a validator has shown itself to be in an instance.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reached {
+    view: View,
+    stopped: bool,
+    /// The highest lock that it has reported or entered a view by.
+    lock: Option<View>,
+}
+
+/// One validator's signed past.
+#[derive(Default)]
+pub(crate) struct Witness {
+    said: HashMap<Subject, Digest>,
+    reached: BTreeMap<BlockNumber, Reached>,
+}
+
+impl Witness {
+    /// A validator that has lost its disk may sign another header or lane vote for one height.
+    pub fn pardon_lanes(&mut self) {
+        self.said.retain(|subject, _| !matches!(subject, Subject::Header(_) | Subject::Batch(..)));
+    }
+
+    pub fn highest_view(&self) -> View {
+        self.reached.values().map(|reached| reached.view).max().unwrap_or_default()
+    }
+
+    pub fn see(&mut self, signer: &Watched, message: &Message) {
+        let who = signer.id();
+        let vote = match message {
+            Message::Lane(LaneMessage::Vote(_, vote)) => vote,
+            Message::Lane(LaneMessage::Offer(offer)) => {
+                let header = &offer.signed.header;
+                self.is_new(who, Subject::Header(header.id()), header.digest());
+                return;
+            }
+            Message::Agreement(message) => match &message.says {
+                Says::LockVote(vote) | Says::CommitVote(vote) => vote,
+                Says::Status(status) => &status.vote,
+                Says::Propose(proposal) => {
+                    self.is_new(
+                        who,
+                        Subject::Proposal(message.instance, message.view),
+                        proposal.cut,
+                    );
+                    return;
+                }
+                Says::Enter(justification) => {
+                    let reached = self.reach(who, message.instance, message.view);
+                    let lock = justification.lock.as_ref().map(|lock| lock.ballot().view);
+                    reached.lock = reached.lock.max(lock);
+                    return;
+                }
+                _ => return,
+            },
+            _ => return,
+        };
+        match signer.statement(vote) {
+            Statement::Batch(tip @ Tip { lane, digest, .. }) => {
+                self.is_new(who, Subject::Batch(lane, tip.id()), digest);
+            }
+            Statement::Lock(ballot) => self.see_vote(who, Subject::Lock, ballot),
+            Statement::Commit(ballot) => self.see_vote(who, Subject::Commit, ballot),
+            Statement::Status { instance, view, lock } => {
+                let reached = self.reach(who, instance, view);
+                assert!(
+                    lock >= reached.lock && (!reached.stopped || lock == reached.lock),
+                    "validator {who} reports lock {lock:?} in instance {instance} after {reached:?}"
+                );
+                (reached.stopped, reached.lock) = (true, lock);
+            }
+            other => panic!("validator {who} voted on {other:?}"),
+        }
+    }
+
+    fn see_vote(
+        &mut self,
+        who: ValidatorId,
+        subject: fn(BlockNumber, View, ValidatorId) -> Subject,
+        ballot: Ballot,
+    ) {
+        let Ballot { instance, view, runner, cut } = ballot;
+        if self.is_new(who, subject(instance, view, runner), cut) {
+            let stopped = self.reach(who, instance, view).stopped;
+            assert!(!stopped, "validator {who} votes for {ballot:?} after its status");
+        }
+    }
+
+    fn is_new(&mut self, who: ValidatorId, subject: Subject, digest: Digest) -> bool {
+        let before = self.said.insert(subject, digest);
+        assert!(before.is_none_or(|it| it == digest), "validator {who} signed {subject:?} twice");
+        before.is_none()
+    }
+
+    fn reach(&mut self, who: ValidatorId, instance: BlockNumber, view: View) -> &mut Reached {
+        let reached = self.reached.entry(instance).or_default();
+        assert!(
+            view >= reached.view,
+            "validator {who} is back in view {view} of instance {instance} after {reached:?}"
+        );
+        reached.stopped &= view == reached.view;
+        reached.view = view;
+        reached
+    }
+}

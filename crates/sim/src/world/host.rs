@@ -1,0 +1,176 @@
+//! One machine: its disk, which lasts, and its process, which does not.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use tidelog_core::{Slot, ValidatorId};
+use tidelog_node::ordering;
+use tidelog_node::reading::Shelves;
+use tidelog_protocol::retrieval::{self, Retriever, Retrieving};
+use tidelog_protocol::{Ordering, Setup, Step, Summary};
+use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
+
+use super::{Alarm, Turn, World};
+use crate::Shape;
+use crate::keys::Keys;
+use crate::lies::Mischief;
+use crate::network::HostId;
+use crate::witness::{Watched, Witness};
+
+/// How often a validator that cannot write tries its disk again.
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(crate) struct Host {
+    pub id: ValidatorId,
+    pub disk: Arc<MemoryDisk>,
+    /// The longest that a sync takes.
+    pub sync_time: Duration,
+    /// `None` for an honest host.
+    pub mischief: Option<Mischief>,
+    pub witness: Witness,
+    /// It has an old disk, and has not shown yet whether it will notice.
+    pub rolled_back: bool,
+    pub(super) signer: Arc<Watched>,
+    /// Rises at every stop.
+    pub(super) life: u32,
+    pub(super) process: Option<Process>,
+}
+
+pub(super) struct Process {
+    pub store: Arc<Store>,
+    pub shelves: Shelves,
+    /// A process has a clock of its own, which starts at zero.
+    pub started: Duration,
+    /// `None` between a failed commit and the reopening.
+    pub orderer: Option<Box<dyn Ordering>>,
+    pub orderer_alarm: Alarm,
+    /// The steps that wait for the disk. While there are any, a sync is scheduled.
+    pub unsynced: Vec<Step>,
+    pub retriever: Box<dyn Retrieving>,
+    pub retriever_alarm: Alarm,
+    /// The slot that readers must be given next.
+    pub next_slot: Slot,
+    /// The slots that readers were given again, rebuilt from peers.
+    pub recalled: BTreeSet<Slot>,
+}
+
+impl Host {
+    pub(super) fn found(shape: &Shape, keys: &Keys, id: ValidatorId, seed: u64) -> Self {
+        let disk = Arc::new(MemoryDisk::new(seed));
+        ordering::create(disk.clone(), &shape.settings(id)).expect("a new disk takes writes");
+        Self {
+            id,
+            disk,
+            sync_time: shape.sync_time,
+            mischief: shape.liars.contains(&id).then(|| Mischief::new(seed)),
+            witness: Witness::default(),
+            rolled_back: false,
+            signer: Watched::new(keys.signer(id)),
+            life: 0,
+            process: None,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn summary(&self) -> Option<Summary> {
+        Some(self.process.as_ref()?.orderer.as_ref()?.summary())
+    }
+
+    pub fn retrieved(&self) -> Slot {
+        self.process.as_ref().map_or(Slot(0), |process| process.next_slot)
+    }
+
+    pub(super) fn recalled(&self, slot: Slot) -> bool {
+        self.process.as_ref().is_some_and(|process| process.recalled.contains(&slot))
+    }
+
+    pub fn shelves(&self) -> Option<&Shelves> {
+        self.process.as_ref().map(|process| &process.shelves)
+    }
+}
+
+impl World {
+    /// Starts the host's process unless it runs. On a disk that fails, it keeps trying.
+    pub fn start(&mut self, host: HostId) {
+        let Host { id, disk, process: None, mischief, signer, .. } = &self.hosts[host] else {
+            return;
+        };
+        let archive = Arc::new(FolderArchive::new(disk.clone()));
+        let (store, found) = match Store::open(disk.clone(), archive, self.shape.settings(*id)) {
+            Ok((store, found)) => (Arc::new(store), found),
+            Err(error) => return self.retry_disk(host, &error),
+        };
+        let next_slot = store.log().len();
+        let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
+        let newest = store.blocks().newest();
+        self.hosts[host].process = Some(Process {
+            shelves: Shelves::new(store.clone(), *id, self.shape.thresholds()),
+            retriever: match mischief {
+                Some(mischief) => mischief.wrap_retriever(retriever),
+                None => Box::new(retriever),
+            },
+            started: self.now,
+            orderer: None,
+            orderer_alarm: Alarm::default(),
+            unsynced: Vec::new(),
+            retriever_alarm: Alarm::default(),
+            next_slot,
+            recalled: BTreeSet::new(),
+            store,
+        });
+        self.begin_ordering(host, found);
+        if let Some(newest) = newest {
+            self.tell_retriever(host, retrieval::Input::Block(newest));
+        }
+        self.give_turn(self.now, host, Turn::PollRetriever);
+        self.give_turn(self.now, host, Turn::Chores);
+        (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));
+    }
+
+    /// Ends the host's process. What it wrote stays in the disk's cache, and what it sent travels on.
+    pub fn stop(&mut self, host: HostId) {
+        self.hosts[host].process = None;
+        self.hosts[host].life += 1;
+    }
+
+    pub(super) fn retry_disk(&mut self, host: HostId, error: &tidelog_store::Error) {
+        tracing::info!("the disk has failed: {error}");
+        self.give_turn(self.now + RETRY, host, Turn::Reopen);
+    }
+
+    pub(super) fn reopen(&mut self, host: HostId) {
+        match &self.hosts[host].process {
+            None => self.start(host),
+            Some(Process { orderer: Some(_), .. }) => {}
+            Some(process) => match process.store.reopen() {
+                Ok(found) => self.begin_ordering(host, found),
+                Err(error) => self.retry_disk(host, &error),
+            },
+        }
+    }
+
+    fn begin_ordering(&mut self, host: HostId, found: Found) {
+        let Host { signer, mischief, process: Some(process), .. } = &mut self.hosts[host] else {
+            return;
+        };
+        let setup = Setup {
+            verifier: self.keys.verifier.clone(),
+            signer: signer.clone(),
+            tuning: self.shape.tuning,
+            seed: self.rng.random(),
+        };
+        let now = self.now - process.started;
+        let orderer = Box::new(ordering::open(&process.store, found, &setup, now));
+        process.orderer = Some(match mischief {
+            Some(mischief) => mischief.wrap_orderer(orderer, &setup),
+            None => orderer,
+        });
+        process.orderer_alarm = Alarm::default();
+        self.give_turn(self.now, host, Turn::PollOrderer);
+    }
+}

@@ -1,0 +1,197 @@
+//! The clock, and everything that happens by it.
+//!
+//! Each thing that a real validator does on a thread of its own is an event here: a poll, a sync, a
+//! slow task, a chore. Events happen one at a time, in an order that only the seed decides.
+
+mod host;
+mod ordering;
+mod reading;
+mod wires;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{ValidatorId, Verifier};
+use tidelog_protocol::retrieval::Task;
+
+pub(crate) use self::host::Host;
+use crate::Shape;
+use crate::ambush::Ambush;
+use crate::audit::Audit;
+use crate::keys::Keys;
+use crate::network::{HostId, Network, Packet};
+
+enum Happening {
+    Arrival(Packet),
+    /// For one life of one host. It lapses if the host has restarted since.
+    Turn(HostId, u32, Turn),
+}
+
+#[derive(Debug)]
+enum Turn {
+    Connected(ValidatorId),
+    PollOrderer,
+    Sync { attempt: u32 },
+    Reopen,
+    PollRetriever,
+    Task(Task),
+    Chores,
+}
+
+pub(crate) struct World {
+    pub shape: Shape,
+    pub now: Duration,
+    pub rng: ChaCha8Rng,
+    pub keys: Keys,
+    pub hosts: Vec<Host>,
+    pub network: Network,
+    pub ambush: Option<Ambush>,
+    pub audit: Audit,
+    /// Every packet that has left, if somebody listens.
+    pub overheard: Option<Vec<Packet>>,
+    pub events: u64,
+    /// By time, then by order of scheduling, and last the place in `happenings`.
+    agenda: BinaryHeap<Reverse<(u64, u64, usize)>>,
+    happenings: Vec<Option<Happening>>,
+    vacant: Vec<usize>,
+    scheduled: u64,
+    history: DefaultHasher,
+}
+
+impl World {
+    pub fn new(shape: Shape) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(shape.seed);
+        let keys = Keys::deal(shape.signatures, shape.n, shape.rules, shape.seed);
+        let ids = shape.thresholds().validators().chain(shape.twins.iter().copied());
+        let hosts: Vec<_> = ids.map(|id| Host::found(&shape, &keys, id, rng.random())).collect();
+        let mut audit = Audit::default();
+        audit.liars = shape.liars.iter().copied().collect();
+        let mut world = Self {
+            now: Duration::ZERO,
+            network: Network::new(hosts.len()),
+            ambush: None,
+            overheard: None,
+            events: 0,
+            agenda: BinaryHeap::new(),
+            happenings: Vec::new(),
+            vacant: Vec::new(),
+            scheduled: 0,
+            history: DefaultHasher::new(),
+            shape,
+            rng,
+            keys,
+            hosts,
+            audit,
+        };
+        (0..world.hosts.len()).for_each(|host| world.start(host));
+        world
+    }
+
+    pub fn verifier(&self) -> &dyn Verifier {
+        &*self.keys.verifier
+    }
+
+    /// The hosts that the promises are about.
+    pub fn honest(&self) -> impl Iterator<Item = &Host> {
+        self.hosts.iter().filter(|host| host.mischief.is_none())
+    }
+
+    /// A hash of when every event so far happened, and of the log.
+    pub fn history(&self) -> u64 {
+        let mut history = self.history.clone();
+        self.audit.newest_block().hash(&mut history);
+        history.finish()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(&Reverse((nanos, order, place))) = self.agenda.peek()
+            && Duration::from_nanos(nanos) <= end
+        {
+            self.agenda.pop();
+            self.now = Duration::from_nanos(nanos);
+            self.events += 1;
+            self.history.write_u64(nanos ^ order.rotate_right(20));
+            self.vacant.push(place);
+            match self.happenings[place].take() {
+                Some(Happening::Arrival(packet)) => self.arrive(packet),
+                Some(Happening::Turn(host, life, turn)) if self.hosts[host].life == life => {
+                    self.take_turn(host, turn);
+                }
+                _ => {}
+            }
+        }
+        self.now = end;
+    }
+
+    fn take_turn(&mut self, host: HostId, turn: Turn) {
+        let _span = tracing::info_span!("host", host, at = ?self.now).entered();
+        match turn {
+            Turn::Connected(peer) => {
+                self.tell_orderer(host, tidelog_protocol::Input::Connected(peer));
+                self.tell_retriever(host, tidelog_protocol::retrieval::Input::Connected(peer));
+            }
+            Turn::PollOrderer => self.poll_orderer(host),
+            Turn::Sync { attempt } => self.sync(host, attempt),
+            Turn::Reopen => self.reopen(host),
+            Turn::PollRetriever => self.poll_retriever(host),
+            Turn::Task(task) => self.perform(host, task),
+            Turn::Chores => self.do_chores(host),
+        }
+    }
+
+    fn schedule(&mut self, at: Duration, happening: Happening) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.happenings.push(None);
+            self.happenings.len() - 1
+        });
+        self.happenings[place] = Some(happening);
+        self.scheduled += 1;
+        self.agenda.push(Reverse((at.as_nanos() as u64, self.scheduled, place)));
+    }
+
+    fn give_turn(&mut self, at: Duration, host: HostId, turn: Turn) {
+        self.schedule(at, Happening::Turn(host, self.hosts[host].life, turn));
+    }
+
+    /// A moment no more than `longest` from now.
+    fn within(&mut self, longest: Duration) -> Duration {
+        self.now + Duration::from_nanos(self.rng.random_range(0..=longest.as_nanos() as u64))
+    }
+
+    /// When a thread that was just woken gets to run. More input may reach it first.
+    fn soon(&mut self) -> Duration {
+        self.within(self.network.weather.latency / 4)
+    }
+}
+
+/// When a state machine is next polled.
+#[derive(Default)]
+struct Alarm {
+    woken: bool,
+    timer: Duration,
+    /// How many polls in a row have asked for another at the same instant.
+    spins: u32,
+}
+
+impl Alarm {
+    /// Notes that input has come, and says whether that calls for a poll.
+    fn wake(&mut self) -> bool {
+        !std::mem::replace(&mut self.woken, true)
+    }
+
+    /// Notes a poll, and says when to poll for the new deadline unless that is seen to.
+    fn set(&mut self, now: Duration, deadline: Duration) -> Option<Duration> {
+        self.woken = false;
+        self.spins = if deadline <= now { self.spins + 1 } else { 0 };
+        assert!(self.spins < 1000, "a state machine spins without time passing");
+        (self.timer <= now || deadline < self.timer).then(|| {
+            self.timer = deadline.max(now);
+            self.timer
+        })
+    }
+}

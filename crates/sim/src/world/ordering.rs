@@ -1,0 +1,148 @@
+//! A host's orderer and its disk. The sync is an event of its own, so that the orderer runs ahead
+//! of the disk as it does in a real validator, and a crash can fall between the two.
+
+use std::mem;
+use std::time::Duration;
+
+use tidelog_core::chunk_size;
+use tidelog_node::ordering::stage;
+use tidelog_protocol::{Event, Input, Outgoing, Standing, Step, retrieval};
+use tidelog_store::{Commit, Error};
+
+use super::host::Process;
+use super::{Turn, World};
+use crate::network::HostId;
+
+/// How often a commit is tried while the chunk store is full, and how many times in all.
+const RETRY: Duration = Duration::from_millis(50);
+const ATTEMPTS: u32 = 40;
+
+impl World {
+    pub fn tell_orderer(&mut self, host: HostId, input: Input) {
+        let Some(Process { orderer: Some(orderer), orderer_alarm, started, .. }) =
+            &mut self.hosts[host].process
+        else {
+            return;
+        };
+        orderer.handle(self.now - *started, input);
+        if orderer_alarm.wake() {
+            let soon = self.soon();
+            self.give_turn(soon, host, Turn::PollOrderer);
+        }
+    }
+
+    pub(super) fn poll_orderer(&mut self, host: HostId) {
+        let Some(Process { orderer: Some(orderer), orderer_alarm, started, unsynced, .. }) =
+            &mut self.hosts[host].process
+        else {
+            return;
+        };
+        let mut step = orderer.poll(self.now - *started);
+        let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
+        let at_once = mem::take(&mut step.now);
+        let disk_is_idle = unsynced.is_empty();
+        let durable = if step.writes.is_empty() && disk_is_idle {
+            Some(step)
+        } else {
+            unsynced.push(step);
+            None
+        };
+        if self.hosts[host].rolled_back {
+            self.see_if_it_noticed(host);
+        }
+        self.post(host, at_once);
+        match durable {
+            Some(step) => self.release(host, step),
+            None if disk_is_idle => {
+                let done = self.within(self.hosts[host].sync_time);
+                self.give_turn(done, host, Turn::Sync { attempt: 0 });
+            }
+            None => {}
+        }
+        if let Some(at) = alarm {
+            self.give_turn(at, host, Turn::PollOrderer);
+        }
+    }
+
+    /// A roll-back that no answering peer can show counts as one of the f, so what the validator
+    /// signed before it no longer binds it. One that is noticed excuses nothing in agreement.
+    fn see_if_it_noticed(&mut self, host: HostId) {
+        let host = &mut self.hosts[host];
+        match host.summary().map(|summary| summary.standing) {
+            Some(Standing::Voting) => {
+                tracing::info!("its roll-back has gone unnoticed");
+                (host.witness, host.rolled_back) = Default::default();
+            }
+            Some(Standing::Recovering { horizon: Some(_) }) => {
+                host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn sync(&mut self, host: HostId, attempt: u32) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        let mut commit = Commit::default();
+        for step in &process.unsynced {
+            step.writes.iter().for_each(|write| stage(&mut commit, write.clone()));
+        }
+        match process.store.commit(&commit) {
+            Ok(()) => {
+                for step in mem::take(&mut process.unsynced) {
+                    self.release(host, step);
+                }
+            }
+            Err(Error::ChunksFull { .. }) if attempt < ATTEMPTS => {
+                self.give_turn(self.now + RETRY, host, Turn::Sync { attempt: attempt + 1 })
+            }
+            Err(error) => {
+                process.orderer = None;
+                process.unsynced.clear();
+                self.retry_disk(host, &error);
+            }
+        }
+    }
+
+    fn release(&mut self, host: HostId, step: Step) {
+        self.post(host, step.after_sync);
+        for event in step.events {
+            tracing::debug!("{event:?}");
+            if self.hosts[host].mischief.is_none() {
+                self.audit.on_event(&*self.keys.verifier, self.hosts[host].id, &event);
+            }
+            if let Event::Block(full) = event {
+                self.tell_retriever(host, retrieval::Input::Block(full));
+            }
+        }
+    }
+
+    fn post(&mut self, host: HostId, sends: Vec<Outgoing>) {
+        for Outgoing { to, message, .. } in sends {
+            let sender = &mut self.hosts[host];
+            if sender.mischief.is_none() {
+                sender.witness.see(&sender.signer, &message);
+            }
+            self.send_order(host, &to, message);
+        }
+    }
+
+    /// Whatever liars send, an honest validator holds at most each lane's allowance of unordered
+    /// chunks, and keeps its chunk store within its budget.
+    pub fn check_bounds(&self) {
+        let (thresholds, quota) = (self.shape.thresholds(), self.shape.rules.quota);
+        let padding = (quota.unordered_batches() + 1) * chunk_size(thresholds, 1);
+        let allowance = chunk_size(thresholds, quota.unordered_bytes as u32) + padding;
+        for host in self.honest() {
+            let held = host.summary().map_or(0, |summary| summary.unordered_chunk_bytes);
+            let id = host.id;
+            assert!(held <= thresholds.n * allowance, "{id} holds {held} unordered chunk bytes");
+            let files = host.disk.files();
+            let chunks = files.iter().filter(|(path, _)| path.starts_with("chunks/"));
+            let stored: u64 = chunks.map(|(_, size)| size).sum();
+            assert!(
+                stored <= self.shape.chunk_budget,
+                "{id} has {stored} bytes in its chunk store"
+            );
+        }
+    }
+}

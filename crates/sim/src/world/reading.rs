@@ -1,0 +1,113 @@
+//! A host's retriever, its slow tasks and its chores.
+
+use std::time::Duration;
+
+use tidelog_core::Slot;
+use tidelog_protocol::retrieval::{Certified, Event, Input, Task};
+use tidelog_store::Chore;
+
+use super::{Turn, World};
+use crate::network::HostId;
+
+const CHORES_EVERY: Duration = Duration::from_millis(400);
+
+impl World {
+    pub fn tell_retriever(&mut self, host: HostId, input: Input) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        process.retriever.handle(self.now - process.started, input);
+        if process.retriever_alarm.wake() {
+            let soon = self.soon();
+            self.give_turn(soon, host, Turn::PollRetriever);
+        }
+    }
+
+    pub(super) fn poll_retriever(&mut self, host: HostId) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        let step = process.retriever.poll(self.now - process.started, &process.shelves);
+        let deadline = process.started + process.retriever.deadline();
+        step.events.iter().for_each(|event| process.shelves.note(event));
+        if let Some(at) = process.retriever_alarm.set(self.now, deadline) {
+            self.give_turn(at, host, Turn::PollRetriever);
+        }
+        for (peer, envelope) in step.sends {
+            self.send_bulk(host, peer, envelope);
+        }
+        for task in step.tasks {
+            let done = self.within(self.hosts[host].sync_time);
+            self.give_turn(done, host, Turn::Task(task));
+        }
+        if self.hosts[host].mischief.is_none() {
+            step.events.into_iter().for_each(|event| self.read(host, event));
+        }
+    }
+
+    pub(super) fn perform(&mut self, host: HostId, task: Task) {
+        if let Some(shelves) = self.hosts[host].shelves() {
+            let outcome = shelves.perform(task);
+            self.tell_retriever(host, outcome);
+        }
+    }
+
+    pub(super) fn do_chores(&mut self, host: HostId) {
+        let Some(process) = &self.hosts[host].process else { return };
+        let [chunks, archive] = [Chore::Chunks, Chore::Archive]
+            .map(|chore| process.store.housekeep(chore).unwrap_or(false));
+        let next = self.within(if chunks || archive { CHORES_EVERY / 100 } else { CHORES_EVERY });
+        self.give_turn(next, host, Turn::Chores);
+    }
+
+    /// Shows the audit what a reader of this host would be given.
+    fn read(&mut self, host: HostId, event: Event) {
+        let Some(process) = &mut self.hosts[host].process else { return };
+        match event {
+            Event::Retrieved(entries) => {
+                for entry in entries {
+                    assert_eq!(entry.slot(), process.next_slot, "prefix: host {host} skips");
+                    process.next_slot = process.next_slot.next();
+                    self.audit.on_entry(&entry);
+                }
+            }
+            Event::Recalled(entries) => {
+                for entry in entries {
+                    process.recalled.insert(entry.slot());
+                    self.audit.on_entry(&entry);
+                }
+            }
+            Event::Certified(certified) => self.check_compact_proof(host, &certified),
+            Event::Proved(proof) => {
+                assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
+                self.audit.on_leaf(proof.leaf);
+            }
+            Event::Released(slots) => {
+                assert!(slots <= self.audit.ordered, "host {host} is released from {slots} slots");
+            }
+        }
+    }
+
+    fn check_compact_proof(&mut self, host: HostId, certified: &Certified) {
+        let Some(last) = certified.checkpoint.slots.0.checked_sub(1) else { return };
+        let shelves = self.hosts[host].shelves();
+        if let Some(proof) = shelves.and_then(|shelves| shelves.prove(Slot(last), certified)) {
+            assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false checkpoint");
+            self.audit.on_leaf(proof.leaf);
+        }
+    }
+
+    /// Reads a host's log back from its disk, from `from` to the first slot that it lacks whole,
+    /// which it is asked to get back. Returns that slot.
+    pub fn read_back(&mut self, host: HostId, from: Slot) -> Slot {
+        let (mut slot, retrieved) = (from, self.hosts[host].retrieved());
+        while let Some(shelves) = self.hosts[host].shelves().filter(|_| slot < retrieved) {
+            match shelves.read(slot) {
+                Some(entry) => self.audit.on_entry(&entry),
+                None if self.hosts[host].recalled(slot) => {}
+                None => {
+                    self.tell_retriever(host, Input::Recall(slot));
+                    break;
+                }
+            }
+            slot = slot.next();
+        }
+        slot
+    }
+}

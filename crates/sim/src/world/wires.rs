@@ -1,0 +1,103 @@
+//! Packets on their way from one host's state machine to another's.
+
+use std::rc::Rc;
+
+use tidelog_core::{ValidatorId, ValidatorSet, codec};
+use tidelog_protocol::{Channel, Input, Message, retrieval};
+
+use super::{Happening, Turn, World};
+use crate::Signatures;
+use crate::network::{HostId, ObstacleId, Packet, Payload};
+
+impl World {
+    pub fn send_order(&mut self, host: HostId, to: &ValidatorSet, mut message: Message) {
+        tracing::trace!("to {:?}: {message:?}", to.iter().map(|id| id.0).collect::<Vec<_>>());
+        if self.shape.signatures == Signatures::Real {
+            let bytes = codec::encode(&message);
+            assert!(bytes.len() <= message.channel().largest_message(), "a message is too large");
+            message = codec::decode(&bytes).expect("a message survives the wire");
+        }
+        if let Some(ambush) = &mut self.ambush {
+            ambush.overhear(&self.keys, &mut self.rng, self.hosts[host].id, &message);
+        }
+        let payload = Payload::Order(Rc::new(message));
+        to.iter().for_each(|peer| self.send(host, peer, &payload));
+    }
+
+    pub(super) fn send_bulk(&mut self, host: HostId, to: ValidatorId, it: retrieval::Envelope) {
+        tracing::trace!("to {to}: {:.200}", format!("{it:?}"));
+        self.send(host, to, &Payload::Bulk(Rc::new(it)));
+    }
+
+    fn send(&mut self, host: HostId, to: ValidatorId, payload: &Payload) {
+        let twin = self.shape.twins.iter().position(|id| *id == to).map(|at| self.shape.n + at);
+        for receiver in [to.index()].into_iter().chain(twin) {
+            let (from, hosts) = (self.hosts[host].id, (host, receiver));
+            let connection = self.network.connection(hosts);
+            let packet = Packet { from, to, payload: payload.clone(), hosts, connection };
+            if let Some(overheard) = &mut self.overheard {
+                overheard.push(packet.clone());
+            }
+            if self.hosts[receiver].is_running() {
+                self.launch(packet);
+            }
+        }
+    }
+
+    fn launch(&mut self, packet: Packet) {
+        let [first, again] = self.network.arrivals(self.now, &packet, &mut self.rng);
+        if let Some(at) = again {
+            self.schedule(at, Happening::Arrival(packet.clone()));
+        }
+        if let Some(at) = first {
+            self.schedule(at, Happening::Arrival(packet));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, packet: Packet) {
+        if self.ambush.as_ref().is_some_and(|ambush| ambush.catches(&self.keys, &packet)) {
+            return;
+        }
+        let Some(Packet { from, payload, hosts: (_, host), .. }) = self.network.pass(packet) else {
+            return;
+        };
+        let _span = tracing::info_span!("host", host, at = ?self.now).entered();
+        match payload {
+            Payload::Order(message) => {
+                let process = self.hosts[host].process.as_ref();
+                if message.channel() == Channel::Control
+                    || process.is_some_and(|process| process.store.has_room_for_chunks())
+                {
+                    let message = Rc::unwrap_or_clone(message);
+                    self.tell_orderer(host, Input::Message { from, message });
+                }
+            }
+            Payload::Bulk(envelope) => {
+                let envelope = Rc::unwrap_or_clone(envelope);
+                self.tell_retriever(host, retrieval::Input::Message { from, envelope });
+            }
+        }
+    }
+
+    /// Gives two hosts a new connection. Whatever was under way on the old one is lost.
+    pub fn reconnect(&mut self, one: HostId, other: HostId) {
+        let ids = (self.hosts[one].id, self.hosts[other].id);
+        if ids.0 == ids.1 {
+            return;
+        }
+        self.network.reset((one, other));
+        self.network.reset((other, one));
+        if self.hosts[one].is_running() && self.hosts[other].is_running() {
+            self.give_turn(self.now, one, Turn::Connected(ids.1));
+            self.give_turn(self.now, other, Turn::Connected(ids.0));
+        }
+    }
+
+    pub fn lift(&mut self, id: ObstacleId) {
+        let Some(obstacle) = self.network.lift(id) else { return };
+        for packet in obstacle.held {
+            self.schedule(self.now, Happening::Arrival(packet));
+        }
+        obstacle.broken.into_iter().for_each(|(from, to)| self.reconnect(from, to));
+    }
+}
