@@ -10,7 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::{Deserialize, Serialize};
 use tidelog_api::ReadRequest;
-use tidelog_core::{Position, Proof, Receipt, Slot};
+use tidelog_core::{CheckpointProof, Position, Proof, Receipt, Slot};
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Failure, admit};
@@ -23,6 +23,8 @@ const DEFAULT_LIMIT: u64 = 1000;
 const MOST_ENTRIES: u64 = 100_000;
 const MOST_BYTES: usize = 8 << 20;
 const MOST_SLOTS: u64 = 100_000;
+/// About what one ack, or one step of a path, takes in JSON.
+const PROOF_PART_BYTES: usize = 160;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,6 +38,9 @@ pub struct Range {
     /// Whether to retrieve all that was saved before this request first, or else answer 503.
     #[param(nullable = false)]
     current: Option<bool>,
+    /// Whether to prove every slot. The answer then ends with the newest checkpoint.
+    #[param(nullable = false)]
+    proofs: Option<bool>,
 }
 
 /// A transaction in the log.
@@ -60,9 +65,14 @@ pub struct Entries {
     retrieved: u64,
     /// Whether that prefix holds all that was saved before the request.
     current: bool,
+    /// If asked for, a proof of each slot from `from` up to `next`, empty and invalid ones too. It
+    /// is the `log` of a compact receipt, with no acks if the proof before had the same checkpoint.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Object>>, nullable = false)]
+    proofs: Option<Vec<CheckpointProof>>,
 }
 
-/// Reads a part of the log, on this validator's word.
+/// Reads a part of the log, on this validator's word unless proofs are asked for.
 #[utoipa::path(
     get,
     path = "/v1/log",
@@ -78,10 +88,12 @@ pub async fn read(
     let range = range.map_err(|error| Rejection::Invalid(error.body_text()))?;
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
-    let request = ReadRequest { from, limit, current, ..ReadRequest::default() };
+    let proofs = range.proofs.unwrap_or(false);
+    let request = ReadRequest { from, limit, current, proofs, ..ReadRequest::default() };
     let mut pager = Pager::open(shared.office()?, pass, &request).await?;
 
-    let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current };
+    let proofs = proofs.then(Vec::new);
+    let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current, proofs };
     let mut bytes = 0;
     while bytes < MOST_BYTES
         && answer.next - from < MOST_SLOTS
@@ -90,6 +102,10 @@ pub async fn read(
         answer.retrieved = page.retrieved;
         for content in page.slots {
             answer.next = content.slot + 1;
+            if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
+                bytes += PROOF_PART_BYTES * (1 + proof.acks.len() + proof.path.len());
+                proofs.push(proof.try_into().map_err(|_| Rejection::away())?);
+            }
             for (index, transaction) in (0..).zip(content.transactions) {
                 bytes += transaction.len();
                 let data = STANDARD.encode(transaction);

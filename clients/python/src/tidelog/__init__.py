@@ -1,0 +1,7 @@
+"""Submit to a Tidelog cluster, follow its log, and verify its receipts."""
+
+from .client import Client, Refused, Saved
+from .cluster import Cluster
+from .proofs import Entry, Unproven, verify
+
+__all__ = ["Client", "Cluster", "Entry", "Refused", "Saved", "Unproven", "verify"]

@@ -1,0 +1,116 @@
+"""Talking to one validator over HTTP, and believing only what it proves."""
+
+import json
+import time
+from base64 import b64decode
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from http.client import HTTPException
+from ssl import SSLContext
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
+
+from .cluster import Cluster
+from .proofs import Checkpoints, Entry, Unproven, untrusted, verify
+
+PAUSE_SECONDS = 0.2
+# With these, the validator asks to be tried again. A retry there gives the same position.
+PASSING_STATUSES = {429, 503, 504}
+
+
+class Refused(Exception):
+    """The validator will not do this, and trying again would not help."""
+
+
+@dataclass(frozen=True)
+class Saved:
+    """A saved transaction, and the verified receipt that proves it to anybody."""
+
+    entry: Entry
+    receipt: dict
+
+    @property
+    def slot(self) -> int:
+        return self.entry.slot
+
+    @property
+    def index(self) -> int:
+        return self.entry.index
+
+
+class Client:
+    """A client of validator `node`.
+
+    A call raises `TimeoutError` if the validator has been unavailable for `timeout` seconds, and
+    `Unproven` if it lies. `tls` can hold a private authority or a client certificate.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        node: int = 0,
+        *,
+        token: str | None = None,
+        tls: SSLContext | None = None,
+        timeout: float = 60,
+    ):
+        self._cluster = cluster
+        self._address = cluster.addresses[node]
+        self._token = token
+        self._tls = tls
+        self._timeout = timeout
+
+    def submit(self, transaction: bytes) -> Saved:
+        """Waits until `transaction` is saved. After a timeout it may be, and a retry is safe."""
+        answer = self._ask("/v1/transactions?receipt=compact", transaction)
+        with untrusted():
+            saved = Saved(verify(self._cluster, answer["receipt"]), answer["receipt"])
+        if saved.entry.data != transaction:
+            raise Unproven("the receipt is for another transaction")
+        return saved
+
+    def follow(self, slot: int = 0) -> Iterator[Entry]:
+        """Yields every transaction from `slot` on, and waits for more at the end.
+
+        Empty and invalid slots are proven too, so the validator can hold the log back but cannot
+        leave anything out of it.
+        """
+        checkpoints = Checkpoints(self._cluster)
+        while True:
+            page = self._ask(f"/v1/log?from={slot}&proofs=true")
+            proven = []
+            with untrusted():
+                batches = defaultdict(list)
+                for entry in page["entries"]:
+                    batches[entry["slot"]].append(b64decode(entry["data"], validate=True))
+                for proof in page["proofs"]:
+                    proven += checkpoints.entries(slot, batches[slot], proof)
+                    slot += 1
+            yield from proven
+            if not page["proofs"]:
+                time.sleep(PAUSE_SECONDS)
+
+    def _ask(self, path: str, body: bytes | None = None) -> dict:
+        request = Request(self._address + path, body, {"Content-Type": "application/octet-stream"})
+        if self._token:
+            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
+        deadline, trouble = time.monotonic() + self._timeout, None
+        while (left := deadline - time.monotonic()) > 0:
+            pause = PAUSE_SECONDS
+            try:
+                with urlopen(request, timeout=left, context=self._tls) as answer:
+                    text = answer.read()
+            except HTTPError as error:
+                trouble = f"{error.code} {error.read().decode(errors='replace')}"
+                if error.code not in PASSING_STATUSES:
+                    raise Refused(trouble) from None
+                if (asked := error.headers.get("Retry-After", "")).isdecimal():
+                    pause = int(asked)
+            except (OSError, HTTPException) as error:
+                trouble = error
+            else:
+                with untrusted():
+                    return json.loads(text)
+            time.sleep(min(pause, left))
+        raise TimeoutError(f"no answer from {self._address} in {self._timeout} s: {trouble}")

@@ -1,0 +1,49 @@
+"""The cluster file: whose signatures count, and where to ask."""
+
+import tomllib
+from base64 import b64decode
+from dataclasses import dataclass
+from os import PathLike
+
+from .hashing import digest
+
+FILE_VERSION = 1
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """A cluster, as far as a client needs to know it."""
+
+    id: bytes
+    epoch: int
+    signing_keys: list[bytes]
+    addresses: list[str]
+
+    @classmethod
+    def load(cls, path: str | PathLike) -> "Cluster":
+        """Reads a cluster file."""
+        with open(path, "rb") as file:
+            contents = tomllib.load(file)
+        if contents.get("version") != FILE_VERSION:
+            raise ValueError(f"{path} is not a cluster file of version {FILE_VERSION}")
+        return cls.of(contents, contents["validator"])
+
+    @classmethod
+    def of(cls, charter: dict, validators: list[dict]) -> "Cluster":
+        """The cluster with these rules and these validators, in order (rule F8)."""
+        signing = [bytes.fromhex(validator["signing_key"]) for validator in validators]
+        voting = [bytes.fromhex(validator["voting_key"]) for validator in validators]
+        keys = [key for pair in zip(signing, voting) for key in pair]
+        rules, coin_key = charter["rules"], b64decode(charter["coin_key"])
+        cluster_id = digest(b"tidelog/cluster/", rules["window"], len(validators), *keys, coin_key)
+        addresses = [validator.get("client", "") for validator in validators]
+        return cls(cluster_id, charter["epoch"], signing, addresses)
+
+    @property
+    def f(self) -> int:
+        """The most validators that may lie."""
+        return (len(self.signing_keys) - 1) // 3
+
+    def statement(self, kind: int, *fields: bytes | int) -> bytes:
+        """The bytes that a validator signs (rule F7)."""
+        return digest(b"tidelog/statement/", self.id, self.epoch, kind, *fields)

@@ -1,0 +1,84 @@
+"""The specification's golden vectors, and what must not pass for them."""
+
+import copy
+import json
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from tidelog import Cluster, Entry, Unproven, verify
+from tidelog.hashing import path_root, tree_root
+from tidelog.proofs import Checkpoints
+
+VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
+CLUSTER = Cluster.of(VECTORS["charter"], VECTORS["charter"]["members"])
+RECEIPT = VECTORS["compact_receipt"]
+
+
+def alterations(value):
+    """Every copy of a JSON value in which one number, one character or one element is changed."""
+    if isinstance(value, int):
+        yield from (value + 1, value - 1, float(value), None)
+    elif isinstance(value, str):
+        for i, old in enumerate(value):
+            yield value[:i] + ("0" if old != "0" else "1") + value[i + 1 :]
+    elif isinstance(value, list):
+        for i, element in enumerate(value):
+            yield value[:i] + value[i + 1 :]
+            yield from (value[:i] + [new] + value[i + 1 :] for new in alterations(element))
+    else:
+        for key, element in value.items():
+            yield from ({**value, key: new} for new in [None, *alterations(element)])
+
+
+def test_the_cluster_id_and_a_statement():
+    assert CLUSTER.id.hex() == VECTORS["cluster_id"]
+    order_ack = CLUSTER.statement(1, bytes.fromhex(VECTORS["block_hash"]))
+    assert order_ack.hex() == VECTORS["order_ack_message"]
+
+
+def test_the_tree_of_chunks():
+    root = bytes.fromhex(VECTORS["header"]["root"])
+    chunks = [bytes.fromhex(chunk["data"]) for chunk in VECTORS["chunks"]]
+    assert tree_root(chunks) == root
+    for index, chunk in enumerate(VECTORS["chunks"]):
+        path = [bytes.fromhex(sibling) for sibling in chunk["path"]]
+        assert path_root(chunks[index], index, len(chunks), path) == root
+
+
+def test_the_compact_receipt_proves_its_transaction():
+    assert verify(CLUSTER, RECEIPT) == Entry(slot=1, index=1, data=b"pay bob 20")
+
+
+def test_no_altered_receipt_verifies():
+    altered = list(alterations(RECEIPT))
+    assert len(altered) > 600
+    for receipt in altered:
+        with pytest.raises(Unproven):
+            verify(CLUSTER, receipt)
+
+
+def test_one_validator_acking_twice_is_not_two():
+    receipt = copy.deepcopy(RECEIPT)
+    acks = receipt["proof"]["compact"]["log"]["acks"]
+    acks[1] = acks[0]
+    with pytest.raises(Unproven, match="1 validators ack it"):
+        verify(CLUSTER, receipt)
+
+
+def test_a_receipt_proves_nothing_in_another_cluster():
+    with pytest.raises(Unproven, match="does not verify"):
+        verify(replace(CLUSTER, id=bytes(32)), RECEIPT)
+
+
+def test_a_slot_is_accepted_whole_or_not_at_all():
+    batch, transactions = bytes.fromhex(VECTORS["batch"]), []
+    while batch:
+        end = 3 + int.from_bytes(batch[:3], "big")
+        transactions, batch = [*transactions, batch[3:end]], batch[end:]
+    proof = RECEIPT["proof"]["compact"]["log"]
+    assert Checkpoints(CLUSTER).entries(1, transactions, proof)[1].data == b"pay bob 20"
+    for served in ([], transactions[:-1], transactions[::-1]):
+        with pytest.raises(Unproven, match="not the transactions"):
+            Checkpoints(CLUSTER).entries(1, served, proof)
