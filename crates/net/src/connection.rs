@@ -6,13 +6,15 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use crate::bulletin::BULLETIN_FLAG;
 use crate::handshake::Stream;
 use crate::link::Link;
-use crate::{Event, Urgency};
+use crate::{Bulletin, Event, MAX_BULLETIN_BYTES, Urgency};
 
 /// A connection is dead after this many pulses without a byte. A live one has one in every two.
 const SILENT_PULSES: u32 = 5;
@@ -68,12 +70,19 @@ impl Connection<'_> {
         let room = self.paused(self.link.admit(0)).await?;
         self.link.inbox.push(Event::Connected { peer, channel }, room);
         loop {
-            let length = reader.read_u32().await? as usize;
-            if length > self.link.limits.message_bytes {
+            let word = reader.read_u32().await?;
+            let (length, is_bulletin) = ((word & !BULLETIN_FLAG) as usize, word >= BULLETIN_FLAG);
+            let limit =
+                if is_bulletin { MAX_BULLETIN_BYTES } else { self.link.limits.message_bytes };
+            if length > limit {
                 return Err(End::Oversized(length));
             }
             let room = self.paused(self.link.admit(length)).await?;
-            if length > 0 {
+            if is_bulletin {
+                let bytes = read_exactly(&mut reader, length).await?;
+                let bulletin = Bulletin { bytes, received: Instant::now() };
+                *self.link.bulletins.newest.lock() = Some(bulletin);
+            } else if length > 0 {
                 let bytes = read_exactly(&mut reader, length).await?;
                 self.link.meter.messages_received.fetch_add(1, Relaxed);
                 self.link.inbox.push(Event::Message { peer, channel, bytes }, room);
@@ -96,8 +105,13 @@ impl Connection<'_> {
             let mut gathered = Vec::with_capacity(total.min(WRITE_BYTES));
             for message in messages {
                 let length = u32::try_from(message.len()).map_err(io::Error::other)?;
-                gather(&mut writer, &mut gathered, &length.to_be_bytes()).await?;
-                gather(&mut writer, &mut gathered, &message).await?;
+                let bulletin = message.is_empty().then(|| self.link.bulletins.unsent.lock().take());
+                let (word, body) = match bulletin.flatten() {
+                    Some(bulletin) => (BULLETIN_FLAG | bulletin.len() as u32, bulletin),
+                    None => (length, message.clone()),
+                };
+                gather(&mut writer, &mut gathered, &word.to_be_bytes()).await?;
+                gather(&mut writer, &mut gathered, &body).await?;
                 self.link.queue.written(&message);
                 self.link.meter.messages_sent.fetch_add(u64::from(length > 0), Relaxed);
             }

@@ -4,7 +4,8 @@
 //! on one never holds up another. The validator with the lower id dials. Both sides prove their
 //! Ed25519 key in TLS 1.3, and then exchange a hello that names the wire version, the cluster and
 //! the channel. After that a connection carries messages, each behind a four-byte big-endian
-//! length. A length of zero is a heartbeat.
+//! length. A length of zero is a heartbeat, and one with the top bit set is a heartbeat that
+//! carries a [`Bulletin`].
 //!
 //! The mesh promises little, because the protocol needs little:
 //!
@@ -15,6 +16,7 @@
 //! - Whatever a peer does, it costs no more than its [`Limits`], and delays another peer's message
 //!   by at most one of its own per channel.
 
+mod bulletin;
 mod channel;
 mod connection;
 mod dial;
@@ -27,6 +29,7 @@ mod outgoing;
 mod socket;
 mod tls;
 
+pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
 pub use channel::{Channel, Limits, PerChannel};
 pub use inbox::{Event, Inbox};
 pub use mesh::{Inboxes, Mesh, MeshConfig, Outbox, Peer};

@@ -11,6 +11,7 @@ use tidelog_core::ValidatorId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::bulletin::Bulletins;
 use crate::channel::MESSAGE_OVERHEAD;
 use crate::handshake::Mismatch;
 use crate::inbox::Lines;
@@ -28,6 +29,7 @@ pub(crate) struct Link {
     pub queue: SendQueue,
     pub inbox: Arc<Lines>,
     pub meter: Arc<Meter>,
+    pub bulletins: Bulletins,
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
     /// When all that the peer has sent so far would have ended, at its lasting rates.
@@ -45,6 +47,7 @@ impl Link {
             queue: SendQueue::new(limits.queued_bytes),
             inbox,
             meter: Arc::default(),
+            bulletins: Bulletins::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
             paid_until: Mutex::new(Instant::now()),
             reported: Mutex::new(None),

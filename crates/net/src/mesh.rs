@@ -14,7 +14,9 @@ use crate::handshake::Identity;
 use crate::inbox::Lines;
 use crate::link::Link;
 use crate::tls::Tls;
-use crate::{Channel, Inbox, Limits, PerChannel, Traffic, UnusableKey, Urgency};
+use crate::{
+    Bulletin, Channel, Inbox, Limits, MAX_BULLETIN_BYTES, PerChannel, Traffic, UnusableKey, Urgency,
+};
 
 /// A member of the committee, as the mesh knows it.
 #[derive(Clone, Debug)]
@@ -99,6 +101,21 @@ impl Mesh {
     /// Starts sending several messages, so that those to one peer can share a packet.
     pub fn outbox(&self) -> Outbox<'_> {
         Outbox { mesh: self, to_wake: Vec::new() }
+    }
+
+    /// Sends `bulletin` to every connected peer, lazily, and cut to [`MAX_BULLETIN_BYTES`].
+    pub fn post(&self, mut bulletin: Bytes) {
+        bulletin.truncate(MAX_BULLETIN_BYTES);
+        let mut outbox = self.outbox();
+        for link in self.0.links.iter().map(|links| &links[Channel::Control]) {
+            *link.bulletins.unsent.lock() = Some(bulletin.clone());
+            outbox.send(link.peer, Channel::Control, Bytes::new(), Urgency::Lazy);
+        }
+    }
+
+    /// The last bulletin that came from `peer`.
+    pub fn bulletin(&self, peer: ValidatorId) -> Option<Bulletin> {
+        self.link(peer, Channel::Control)?.bulletins.newest.lock().clone()
     }
 
     /// Whether there is a connection to `peer` on `channel`.

@@ -8,6 +8,7 @@ pub mod config;
 pub mod found;
 mod hooks;
 pub mod ordering;
+mod overview;
 mod peers;
 pub mod port;
 pub mod reading;
@@ -16,4 +17,5 @@ mod status;
 
 pub use config::Config;
 pub use hooks::Hooks;
+pub use overview::Overview;
 pub use run::{Error, run, run_until, stop_signal};

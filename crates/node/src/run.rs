@@ -127,6 +127,7 @@ async fn serve(
     let committee = &config.cluster.committee;
     let board = Arc::new(Board::new(config.id(), committee.thresholds(), mesh.clone()));
     tokio::spawn(board.clone().sample());
+    tokio::spawn(board.clone().publish());
     let port = open_port(config, &board, hooks.port, clients).await?;
     let (peers_at, clients_at) = (config.file.listen.peers, port.address());
     tracing::info!(validator = config.id().0, cluster = %committee.id(), %peers_at, %clients_at, "starting");
@@ -187,8 +188,11 @@ async fn open_port(
 ) -> Result<Port, Error> {
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
+    let watched = board.clone();
+    let overview = Box::new(move || watched.overview());
     let status = Arc::new(move || board.status());
-    let bind = clients.spawn(async move { Port::bind(address, &settings, status, tamper).await });
+    let bind = clients
+        .spawn(async move { Port::bind(address, &settings, status, overview, tamper).await });
     Ok(bind.await.map_err(|_| Error::Crashed)??)
 }
 

@@ -12,6 +12,7 @@ use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Standing, Summary};
 use tidelog_store::Store;
 
+use crate::overview::{self, Overview};
 use crate::reading::Reader;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -108,6 +109,18 @@ impl Board {
         }
     }
 
+    /// Tells its peers how it is doing, for ever.
+    pub async fn publish(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(overview::POST_EVERY).await;
+            self.mesh.post(overview::bulletin(self.status()));
+        }
+    }
+
+    pub fn overview(&self) -> Overview {
+        Overview::new(self.me, &self.status(), self.thresholds, &self.mesh)
+    }
+
     pub fn status(&self) -> Status {
         let (notes, traffic) = (self.notes.lock().clone(), self.traffic());
         let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
@@ -121,6 +134,7 @@ impl Board {
             up_bits_per_s: notes.up_bits_per_s,
             down_bits_per_s: notes.down_bits_per_s,
             peers: peers as u32,
+            quorum: self.thresholds.q as u32,
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
@@ -157,6 +171,8 @@ impl Board {
 fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
     status.block = summary.block.0;
     status.ordered = summary.ordered.0;
+    status.lane_height = summary.height.0;
+    status.queued_bytes = summary.queued_bytes as u64;
     status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.standing {
         Standing::Checking => State::Starting,

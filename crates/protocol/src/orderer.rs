@@ -262,6 +262,7 @@ impl Ordering for Orderer {
             ordered: self.ledger.head().block.end_slot(),
             cluster_block: self.ledger.cluster_block(&self.cx),
             generation: self.owner.generation(),
+            height: self.ledger.head().tips[self.cx.me.index()].height,
             queued_bytes: self.owner.queued_bytes(),
             unordered_chunk_bytes: self.lanes.chunk_bytes(&self.cx),
             stalled: self.cx.now.saturating_sub(self.unstalled_at),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, OrderProof, Slot,
+    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, OrderProof, Slot,
     ValidatorId, ValidatorSet,
 };
 
@@ -213,6 +213,8 @@ pub struct Summary {
     pub cluster_block: BlockNumber,
     /// The generation of its own lane.
     pub generation: Generation,
+    /// The height to which its own lane is ordered.
+    pub height: Height,
     /// Submitted bytes that are not yet in a batch.
     pub queued_bytes: usize,
     /// The chunk bytes that it holds for batches that are not yet ordered.

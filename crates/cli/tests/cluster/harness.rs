@@ -99,6 +99,10 @@ impl Cluster {
         self.processes[node].as_ref().unwrap().signal(signal);
     }
 
+    pub fn process_id(&self, node: usize) -> u32 {
+        self.processes[node].as_ref().unwrap().0.id()
+    }
+
     pub fn client_port(&self, node: usize) -> u16 {
         self.base_port + node as u16
     }

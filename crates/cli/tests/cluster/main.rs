@@ -4,4 +4,5 @@ mod commands;
 mod crashes;
 mod founding;
 mod harness;
+mod outsiders;
 mod refusals;

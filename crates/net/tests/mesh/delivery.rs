@@ -89,3 +89,14 @@ async fn an_idle_connection_outlives_the_silence_limit() {
     assert_eq!(listener.mesh.traffic(Channel::Control).connections, 1);
     assert_eq!(listener.mesh.traffic(Channel::Control).messages_received, 0);
 }
+
+#[tokio::test]
+async fn the_newest_bulletin_is_kept_and_none_enters_the_inbox() {
+    let (dialer, mut listener) = pair(GENEROUS, GENEROUS).await;
+    for news in ["starting", "voting"] {
+        dialer.mesh.post(news.into());
+        dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+        assert_eq!(next_message(&mut listener.ordering).await, "vote");
+        assert_eq!(listener.mesh.bulletin(DIALER).unwrap().bytes, news);
+    }
+}

@@ -89,6 +89,8 @@ impl Collector for Snapshot {
             ("lag_seconds", "Age of the oldest batch not retrieved.", seconds(status.lag_ms)),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),
             ("peers", "Peers that it is connected to.", status.peers.into()),
+            ("quorum", "Validators that it takes to order.", status.quorum.into()),
+            ("queued_bytes", "Submitted bytes not yet in a batch.", status.queued_bytes as f64),
             ("chunk_store_bytes", "Size of the chunk store.", status.chunk_store_bytes as f64),
             ("whole_log_bytes", "Size of the whole log.", status.whole_log_bytes as f64),
             ("archive_bytes", "Size of the archive.", status.archive_bytes as f64),

@@ -39,6 +39,7 @@ pub use self::door::PortError;
 use self::door::{Door, Guests};
 use self::metrics::Metrics;
 use self::rejection::Rejection;
+use crate::Overview;
 use crate::reading::Reader;
 
 /// A validator that has had no block for this long, though it needs one, is not ready.
@@ -46,6 +47,8 @@ const STALL: Duration = Duration::from_secs(7);
 
 /// Says how the validator is doing.
 pub type StatusSource = Arc<dyn Fn() -> Status + Send + Sync>;
+/// Says what it has heard of the others.
+pub type OverviewSource = Box<dyn Fn() -> Overview + Send + Sync>;
 
 /// A seam on the gRPC service, for tests that make a validator cheat its clients.
 pub trait Tamper: Send + Sync {
@@ -83,6 +86,7 @@ struct Shared {
     office: RwLock<Option<Arc<Office>>>,
     guests: Guests,
     status: StatusSource,
+    overview: OverviewSource,
     metrics: Arc<Metrics>,
     tamper: Option<Arc<dyn Tamper>>,
 }
@@ -119,6 +123,7 @@ impl Port {
         address: SocketAddr,
         config: &PortConfig,
         status: StatusSource,
+        overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
         let door = Door::open(address, config).await?;
@@ -127,6 +132,7 @@ impl Port {
             guests: Guests::new(config),
             metrics: Arc::new(Metrics::new(status.clone())),
             status,
+            overview,
             tamper,
         });
         let (address, mut tasks) = (door.address(), JoinSet::new());

@@ -1,6 +1,7 @@
 //! The HTTP/JSON routes, and the OpenAPI document that is made from them.
 
 mod log;
+mod page;
 mod transactions;
 
 use std::sync::Arc;
@@ -18,11 +19,12 @@ use utoipa::{IntoResponses, OpenApi};
 use super::Shared;
 use super::door::Pass;
 use super::rejection::{Problem, Rejection};
+use crate::Overview;
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tidelog", description = "The HTTP side of a validator's client port."),
-    paths(transactions::submit, log::read, log::receipt, status, livez, readyz, metrics),
+    paths(transactions::submit, log::read, log::receipt, status, cluster, livez, readyz, metrics),
     components(schemas(Problem)),
     security((), ("token" = [])),
 )]
@@ -45,10 +47,12 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .route("/v1/log", get(log::read))
         .route("/v1/receipts/{slot}/{index}", get(log::receipt))
         .route("/v1/status", get(status))
+        .route("/v1/cluster", get(cluster))
         .route("/livez", get(livez))
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(document))
+        .merge(page::routes())
         .method_not_allowed_fallback(async || Rejection::Method)
         .with_state(shared)
 }
@@ -76,6 +80,16 @@ async fn status(
 ) -> Result<Json<Status>, Rejection> {
     admit(&shared, &request)?;
     Ok(Json((shared.status)()))
+}
+
+/// Every validator's status, as this one last heard it. The page at `/` shows it.
+#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, description = "Their own accounts, by id.", body = Object), Failure))]
+async fn cluster(
+    State(shared): State<Arc<Shared>>,
+    request: Parts,
+) -> Result<Json<Overview>, Rejection> {
+    admit(&shared, &request)?;
+    Ok(Json((shared.overview)()))
 }
 
 /// Whether the process is alive. Needs no credentials.

@@ -1,0 +1,69 @@
+"""The page at `/` in a real browser. It is loaded once, and must keep up by itself."""
+
+import os
+import re
+import signal
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from tidelog import Client
+
+# Only turns a hang into a failure.
+expect.set_options(timeout=120_000)
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=os.environ["CHROMIUM"]).new_page()
+        errors = []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        assert errors == []
+
+
+def send(validator, what):
+    os.kill(int(os.environ["VALIDATOR_PROCESSES"].split()[validator]), what)
+
+
+def test_the_page_asks_for_a_token_when_the_port_wants_one(cluster, page):
+    def door(route):
+        if route.request.headers.get("authorization") == "Bearer sesame":
+            route.continue_()
+        else:
+            route.fulfill(status=401, json={"detail": "who are you?"})
+
+    page.route("**/v1/cluster", door)
+    page.goto(cluster.addresses[0])
+    expect(page.locator("#health")).to_have_text("locked")
+    page.get_by_label("token").fill("sesame")
+    page.get_by_role("button").click()
+    expect(page.locator("tbody tr")).to_have_count(4)
+
+
+def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
+    page.goto(cluster.addresses[0])
+    health, states = page.locator("#health"), page.locator("tbody .pill")
+    expect(states).to_have_text(["voting"] * 4)
+    expect(health).to_have_text("healthy")
+
+    client = Client(cluster, node=2)
+    for number in range(10):
+        client.submit(b"payment %d" % number)
+    expect(page.locator("#validator-2 .height")).to_have_text(re.compile(r"^1\d$"))
+    expect(page.locator("#validator-2 .disk")).to_have_text(re.compile(r"[1-9].* [kM]B"))
+
+    send(3, signal.SIGSTOP)
+    expect(states.nth(3)).to_have_text(re.compile("silent|unreachable"))
+    expect(health).to_have_text("degraded")
+    send(3, signal.SIGCONT)
+    expect(health).to_have_text("healthy")
+
+    send(2, signal.SIGKILL)
+    send(3, signal.SIGKILL)
+    expect(states.nth(2)).to_have_text("unreachable")
+    expect(health).to_have_text("no quorum")
+
+    send(0, signal.SIGKILL)
+    expect(health).to_have_text("no answer")

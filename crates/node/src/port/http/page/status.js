@@ -1,0 +1,154 @@
+// Asks this validator for /v1/cluster once a second. What peers say is only ever shown as text.
+
+const POLL_MS = 1000;
+const PATIENCE_MS = 5000;
+// A live peer's bulletins are never this far apart.
+const SILENT_MS = 7000;
+// With this much lag, a validator refuses current reads. /readyz fails after this long a stall.
+const LAGGING_MS = 8000;
+const STALLED_MS = 7000;
+const HISTORY = 120;
+const RATE_OVER = 6;
+
+const $ = (selector, within = document) => within.querySelector(selector);
+const whole = (value) => Math.round(value).toLocaleString("en");
+const figure = (value) => (value >= 100 ? whole(value) : value.toFixed(value >= 10 ? 1 : 2));
+const mbps = (bits) => figure(bits / 1e6);
+const seconds = (ms) => `${ms >= 1e4 ? whole(ms / 1e3) : (ms / 1e3).toFixed(1)} s`;
+
+function bytes(value) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, value)) / 3));
+  return power ? `${figure(value / 1e3 ** power)} ${" kMGT"[power]}B` : `${value} B`;
+}
+
+/** One word for how a validator is doing, and its colour. */
+function condition({ connected, age_ms, status }, accused) {
+  if (accused) return ["proven liar", "bad"];
+  if (!connected) return ["unreachable", "bad"];
+  if (!status) return ["connecting", "wary"];
+  if (age_ms >= SILENT_MS) return ["silent", "bad"];
+  if (status.state !== "voting") return [status.state, status.state === "halted" ? "bad" : "wary"];
+  if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
+  return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : ["voting", "good"];
+}
+
+const isHeard = (member) => member.connected && member.status && member.age_ms < SILENT_MS;
+
+function label(element, [text, tone]) {
+  element.textContent = text;
+  element.dataset.tone = tone;
+}
+
+class Row {
+  constructor(id) {
+    this.history = [];
+    this.element = $("#row").content.firstElementChild.cloneNode(true);
+    this.element.id = `validator-${id}`;
+    this.square = Object.assign(document.createElement("a"), { href: `#${this.element.id}` });
+    $("th", this.element).textContent = this.square.textContent = id;
+    $("tbody").append(this.element);
+    $("#map").append(this.square);
+  }
+
+  /** How fast a counter has risen of late. Counters start again with their process or lane. */
+  rate(counter) {
+    const recent = this.history.slice(-RATE_OVER).filter((sample) => sample);
+    const [first, last] = [recent[0], recent.at(-1)];
+    if (!last || last.at - first.at < POLL_MS / 2) return 0;
+    return (1e3 * Math.max(0, last[counter] - first[counter])) / (last.at - first.at);
+  }
+
+  show(member, ordered, accused) {
+    const { status, age_ms } = member;
+    const sample = isHeard(member) && { ...status, at: performance.now() - age_ms };
+    this.history = [...this.history, sample].slice(-HISTORY);
+    const [word, tone] = condition(member, accused);
+    label($(".pill", this.element), [word, tone]);
+    Object.assign(this.square, { title: word }).dataset.tone = tone;
+    this.element.classList.toggle("stale", !sample);
+    if (!status) return;
+    // A live validator is compared with the end that it knew itself, since its word is a moment old.
+    const end = sample ? status.ordered : Math.max(ordered, status.ordered);
+    const cells = {
+      height: whole(status.lane_height),
+      batches: this.rate("lane_height").toFixed(1),
+      waiting: bytes(status.queued_bytes),
+      sent: mbps(status.up_bits_per_s),
+      received: mbps(status.down_bits_per_s),
+      behind: whole(Math.max(0, end - status.retrieved)),
+      lag: seconds(status.lag_ms),
+      disk: bytes(status.chunk_store_bytes + status.whole_log_bytes + status.archive_bytes),
+    };
+    for (const [name, text] of Object.entries(cells)) $(`.${name}`, this.element).textContent = text;
+    this.drawLink();
+  }
+
+  drawLink() {
+    const rates = (name) => this.history.map((sample) => sample[name] ?? 0);
+    const [up, down] = [rates("up_bits_per_s"), rates("down_bits_per_s")];
+    const top = Math.max(1e5, ...up, ...down);
+    const point = (rate, i) => `${HISTORY - up.length + i},${21 - (20 * rate) / top}`;
+    $(".up", this.element).setAttribute("points", up.map(point).join(" "));
+    $(".down", this.element).setAttribute("points", down.map(point).join(" "));
+  }
+}
+
+const rows = [];
+
+function show({ validator, quorum, members }) {
+  const here = members[validator].status;
+  members.forEach((member, id) => {
+    (rows[id] ??= new Row(id)).show(member, here.ordered, here.accused.includes(id));
+  });
+  const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
+  const own = rows[validator];
+  const texts = {
+    viewpoint: `as validator ${validator} sees it`,
+    voting: `${voting.length} of ${members.length}`,
+    quorum: `validators vote, and ${quorum} must`,
+    ordered: whole(here.ordered),
+    pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks a second`,
+    reading: `${mbps(8 * own.rate("bytes_read"))} Mbps`,
+    lag: seconds(here.lag_ms),
+  };
+  for (const [id, text] of Object.entries(texts)) $(`#${id}`).textContent = text;
+  const troubled = $("tbody .pill:not([data-tone=good])");
+  if (voting.length < quorum) label($("#health"), ["no quorum", "bad"]);
+  else if (here.stalled_ms >= STALLED_MS) label($("#health"), ["stalled", "bad"]);
+  else label($("#health"), troubled ? ["degraded", "wary"] : ["healthy", "good"]);
+  notice(here.detail && `Validator ${validator}: ${here.detail}.`);
+  $("main").hidden = false;
+}
+
+function notice(text) {
+  Object.assign($("#notice"), { textContent: text, hidden: !text });
+}
+
+async function poll() {
+  const token = sessionStorage.getItem("token");
+  let shown = false;
+  try {
+    const answer = await fetch("v1/cluster", {
+      headers: token ? { Authorization: `Bearer ${token}` } : {},
+      signal: AbortSignal.timeout(PATIENCE_MS),
+    });
+    const body = await answer.json();
+    $("#login").hidden = answer.status !== 401;
+    if (answer.ok) show(body);
+    else label($("#health"), [answer.status === 401 ? "locked" : "refused", "wary"]);
+    if (!answer.ok) notice(token || answer.status !== 401 ? body.detail : "");
+    shown = answer.ok;
+  } catch {
+    label($("#health"), ["no answer", "bad"]);
+    notice("This validator does not answer. What is shown is the last that it said.");
+  }
+  $("main").classList.toggle("stale", !shown);
+  setTimeout(poll, POLL_MS);
+}
+
+$("#login").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", event.target.token.value.trim());
+  event.target.reset();
+});
+poll();

@@ -1,0 +1,93 @@
+# Prometheus alert rules for validators that are scraped as the job "tidelog".
+# "page" means that the log, or this validator's part in it, has stopped. A "ticket" can wait a day.
+groups:
+  - name: tidelog
+    rules:
+      - alert: TidelogDown
+        expr: up{job="tidelog"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Until it is back it counts as one of the f. Start it again on the same disk.
+
+      - alert: TidelogHalted
+        expr: tidelog_state{state="halted"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write, and has stopped voting"
+          description: "`tidelog status` says why. It resumes by itself once its disk has room."
+
+      - alert: TidelogStalled
+        expr: tidelog_stalled_seconds > 15
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has seen no block for {{ $value | humanizeDuration }}"
+          description: If other members see the same, more than f validators are away. If not, this one is cut off.
+
+      - alert: TidelogQuorumAtRisk
+        expr: tidelog_peers + 1 <= tidelog_quorum
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no peer to spare"
+          description: One more loss stops the log here. The status page shows who is unreachable.
+
+      - alert: TidelogNotVoting
+        expr: tidelog_state{state=~"starting|recovering"} == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is still {{ $labels.state }}"
+          description: It needs answers from a quorum of its peers before it may vote again.
+
+      - alert: TidelogFallingBehind
+        expr: tidelog_lag_seconds > 300 and deriv(tidelog_lag_seconds[15m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind, and losing ground"
+          description: Its link is slower than the log. It still votes and saves, but refuses current reads.
+
+      - alert: TidelogSavingSlowly
+        expr: histogram_quantile(0.99, rate(tidelog_save_seconds_bucket[5m])) > 5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} for its slowest saves"
+          description: Compare its uplink with what it is offered, and look at its disk's fsync time.
+
+      - alert: TidelogRefusingLoad
+        expr: >
+          sum without (outcome) (rate(tidelog_transactions_total{outcome="refused"}[5m]))
+          / sum without (outcome) (rate(tidelog_transactions_total[5m])) > 0.05
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of submissions"
+          description: It is offered more than its link or its lane's quota allows. Spread the clients.
+
+      - alert: TidelogChunksNotRestored
+        expr: tidelog_unrestored_slots > 0 and deriv(tidelog_unrestored_slots[15m]) >= 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is not restoring the chunks that it lost"
+          description: For those batches it counts as one of the f. Check its downlink and its archive.
+
+      - alert: TidelogLiarProven
+        expr: tidelog_accused_validators > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} holds signed proof that a validator lied"
+          description: "`tidelog status` names it. The log is safe while the liars number at most f."
+
+      - alert: TidelogAlarm
+        expr: tidelog_alarm == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has something to tell"
+          description: Such as an archive that is down, or a damaged file. `tidelog status` has its words.
