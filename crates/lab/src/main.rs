@@ -33,6 +33,8 @@ enum Command {
     Misbehave {
         #[arg(long)]
         config: PathBuf,
+        #[arg(long)]
+        seed: u64,
     },
     /// Becomes a program that dies with the lab.
     #[command(hide = true)]
@@ -70,7 +72,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Report { dirs, out } => {
             return report::publish(&dirs, out.as_ref().unwrap_or(&dirs[0]));
         }
-        Command::Misbehave { config } => validators::misbehave(&config)?,
+        Command::Misbehave { config, seed } => validators::misbehave(&config, seed)?,
         Command::Tether { parent, namespace, command } => {
             children::tether(parent, namespace.as_deref(), &command)?;
         }

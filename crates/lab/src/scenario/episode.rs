@@ -117,7 +117,7 @@ impl Fault {
 }
 
 /// The lies of one event.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Lies {
     /// Which lies are told.
     pub how: Vec<How>,

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
+use rand::RngExt;
 use tokio::time::{Instant, timeout_at};
 
 use super::misbehaving::Orders;
@@ -148,8 +149,9 @@ impl<'a> Life<'a> {
 
     fn start(&mut self) -> anyhow::Result<()> {
         let needs_hooks = |it: &&Episode| matches!(it.fault, Fault::Lie(_) | Fault::FillDisk);
-        let can_misbehave = self.episodes.iter().any(needs_hooks);
-        let process = Process::spawn(self.validator, self.programs, can_misbehave)?;
+        let mut rng = self.scenario.rng(&format!("lies {}", self.validator.node));
+        let mischief_seed = self.episodes.iter().any(needs_hooks).then(|| rng.random());
+        let process = Process::spawn(self.validator, self.programs, mischief_seed)?;
         self.validator.pid.store(process.id().unwrap_or(0), Ordering::Relaxed);
         self.process = Some(process);
         Ok(())

@@ -1,33 +1,83 @@
 //! A validator that can be told to lie, or to find its disk full.
 //!
-//! It reads its [`Orders`] from standard input, and writes how many lies it has told to standard
-//! output, each as a line of JSON.
+//! It reads its [`Orders`] from standard input, and writes how many more lies it has told to
+//! standard output, each as a line of JSON. The lies themselves are the simulator's.
 
+use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
+use std::thread;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidelog_core::ValidatorId;
+use tidelog_node::Config;
+use tidelog_sim::lies::{Lie, Mischief};
 
-use crate::scenario::{Fault, Lies};
+use crate::scenario::{Fault, How, Lies};
+
+/// Lies that were told since the last count are lost if the process is killed.
+const COUNT_EVERY: Duration = Duration::from_millis(100);
 
 /// All that the validator is to do wrong from now on.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
-    lies: Vec<Lies>,
+    lies: Vec<Lie>,
     is_disk_full: bool,
 }
 
 impl Orders {
     /// The orders that `faults` add up to.
     pub fn of(faults: &[&Fault]) -> Self {
-        let lies = faults.iter().filter_map(|fault| match fault {
-            Fault::Lie(lies) => Some(lies.clone()),
+        let events = faults.iter().filter_map(|fault| match fault {
+            Fault::Lie(lies) => Some(lies),
             _ => None,
         });
+        let lies = events.flat_map(|lies| lies.how.iter().map(|how| lie(*how, lies)));
         Self { lies: lies.collect(), is_disk_full: faults.contains(&&Fault::FillDisk) }
     }
 }
 
-/// The life of such a validator's process.
-pub fn misbehave(config: &Path) -> anyhow::Result<()> {
-    anyhow::bail!("{} names a validator that must misbehave, and none can yet", config.display())
+fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -> Lie {
+    match how {
+        How::BadEncoding => Lie::BadEncoding { batches_per_s, batch_bytes },
+        How::Equivocate => Lie::Equivocate,
+        How::Withhold => Lie::Withhold,
+        How::BadChunks => Lie::BadChunks,
+        How::Censor => Lie::Censor { victims: victims.iter().copied().map(ValidatorId).collect() },
+        How::Stall => Lie::Stall,
+        How::Flood => Lie::Flood,
+        How::CheatClients => Lie::CheatClients,
+    }
+}
+
+/// The life of such a validator's process. `seed` fixes the random choices of its lies.
+pub fn misbehave(config: &Path, seed: u64) -> anyhow::Result<()> {
+    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).with_target(false).init();
+    let mischief = Mischief::new(seed);
+    let (obeying, counting) = (mischief.clone(), mischief.clone());
+    thread::spawn(move || obey(&obeying));
+    thread::spawn(move || count(&counting));
+    Ok(tidelog_node::run(Config::load(config)?, mischief.hooks())?)
+}
+
+fn obey(mischief: &Mischief) {
+    for orders in serde_json::Deserializer::from_reader(io::stdin()).into_iter() {
+        let Orders { lies, is_disk_full } = orders.expect("the lab writes whole orders");
+        mischief.set_lies(lies);
+        mischief.set_disk_full(is_disk_full);
+    }
+}
+
+fn count(mischief: &Mischief) {
+    let mut before = BTreeMap::new();
+    loop {
+        thread::sleep(COUNT_EVERY);
+        let told = mischief.told();
+        if told != before {
+            let more = told.iter().map(|(lie, count)| (lie, count - before.get(lie).unwrap_or(&0)));
+            println!("{}", serde_json::json!(more.collect::<BTreeMap<_, _>>()));
+            before = told;
+        }
+    }
 }

@@ -39,16 +39,18 @@ impl Validator {
 }
 
 impl Process {
+    /// With a seed for its lies, the validator is one that can misbehave.
     pub fn spawn(
         validator: &Validator,
         programs: &Programs,
-        can_misbehave: bool,
+        mischief_seed: Option<u64>,
     ) -> anyhow::Result<Self> {
         let (log, namespace) = (validator.open_log()?, validator.namespace.as_deref());
         let mut command;
-        if can_misbehave {
+        if let Some(seed) = mischief_seed {
             command = programs.tethered(&programs.lab, namespace);
-            command.arg("misbehave").stdin(Stdio::piped()).stdout(Stdio::piped());
+            command.arg("misbehave").arg(format!("--seed={seed}"));
+            command.stdin(Stdio::piped()).stdout(Stdio::piped());
         } else {
             command = programs.tethered(&programs.tidelog()?, namespace);
             command.arg("node").stdin(Stdio::null()).stdout(log.try_clone()?);

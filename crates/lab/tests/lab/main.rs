@@ -5,6 +5,7 @@ mod made_up;
 mod metrics;
 mod promises;
 mod report;
+mod runs;
 mod scenarios;
 mod traffic;
 mod wire;

@@ -1,0 +1,164 @@
+//! Whole runs of the real program, on real validators.
+//!
+//! They need `tidelog` beside `tidelog-lab`, as `cargo test --workspace` builds it.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use crate::scenarios::public;
+
+/// A folder for one test's scenario, disks and results.
+struct Bench(TempDir);
+
+impl Bench {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn scenario(&self, text: &str) -> PathBuf {
+        fs::write(self.path("scenario.toml"), text).unwrap();
+        self.path("scenario.toml")
+    }
+
+    fn run(&self, file: &Path, out: &str) -> Command {
+        let mut command = lab();
+        command.arg("run").arg(file).arg("--out").arg(self.path(out));
+        command.arg("--data").arg(self.path("data"));
+        command
+    }
+
+    fn report(&self, out: &str) -> serde_json::Value {
+        serde_json::from_slice(&fs::read(self.path(out).join("report.json")).unwrap()).unwrap()
+    }
+
+    fn log(&self, node: u16) -> String {
+        fs::read_to_string(self.path(&format!("out/logs/node-{node}.log"))).unwrap_or_default()
+    }
+
+    /// The processes whose command names this folder, and the disks in it.
+    fn leftovers(&self) -> (usize, usize) {
+        let folder = self.0.path().to_str().unwrap();
+        let commands = procfs::process::all_processes().unwrap().flat_map(|it| it?.cmdline());
+        let processes = commands.filter(|words| words.iter().any(|word| word.contains(folder)));
+        (processes.count(), fs::read_dir(self.path("data")).unwrap().count())
+    }
+}
+
+fn lab() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidelog-lab"));
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+#[track_caller]
+fn assert_passes(lab: Child) {
+    let output = lab.wait_with_output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{stderr}\n{stdout}");
+}
+
+#[track_caller]
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        sleep(Duration::from_millis(50));
+    }
+}
+
+/// A port that is free, with the next one, and below those that the system hands out.
+fn free_ports(from: u16) -> u16 {
+    let is_free = |port| TcpListener::bind(("0.0.0.0", port)).is_ok();
+    let from = from + (std::process::id() % 400) as u16 * 2;
+    (from..).step_by(2).find(|port| is_free(*port) && is_free(port + 1)).unwrap()
+}
+
+#[test]
+fn smoke_4_passes_and_leaves_nothing_behind() {
+    let bench = Bench::new();
+    assert_passes(bench.run(&public("faults/smoke-4.toml"), "out").spawn().unwrap());
+    assert_eq!(bench.report("out")["passed"], true);
+    assert_eq!(bench.leftovers(), (0, 0));
+}
+
+#[test]
+fn every_promise_outlasts_every_event() {
+    let bench = Bench::new();
+    let file = bench.scenario(
+        "nodes = 7
+        seconds = 20
+        network = { regions = ['a', 'b'], rtt_ms = [[2, 20], [20, 2]], jitter_ms = 2 }
+        load = [
+            { name = 'near', tx_per_s = 300, tx_bytes = [1, 2000] },
+            { name = 'far', tx_per_s = 50, failover = false, remote = true },
+        ]
+        reader = [{ mode = 'follow' }, { mode = 'current', reads_per_s = 1 }]
+        event = [
+            { at = 0, nodes = '0', do = 'lie', how = 'bad-encoding', batches_per_s = 5 },
+            { at = 1, for = 2, nodes = '1', do = 'throttle', mbps = 1 },
+            { at = 1, for = 2, nodes = '1', do = 'delay', ms = 50 },
+            { at = 3, for = 1, nodes = '2', do = 'cut', one_way = true },
+            { at = 4, for = 1, nodes = '0,3', do = 'pause' },
+            { at = 5, for = 2, nodes = '4', do = 'fill-disk' },
+            { at = 8, for = 1, nodes = '5', do = 'roll-back', to = 2 },
+            { at = 12, for = 1, nodes = '6', do = 'wipe' },
+            { at = 16, for = 1, nodes = '1', do = 'corrupt', files = 3 },
+            { at = 19, nodes = 'all', do = 'kill' },
+        ]",
+    );
+    assert_passes(bench.run(&file, "out").spawn().unwrap());
+}
+
+#[test]
+fn three_machines_make_one_run_and_clients_fail_over_between_them() {
+    let bench = Bench::new();
+    let file = bench.scenario(
+        "nodes = 4
+        seconds = 10
+        network = { regions = ['a', 'b'], rtt_ms = [[2, 40], [40, 2]] }
+        link = [{ mbps = 100 }]
+        load = [{ name = 'payments', nodes = '1', tx_per_s = 500 }]
+        reader = [{ mode = 'follow' }]
+        event = [{ at = 1, nodes = '1', do = 'kill' }]
+        expect = [{ metric = 'saved_tx_per_s', from = 2, min = 100 }]",
+    );
+    let hosts = [10_000, 11_000, 12_000].map(|from| format!("localhost:{}", free_ports(from)));
+    let outs = ["0", "1", "2"];
+    let machines = outs.map(|index| {
+        let mut command = bench.run(&file, index);
+        command.args(["--hosts", &hosts.join(","), "--index", index]).spawn().unwrap()
+    });
+    machines.into_iter().for_each(assert_passes);
+    assert_passes(lab().arg("report").args(outs.map(|out| bench.path(out))).spawn().unwrap());
+    assert_eq!(bench.report("0")["passed"], true);
+}
+
+#[test]
+fn nothing_outlives_the_lab_however_it_ends() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let bench = Bench::new();
+        let file = bench.scenario(
+            "nodes = 4
+            seconds = 600
+            link = [{ mbps = 100 }]
+            event = [{ at = 0, nodes = '2', do = 'pause' }]",
+        );
+        let mut lab = bench.run(&file, "out").spawn().unwrap();
+        eventually("node 2 was paused", || bench.log(2).contains("pause"));
+        assert!(bench.leftovers() >= (7, 1), "the lab, a sweeper, a shaper and four validators");
+        kill_process(Pid::from_child(&lab), signal).unwrap();
+        assert!(!lab.wait().unwrap().success());
+        eventually("all was gone", || bench.leftovers() == (0, 0));
+    }
+}
