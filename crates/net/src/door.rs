@@ -14,15 +14,19 @@ use tidelog_core::ValidatorId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use crate::connection::carry;
 use crate::handshake::{Failure, HANDSHAKE_TIME, Identity, Stream};
 use crate::link::Link;
 use crate::{Channel, PerChannel};
 
-/// Callers that have not yet proven a key.
-const LOBBY_SIZE: usize = 256;
+/// The lobby's places beyond the two that each expected validator may need at once.
+const SPARE_PLACES: usize = 256;
+/// This many callers are let in at each beat. A handshake costs far more than a knock, and the
+/// thread that does it also carries the votes.
+const CALLERS_PER_BEAT: u64 = 8;
+const BEAT: Duration = Duration::from_millis(4);
 /// The least time between two connections on one link. Each makes the protocol resend, so a liar
 /// must not be able to ask for that at will.
 const RECONNECT_GAP: Duration = Duration::from_millis(200);
@@ -55,8 +59,13 @@ impl Door {
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         let mut handshakes = JoinSet::new();
-        let mut lobby = Lobby::default();
-        loop {
+        let mut lobby = Lobby { size: SPARE_PLACES + 2 * self.callers.len(), ..Lobby::default() };
+        let mut beats = interval(BEAT);
+        beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        for caller in 0_u64.. {
+            if caller % CALLERS_PER_BEAT == 0 {
+                beats.tick().await;
+            }
             match listener.accept().await {
                 Ok((tcp, from)) => {
                     while handshakes.try_join_next().is_some() {}
@@ -108,6 +117,7 @@ async fn host(link: Arc<Link>, mut arrivals: mpsc::Receiver<Box<Stream>>) {
 /// The handshakes in progress by where they come from, oldest first.
 #[derive(Default)]
 struct Lobby {
+    size: usize,
     callers: BTreeMap<IpAddr, VecDeque<AbortHandle>>,
     /// Includes handshakes that have ended since the last sweep.
     count: usize,
@@ -115,7 +125,7 @@ struct Lobby {
 
 impl Lobby {
     fn enter(&mut self, from: IpAddr, handshake: AbortHandle) {
-        if self.count >= LOBBY_SIZE {
+        if self.count >= self.size {
             self.make_room();
         }
         self.callers.entry(origin(from)).or_default().push_back(handshake);
@@ -129,7 +139,7 @@ impl Lobby {
         });
         self.count = self.callers.values().map(VecDeque::len).sum();
         let most_crowded = self.callers.values_mut().max_by_key(|handshakes| handshakes.len());
-        if self.count >= LOBBY_SIZE
+        if self.count >= self.size
             && let Some(oldest) = most_crowded.and_then(VecDeque::pop_front)
         {
             oldest.abort();

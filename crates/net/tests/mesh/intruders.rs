@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 
 use tidelog_core::ValidatorId;
 use tidelog_net::{Channel, MeshConfig};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
 use crate::pair::*;
@@ -55,8 +55,9 @@ async fn strangers_who_hold_connections_open_displace_only_each_other() {
         crowd.push(TcpStream::connect(address).await.unwrap());
         tokio::task::yield_now().await;
     }
-    crowd[299].write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
     assert_eq!(first.read(&mut [0]).await.unwrap(), 0, "the oldest stranger is thrown out");
+    let newest = crowd[299].try_read(&mut [0]).map_err(|error| error.kind());
+    assert_eq!(newest, Err(std::io::ErrorKind::WouldBlock), "and not for being slow");
 
     let _dialer = End::dialing(config(DIALER, address, GENEROUS)).await;
     listener.connected().await;
