@@ -1,7 +1,7 @@
 //! This validator's end of the mesh, and what it lets each peer cost.
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::{Verifier, chunk_size};
+use tidelog_core::Verifier;
 use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -10,7 +10,7 @@ use crate::{Config, Error};
 /// Enough for every peer to dial at once after a restart.
 const BACKLOG: u32 = 4096;
 /// What an offer holds besides its chunk: a header, a Merkle path and a certificate.
-const OFFER_OVERHEAD: usize = 4096;
+const OFFER_OVERHEAD: u64 = 4096;
 
 /// Opens the peer port and starts dialing, on the current runtime.
 pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
@@ -49,24 +49,25 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
     let batches_per_s = u64::from(quota.batches_per_s);
     match channel {
         Channel::Control => {
-            let message_bytes = tidelog_protocol::Channel::Control.largest_message();
+            let message_bytes =
+                tidelog_protocol::Channel::Control.largest_message(thresholds, quota);
             Limits {
                 message_bytes,
-                queued_bytes: message_bytes + (1 << 20),
+                queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
-                bytes_per_second: 8_000_000,
+                bytes_per_second: 2_000_000 + 1000 * batches_per_s,
                 messages_per_second: 4000 + 4 * batches_per_s,
             }
         }
         Channel::Chunks => {
             let message_bytes =
-                chunk_size(thresholds, quota.largest_batch() as u32) + OFFER_OVERHEAD;
+                tidelog_protocol::Channel::Chunks.largest_message(thresholds, quota);
             let chunk_bytes_per_s = quota.bytes_per_s / thresholds.k as u64;
             Limits {
                 message_bytes,
                 queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
-                bytes_per_second: 2 * chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD as u64,
+                bytes_per_second: 2 * chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD,
                 messages_per_second: 50 + 2 * batches_per_s,
             }
         }

@@ -1,7 +1,7 @@
 //! What validators say to each other about the order.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Aggregate, Thresholds};
+use tidelog_core::{Aggregate, Quota, Thresholds, chunk_size};
 
 use crate::agreement::AgreementMessage;
 use crate::lane::LaneMessage;
@@ -32,11 +32,17 @@ pub enum Channel {
 }
 
 impl Channel {
-    /// No honest validator sends a larger message on it.
-    pub const fn largest_message(self) -> usize {
+    /// No honest validator sends a larger message on it. Each liar can make a validator hold one
+    /// this large, so it is no larger than the cluster needs.
+    pub fn largest_message(self, thresholds: Thresholds, quota: Quota) -> usize {
+        const HEADER_BYTES: usize = 160;
+        const PROOF_BYTES: usize = 4096;
         match self {
-            Self::Control => 8_000_000,
-            Self::Chunks => tidelog_core::MAX_BATCH_BYTES / 2 + 4096,
+            // A block with all that every lane may have unordered, twice over, and its tips.
+            Self::Control => {
+                16 * PROOF_BYTES + thresholds.n * (2 * quota.unordered_batches() + 4) * HEADER_BYTES
+            }
+            Self::Chunks => PROOF_BYTES + chunk_size(thresholds, quota.largest_batch() as u32),
         }
     }
 }

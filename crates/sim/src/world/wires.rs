@@ -14,7 +14,9 @@ impl World {
         tracing::trace!("to {:?}: {message:?}", to.iter().map(|id| id.0).collect::<Vec<_>>());
         if self.shape.signatures == Signatures::Real {
             let bytes = codec::encode(&message);
-            assert!(bytes.len() <= message.channel().largest_message(), "a message is too large");
+            let thresholds = self.keys.verifier.thresholds();
+            let largest = message.channel().largest_message(thresholds, self.shape.rules.quota);
+            assert!(bytes.len() <= largest, "a message is too large");
             message = codec::decode(&bytes).expect("a message survives the wire");
         }
         if let Some(ambush) = &mut self.ambush {
