@@ -22,8 +22,6 @@ use super::rejection::Rejection;
 use super::shelf::{Shelf, Shelved, off_runtime};
 use crate::reading::Reader;
 
-/// Off until the log has been measured with compact receipts alone.
-const BATCH_RECEIPTS: bool = false;
 /// What a compact receipt is expected to take longer, on top of the time by which reading lags.
 const CHECKPOINT_DELAY: Duration = Duration::from_millis(700);
 /// About the size of a compact receipt, so sending this much instead costs nothing.
@@ -69,7 +67,7 @@ impl Clerk {
         let own: usize = settled.places.iter().map(|place| place.bytes).sum();
         let others = (settled.order.header.length as usize).saturating_sub(own);
         let cost = if wish.remote { others.saturating_sub(own + FREE_BYTES) as u32 } else { 0 };
-        let wants_batch = BATCH_RECEIPTS && self.wants_batch(wish, others);
+        let wants_batch = self.wants_batch(wish, others);
         if wants_batch && self.ration.try_acquire_many(cost).map(|turn| turn.forget()).is_ok() {
             return Ok(ready(Ok(Due::Batch(settled))).boxed());
         }

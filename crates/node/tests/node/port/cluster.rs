@@ -18,6 +18,9 @@ use tidelog_node::port::{PortConfig, Tamper};
 use tidelog_node::{Config, Hooks};
 use tokio::sync::oneshot;
 
+/// Every cluster's keys are dealt from this.
+pub const SEED: [u8; 32] = [1; 32];
+
 pub struct Cluster {
     pub committee: Arc<Committee>,
     pub addresses: Vec<String>,
@@ -44,7 +47,7 @@ impl Cluster {
             peer: peers.to_string(),
             client: format!("http://{clients}"),
         });
-        let dealt = Dealt::new(addresses.collect(), Rules::for_size(4), [1; 32]).unwrap();
+        let dealt = Dealt::new(addresses.collect(), Rules::for_size(4), SEED).unwrap();
         dealt.write_cluster_file(&folder.path().join("cluster.toml")).unwrap();
         let create = |id| {
             let port = if id == 0 { port.clone() } else { PortConfig::default() };

@@ -1,5 +1,6 @@
 //! The client port and the client library together, on four validators inside this process.
 
+mod batch_receipts;
 mod cheats;
 mod cluster;
 mod door;
