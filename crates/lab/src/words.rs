@@ -13,7 +13,7 @@ pub fn count(value: u64) -> String {
 /// A measurement, whole from 100 on and to three digits below: `14,980`, `4.25`, `0.0001`.
 pub fn figure(value: f64) -> String {
     if value.is_infinite() {
-        "never".into()
+        "∞".into()
     } else if value >= 100.0 || value <= 0.0 {
         count(value.round() as u64)
     } else {

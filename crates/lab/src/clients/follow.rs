@@ -2,7 +2,11 @@
 //!
 //! Like the audit, it reads raw. A verifying reader would throw away a wrong answer and ask again,
 //! and a wrong answer from an honest node is just what the lab is looking for.
+//!
+//! One follower on each machine is its *witness*: it also sums what stands at the positions of that
+//! machine's receipts. A slot can be read before its receipts are in, so it holds slots for a while.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_client::{Client, Read, SlotContent};
@@ -18,16 +22,21 @@ use crate::scenario::Node;
 /// How long a follower of an honest node may go on once the nodes have caught up.
 const GRACE: Duration = Duration::from_secs(30);
 
+/// How much a witness holds back. A receipt that comes later still is left to the audit.
+const HELD_BYTES: usize = 256 << 20;
+
 /// Follows `node` until `end` says where the log ends, and the follower has got there.
 pub async fn follow(
     scene: &Scene,
     node: Node,
     client: Client,
+    witness: bool,
     mut end: watch::Receiver<Option<Slot>>,
 ) -> Reading {
     let mut follower = Follower {
         scene,
         reading: Reading { node, ..Reading::default() },
+        held: witness.then(Held::default),
         met: Vec::new(),
         met_again: Vec::new(),
     };
@@ -43,15 +52,23 @@ pub async fn follow(
         () = follower.read(client, next) => {}
         () = finished => {}
     }
+    follower.release_down_to(0);
     follower.reading
 }
 
 struct Follower<'a> {
     scene: &'a Scene,
     reading: Reading,
+    held: Option<Held>,
     /// For each client, a bit for each of its transactions.
     met: Vec<Vec<u64>>,
     met_again: Vec<Vec<u64>>,
+}
+
+#[derive(Default)]
+struct Held {
+    slots: VecDeque<SlotContent>,
+    bytes: usize,
 }
 
 impl Follower<'_> {
@@ -69,7 +86,22 @@ impl Follower<'_> {
                     return;
                 }
                 self.take(&content);
+                if let Some(held) = &mut self.held {
+                    held.bytes += weight(&content);
+                    held.slots.push_back(content);
+                }
+                self.release_down_to(HELD_BYTES);
             }
+        }
+    }
+
+    fn release_down_to(&mut self, bytes: usize) {
+        let Some(held) = &mut self.held else { return };
+        while let Some(content) = held.slots.pop_front_if(|_| held.bytes > bytes) {
+            held.bytes -= weight(&content);
+            let stretch = self.reading.stretches.entry(content.slot.0 / STRETCH_SLOTS).or_default();
+            *stretch.at_receipts.get_or_insert_default() +=
+                self.scene.tally.lock().at_receipts(content.slot, &content.transactions);
         }
     }
 
@@ -90,6 +122,11 @@ impl Follower<'_> {
             }
         }
     }
+}
+
+fn weight(content: &SlotContent) -> usize {
+    let transactions = content.transactions.iter().map(|bytes| size_of_val(bytes) + bytes.len());
+    size_of_val(content) + transactions.sum::<usize>()
 }
 
 /// Sets one of `bits`, and says whether it was clear.

@@ -77,9 +77,12 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
         let (scene, client) = reader(node)?;
         background.spawn(async move { probe::statuses(&scene, node, client).await });
     }
-    for node in followed(scenario).into_iter().filter(|node| local.contains(node)) {
+    let followed = followed(scenario);
+    let witness = scene.honest_here().find(|node| followed.contains(node));
+    for node in followed.into_iter().filter(|node| local.contains(node)) {
         let ((scene, client), end) = (reader(node)?, log_end.clone());
-        readings.spawn(async move { follow::follow(&scene, node, client, end).await });
+        let witness = witness == Some(node);
+        readings.spawn(async move { follow::follow(&scene, node, client, witness, end).await });
     }
     for (index, entry) in scenario.readers.iter().enumerate() {
         let ReadMode::Current { reads_per_s } = entry.mode else { continue };

@@ -8,15 +8,13 @@ use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::timeout;
 
 use super::Scene;
+use super::tally::second;
 use super::traffic::poisson;
 use crate::record::{CurrentRead, Status, grown};
 use crate::scenario::Node;
 
 /// A current read that takes longer counts as not answered.
 const CURRENT_READ_LIMIT: Duration = Duration::from_secs(5);
-
-/// A status that takes longer would be too old for its second.
-const STATUS_LIMIT: Duration = Duration::from_millis(900);
 
 /// Asks `node` for current reads throughout the load, each on time however slow the last one is.
 pub async fn current_reads(scene: &Scene, node: Node, client: Client, reader: usize, per_s: f64) {
@@ -46,12 +44,13 @@ pub async fn current_read(scene: &Scene, node: Node, client: &Client) {
     scene.tally.lock().seen.current_reads.entry(node).or_default().push(read);
 }
 
-/// Asks `node` for its status at the start of every second, for ever.
+/// Asks `node` for its status at the start of every second, for ever. A late answer counts for the
+/// second in which it comes.
 pub async fn statuses(scene: &Scene, node: Node, client: Client) {
-    for second in 0.. {
-        scene.sleep_until(second * 1000).await;
-        let answer = timeout(STATUS_LIMIT, client.status(ValidatorId(node))).await;
-        let answer = answer.ok().and_then(Result::ok);
+    let mut next_ms = 0;
+    loop {
+        scene.sleep_until(next_ms).await;
+        let answer = client.status(ValidatorId(node)).await.ok();
         // Until it has opened its disk, a node knows nothing of its own progress.
         let status =
             answer.filter(|status| status.state() != State::Starting).map(|status| Status {
@@ -60,7 +59,8 @@ pub async fn statuses(scene: &Scene, node: Node, client: Client) {
                 read_kb: status.bytes_read / 1000,
                 invalid_batches: status.invalid_batches,
             });
-        let mut tally = scene.tally.lock();
-        *grown(tally.seen.statuses.entry(node).or_default(), second as usize) = status;
+        let now_ms = scene.now_ms();
+        *grown(scene.tally.lock().seen.statuses.entry(node).or_default(), second(now_ms)) = status;
+        next_ms = (now_ms + 1).next_multiple_of(1000);
     }
 }

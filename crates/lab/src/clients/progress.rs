@@ -38,7 +38,7 @@ pub async fn show(scene: &Scene) {
         }
         let over = |seconds| {
             let window = Window { from: second - second.min(seconds), until: second };
-            line(&scene.tally.lock().seen, window)
+            line(&scene.tally.lock().seen, window, offered(scene, window))
         };
         if terminal && second > 0 {
             eprint!("{CLEAR_LINE}{second:>4} s  {}", over(SECONDS_A_MEAN));
@@ -48,10 +48,21 @@ pub async fn show(scene: &Scene) {
     }
 }
 
-fn line(seen: &Seen, window: Window) -> String {
-    let (mut due, mut saved, mut waiting, mut latency) = (0, 0, 0, Histogram::default());
+/// The mean rate that the scenario asks of this machine's clients, whether or not they can send it.
+fn offered(scene: &Scene, window: Window) -> f64 {
+    let (from, until) = (window.from as f64, window.until as f64);
+    let sources = scene.traffic.sources().iter();
+    let due = sources.filter(|source| scene.stage.local.contains(&source.node)).map(|source| {
+        let load = &scene.stage.scenario.loads[source.load];
+        let seconds = load.until.as_secs_f64().min(until) - load.from.as_secs_f64().max(from);
+        source.tx_per_s * seconds.max(0.0)
+    });
+    due.sum::<f64>() / (until - from)
+}
+
+fn line(seen: &Seen, window: Window, offered: f64) -> String {
+    let (mut saved, mut waiting, mut latency) = (0, 0, Histogram::default());
     for group in &seen.groups {
-        due += window.total(&group.due);
         saved += window.total(&group.saved);
         waiting += group.due.iter().sum::<u64>() - group.saved.iter().sum::<u64>();
         window.of(&group.latency).iter().for_each(|second| latency.merge(second));
@@ -61,9 +72,9 @@ fn line(seen: &Seen, window: Window) -> String {
     let retrieved = newest().map(|status| status.retrieved.0).min().unwrap_or(0);
     let median = latency.quantile(0.5, latency.count());
     format!(
-        "saved {} of {} tx/s{}, {} waiting, slots {}/{}",
+        "saved {} of {} tx/s{}, {} in flight, slots {}/{}",
         figure(window.per_second(saved)),
-        figure(window.per_second(due)),
+        figure(offered),
         median.map(|ms| format!(" in {} ms", figure(ms))).unwrap_or_default(),
         count(waiting),
         count(retrieved),

@@ -116,7 +116,8 @@ pub struct Stretch {
     pub invalid: u64,
     /// All its transactions.
     pub content: Sum,
-    /// In an audit, those at the positions that this machine's receipts name.
+    /// Those at the positions that this machine's receipts name. An audit knows all the receipts,
+    /// and a follower only those that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at_receipts: Option<Sum>,
 }

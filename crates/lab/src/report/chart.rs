@@ -154,7 +154,7 @@ pub fn chart(title: &str, timeline: Timeline<'_>, lines: &[Line]) -> Markup {
             kinds.push(&mark.kind);
         }
     }
-    let step = round_step(highest(lines) / 4.0);
+    let step = round_step(highest(lines) / 6.0);
     let rules = (highest(lines) / step).ceil() as u32;
     let frame = Frame {
         x: LEFT,

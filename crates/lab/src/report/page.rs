@@ -50,7 +50,7 @@ pub fn page(run: &Run, verdict: &Verdict, plots: &[Plot]) -> Markup {
 
 fn headline(verdict: &Verdict) -> Markup {
     let stall = verdict.metrics.get(&Metric::LongestStallMs.to_string()).copied();
-    let offered = format!("tx/s saved, of {} offered", figure(verdict.offered_tx_per_s));
+    let offered = format!("tx/s saved, of {}", figure(verdict.offered_tx_per_s));
     let figures = [
         (Some(verdict.saved_tx_per_s), &*offered),
         (verdict.saved_p50_ms, "ms until saved, median"),

@@ -93,7 +93,7 @@ pub(super) fn check(run: &Run) -> Promises<Finding> {
     }
 }
 
-/// A receipt is confirmed in either of two ways. An audit sums what stands at the positions of its
+/// A receipt is confirmed in either of two ways. A reader sums what stands at the positions of its
 /// own machine's receipts. And where a stretch holds just as many transactions as all machines
 /// have receipts for, so no repeat and nothing of a liar's, any reading must have the same sum.
 fn saved_stays(run: &Run) -> Finding {
@@ -119,8 +119,12 @@ fn saved_stays(run: &Run) -> Finding {
                     _ if whole && stretch.content.count <= all.count => {
                         (None, stretch.content == all)
                     }
-                    Some(there) => (Some(record.machine), there == own),
-                    None => continue,
+                    Some(there)
+                        if reading.purpose == Purpose::Audit || there.count == own.count =>
+                    {
+                        (Some(record.machine), there == own)
+                    }
+                    _ => continue,
                 };
                 if !holds {
                     let (who, slots) = (who(reading), slots(number));

@@ -42,12 +42,17 @@ impl Run {
                 setting.machines
             );
         }
-        let statuses: BTreeMap<_, _> = (records.iter())
-            .flat_map(|record| &record.seen.statuses)
-            .map(|(&node, answers)| (node, last_known(answers)))
-            .collect();
+        let answers = || records.iter().flat_map(|record| &record.seen.statuses);
+        let polls = answers().map(|(_, answers)| answers.len()).max().unwrap_or(0);
+        let statuses: BTreeMap<_, _> =
+            answers().map(|(&node, answers)| (node, last_known(answers, polls))).collect();
         let ordered = ordered(statuses.iter().filter(|(node, _)| setting.is_honest(**node)));
-        Ok(Self { records, statuses, ordered })
+        let mut run = Self { records, statuses, ordered };
+        // Nodes that do not answer must not be able to hide how far the log has come.
+        for second in 0..run.ordered.len() {
+            run.ordered[second] = run.ordered[second].max(run.saved_end_before(second));
+        }
+        Ok(run)
     }
 
     /// What was run.
@@ -102,7 +107,7 @@ impl Run {
         self.statuses.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    /// For the start of each second, how far any honest node had ordered.
+    /// For the start of each second, how far any honest node had ordered or any client had saved.
     pub fn ordered(&self) -> &[Slot] {
         &self.ordered
     }
@@ -119,12 +124,12 @@ impl Run {
     }
 }
 
-fn last_known(answers: &[Option<Status>]) -> Vec<Status> {
-    let carry = |last: &mut Status, answer: &Option<Status>| {
-        *last = answer.unwrap_or(*last);
+fn last_known(answers: &[Option<Status>], polls: usize) -> Vec<Status> {
+    let carry = |last: &mut Status, poll: usize| {
+        *last = answers.get(poll).copied().flatten().unwrap_or(*last);
         Some(*last)
     };
-    answers.iter().scan(Status::default(), carry).collect()
+    (0..polls).scan(Status::default(), carry).collect()
 }
 
 fn ordered<'a>(nodes: impl Iterator<Item = (&'a Node, &'a Vec<Status>)>) -> Vec<Slot> {

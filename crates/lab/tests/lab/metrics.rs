@@ -57,6 +57,12 @@ fn a_node_that_is_cut_off_lags_although_it_knows_of_nothing_new() {
 }
 
 #[test]
+fn nodes_that_stop_answering_lag_behind_what_clients_have_saved() {
+    let silence = |run: &mut MadeUp| (0..4).for_each(|node| run.statuses(node)[5..10].fill(None));
+    assert_eq!(value("metric = 'lag_seconds', until = 9", silence), 5.0);
+}
+
+#[test]
 fn reading_is_counted_across_a_restart_and_held_against_the_link() {
     let restart = |run: &mut MadeUp| {
         run.statuses(0)[5..].iter_mut().flatten().for_each(|status| status.read_kb -= 4000);

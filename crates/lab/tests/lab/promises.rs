@@ -1,7 +1,7 @@
 //! The checker has teeth: for each promise, doctored records that it rejects for that reason.
 
 use tidelog_core::{Digest, Slot};
-use tidelog_lab::record::Purpose;
+use tidelog_lab::record::{Purpose, Sum};
 use tidelog_lab::verdict::Run;
 
 use crate::made_up::{Batch, MadeUp, true_log};
@@ -70,6 +70,21 @@ fn one_follower_speaks_for_the_receipts_of_all_machines() {
     run.seen_at(1).readings.clear();
     run.seen_at(0).readings.retain(|r| (r.node, r.purpose) == (0, Purpose::Follow));
     assert_eq!(run.broken(), ["saved_stays"]);
+}
+
+#[test]
+fn a_follower_is_held_to_the_receipts_only_if_it_had_them_all() {
+    let mut log = true_log();
+    log[70].transactions.push("payment 69 from 1".into());
+    let mut run = everyone_serves(&log);
+    let receipts = run.seen_at(0).receipts[&1];
+    let mut follower_finds = |count| {
+        let stretch = run.reading(0, Purpose::Follow).stretches.get_mut(&1).unwrap();
+        stretch.at_receipts = Some(Sum { count, digest: !receipts.digest });
+        run.broken()
+    };
+    assert!(follower_finds(receipts.count - 1).is_empty());
+    assert_eq!(follower_finds(receipts.count), ["saved_stays"]);
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! From records on disk to the files that people and scripts read.
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
+use tidelog_lab::record::{Group, Histogram, Reading, STRETCH_SLOTS, Stretch, Sum, Ticks};
 use tidelog_lab::report::publish;
 
 use crate::made_up::MadeUp;
@@ -36,4 +39,43 @@ fn the_folders_of_two_machines_become_one_report() {
     assert!(page.contains(&read("plots/throughput.svg")));
     assert!(page.contains("throttle 0..2 10 Mbps"));
     assert!(!page.contains("src=") && !page.contains("href="), "the page needs another file");
+}
+
+/// The worst case is a machine with one validator, which is followed, among 128 unpaced lanes.
+#[test]
+fn three_minutes_at_the_target_take_under_400_kb_a_validator() {
+    const STRETCHES: u64 = 180 * 128 * 6 / STRETCH_SLOTS;
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let sum =
+        |rng: &mut ChaCha8Rng| Sum { count: rng.random_range(0..20_000), digest: rng.random() };
+    let waits = |rng: &mut ChaCha8Rng, a_second| {
+        let mut seconds = vec![Histogram::default(); 180];
+        for second in &mut seconds {
+            (0..a_second).for_each(|_| second.record(rng.random_range(500..5000)));
+        }
+        seconds
+    };
+    let reading = |rng: &mut ChaCha8Rng, every| {
+        let stretch = |number| {
+            let (order, content, at_receipts) = (rng.random(), sum(rng), Some(sum(rng)));
+            (number, Stretch { slots: STRETCH_SLOTS, order, invalid: 0, content, at_receipts })
+        };
+        Reading {
+            stretches: (0..STRETCHES).step_by(every).map(stretch).collect(),
+            ..Reading::default()
+        }
+    };
+
+    let [mut record, _] = MadeUp::with("").records;
+    let seen = &mut record.seen;
+    seen.groups =
+        [15_000, 5].map(|rate| Group { latency: waits(rng, rate), ..Group::default() }).into();
+    seen.arrivals = vec![Ticks((0..18_000).step_by(15).map(|tick| (tick, tick)).collect()); 2];
+    seen.receipts = (0..STRETCHES).map(|number| (number, sum(rng))).collect();
+    seen.readings =
+        vec![Reading { readable: waits(rng, 150_000), ..reading(rng, 1) }, reading(rng, 27)];
+
+    let dir = tempfile::tempdir().unwrap();
+    let bytes = record.write(dir.path()).unwrap().metadata().unwrap().len();
+    assert!(bytes < 400_000, "{bytes} bytes");
 }
