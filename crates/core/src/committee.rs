@@ -160,6 +160,7 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
         false => Err(CommitteeError::Rule { key, expected }),
     };
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
+    require(rules.led_views <= 2, "led_views", "0, 1 or 2")?;
     require(rules.quota.batches_per_s > 0, "batches_per_s", "at least 1")?;
     require(rules.quota.bytes_per_s >= 1000, "bytes_per_s", "at least 1000")?;
     let fits = rules.quota.largest_batch() >= 2 * MAX_TRANSACTION_BYTES;
@@ -169,6 +170,7 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
 fn identity(charter: &Charter) -> Digest {
     let start = Hasher::new(b"tidelog/cluster/")
         .number(charter.rules.window)
+        .number(charter.rules.led_views)
         .number(charter.members.len() as u64);
     let add = |hasher: Hasher, member: &Member| {
         hasher.bytes(&member.signing_key).bytes(&member.voting_key)

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_BATCH_BYTES, ValidatorId};
+use crate::{MAX_BATCH_BYTES, ValidatorId, View};
 
 /// What follows from the number of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +45,9 @@ pub struct Rules {
     /// W: how many agreement instances may be open at once. Part of the cluster's identity,
     /// because safety after a lost disk rests on everybody using the same one.
     pub window: u8,
+    /// How many views of each instance have one known runner and no coin, before the asynchronous
+    /// ones: 2, or 0 to switch the shortcut off. Part of the identity too.
+    pub led_views: u8,
     /// What each lane may ask of the others. It can change without changing the identity.
     pub quota: Quota,
 }
@@ -55,7 +58,12 @@ impl Rules {
 
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
-        Self { window: 1, quota: Quota::for_size(n) }
+        Self { window: 4, led_views: 2, quota: Quota::for_size(n) }
+    }
+
+    /// Whether `view` has one known runner.
+    pub fn is_led(&self, view: View) -> bool {
+        view.0 < self.led_views.into()
     }
 }
 

@@ -8,6 +8,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier};
 
+use crate::links::Links;
 use crate::pace::Allowance;
 use crate::record::{Key, Record};
 use crate::{Event, Message, Outgoing, Setup, Step, Tuning, Write};
@@ -29,6 +30,9 @@ pub(crate) struct Context {
     pub everyone: ValidatorSet,
     pub now: Duration,
     pub rng: ChaCha8Rng,
+    pub links: Links,
+    /// Who leads the instances to come. `None` if nobody does, and everybody is a runner.
+    pub leaders: Option<ValidatorSet>,
     pub step: Step,
     /// Whether `step` has a record that the counter must rise with.
     pub promised: bool,
@@ -53,6 +57,8 @@ impl Context {
             everyone: thresholds.validators().collect(),
             now,
             rng: ChaCha8Rng::seed_from_u64(setup.seed),
+            links: Links::new(thresholds, now),
+            leaders: None,
             step: Step::default(),
             promised: false,
             loopback: VecDeque::new(),
@@ -67,7 +73,16 @@ impl Context {
         self.rules.window.into()
     }
 
-    /// Sends once everything remembered so far is durable (rule K1), as do the next two.
+    /// The least time between two instances that this validator starts. W of them should evenly
+    /// span the three round trips that each takes, and an asynchronous one costs n times as much.
+    pub fn block_interval(&self) -> Duration {
+        let each_validator = Duration::from_millis(if self.rules.led_views > 0 { 2 } else { 8 });
+        let spread = 3 * self.links.reach() / self.rules.window.into();
+        let usual = spread.max(each_validator * self.thresholds.n as u32);
+        self.tuning.block_interval_ms.map_or(usual, |ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Sends once everything remembered so far is durable (rule K1), as do the next three.
     pub fn send(&mut self, to: ValidatorId, message: impl Into<Message>) {
         self.send_to([to].into_iter().collect(), message);
     }
@@ -76,14 +91,21 @@ impl Context {
         self.send_to(self.everyone.clone(), message);
     }
 
-    pub fn send_to(&mut self, mut to: ValidatorSet, message: impl Into<Message>) {
-        let message = message.into();
+    pub fn send_to(&mut self, to: ValidatorSet, message: impl Into<Message>) {
+        self.post(to, message.into(), false);
+    }
+
+    pub fn send_lazily(&mut self, to: ValidatorSet, message: impl Into<Message>) {
+        self.post(to, message.into(), true);
+    }
+
+    fn post(&mut self, mut to: ValidatorSet, message: Message, lazy: bool) {
         if to.contains(self.me) {
             to.remove(self.me);
             self.loopback.push_back(message.clone());
         }
         if !to.is_empty() {
-            self.step.after_sync.push(Outgoing { to, message, lazy: false });
+            self.step.after_sync.push(Outgoing { to, message, lazy });
         }
     }
 

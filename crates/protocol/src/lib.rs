@@ -8,6 +8,7 @@ pub mod agreement;
 mod context;
 pub mod lane;
 pub mod ledger;
+pub mod links;
 mod message;
 mod orderer;
 mod pace;

@@ -6,6 +6,7 @@ use tidelog_core::{Aggregate, Quota, Thresholds, chunk_size};
 use crate::agreement::AgreementMessage;
 use crate::lane::LaneMessage;
 use crate::ledger::LedgerMessage;
+use crate::links::LinkMessage;
 use crate::recovery::RecoveryMessage;
 
 /// One message from a peer, of which nothing is believed until it is checked.
@@ -19,6 +20,8 @@ pub enum Message {
     Ledger(LedgerMessage),
     /// Restarts.
     Recovery(RecoveryMessage),
+    /// Round trips.
+    Link(LinkMessage),
 }
 
 /// The connection that a message travels on. Chunks have their own, so that pausing a lane never
@@ -80,6 +83,7 @@ impl Fits for Message {
             Self::Agreement(message) => message.fits(thresholds),
             Self::Ledger(message) => message.fits(thresholds),
             Self::Recovery(message) => message.fits(thresholds),
+            Self::Link(_) => true,
         }
     }
 }
@@ -109,5 +113,6 @@ carries!(
     Lane(LaneMessage),
     Agreement(AgreementMessage),
     Ledger(LedgerMessage),
-    Recovery(RecoveryMessage)
+    Recovery(RecoveryMessage),
+    Link(LinkMessage)
 );

@@ -12,6 +12,7 @@ use crate::agreement::Agreement;
 use crate::context::Context;
 use crate::lane::{LaneMessage, Lanes, Owner};
 use crate::ledger::Ledger;
+use crate::links::Links;
 use crate::message::Fits;
 use crate::pace::Backoff;
 use crate::record::Record;
@@ -48,16 +49,15 @@ pub struct Tuning {
     /// The least time between two agreement instances that it starts.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub block_interval_ms: Option<u32>,
+    /// How long it waits for a leader before it gives up on the view.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub patience_ms: Option<u32>,
 }
 
 impl Tuning {
     /// A batch costs every validator the same however small it is, so the interval grows with n.
     pub(crate) fn batch_interval(&self, thresholds: Thresholds) -> Duration {
         Duration::from_millis(self.batch_interval_ms.map_or(5 * thresholds.n as u64, u64::from))
-    }
-
-    pub(crate) fn block_interval(&self, thresholds: Thresholds) -> Duration {
-        Duration::from_millis(self.block_interval_ms.map_or(8 * thresholds.n as u64, u64::from))
     }
 }
 
@@ -98,7 +98,7 @@ impl Orderer {
         Self {
             recovery: Recovery::new(&mut cx, &records, readable && blocks_intact),
             lanes: Lanes::new(&mut cx, &records, ledger.head()),
-            agreement: Agreement::new(&cx, &records),
+            agreement: Agreement::new(&cx, &records, &ledger),
             owner,
             ledger,
             say_again: Backoff::new(now, SAY_AGAIN),
@@ -129,6 +129,16 @@ impl Orderer {
                 if let Some(generation) = recovery.handle(cx, lanes, ledger.head(), from, message) {
                     owner.leave_generation(cx, generation);
                 }
+            }
+            Message::Link(message) => {
+                let head = ledger.head().block.number;
+                let keeps_up = ledger.cluster_block(cx) <= head.plus(cx.window());
+                Links::handle(
+                    cx,
+                    from,
+                    message,
+                    keeps_up && recovery.standing(head) == Standing::Voting,
+                );
             }
             _ if recovery.horizon().is_none() => {}
             Message::Lane(LaneMessage::Offer(offer)) => lanes.on_offer(cx, from, *offer),
@@ -179,7 +189,9 @@ impl Orderer {
         }
         ledger.drive(cx);
         agreement.drive(cx, lanes, ledger, horizon);
-        if !owner.has_unordered() && lanes.claimed().next().is_none() {
+        let busy = owner.has_unordered() || lanes.claimed().next().is_some();
+        Links::drive(cx, busy);
+        if !busy {
             self.unstalled_at = cx.now;
         }
         if self.say_again.due(cx) {
@@ -198,7 +210,7 @@ impl Orderer {
             for block in &blocks {
                 owner.on_block(cx, ledger, block);
                 lanes.on_block(cx, block);
-                agreement.on_block(cx, block.block.number);
+                agreement.on_block(cx, block);
             }
             self.say_again = Backoff::new(cx.now, SAY_AGAIN);
             self.unstalled_at = cx.now;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
 
-use super::instance::Papers;
+use super::papers::Papers;
 use super::{AgreementMessage, Cut, Endorsed, Outline, Says};
 use crate::context::Context;
 use crate::lane::{Certificate, Lanes};
@@ -40,6 +40,10 @@ impl Ballots {
 
     pub fn restore_lock(&mut self, lock: Endorsed) {
         self.locks.insert(lock.ballot.runner, (lock, None));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lock_votes.is_empty() && self.locks.is_empty()
     }
 
     pub fn lock_of(&self, runner: ValidatorId) -> Option<&Endorsed> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_core::{BatchId, Digest, Hasher, Thresholds, Tip, ValidatorId};
 
+use super::Leaders;
 use crate::lane::Lanes;
 use crate::message::Fits;
 
@@ -11,6 +12,9 @@ use crate::message::Fits;
 pub struct Cut {
     /// The tips, by rising lane.
     pub tips: Vec<Tip>,
+    /// Who leads the instance W later. It must be in the cut: who *won* is not agreed, since two
+    /// validators can decide one cut in different views (rule V1).
+    pub leaders: Leaders,
 }
 
 /// A cut as it travels: about 5 bytes a lane instead of 37, since the receiver has the digests.
@@ -18,19 +22,25 @@ pub struct Cut {
 pub struct Outline {
     /// Where each tip is, by rising lane.
     pub tips: Vec<(ValidatorId, BatchId)>,
+    /// As in the cut.
+    pub leaders: Leaders,
 }
 
 impl Cut {
     /// What ballots name it by. It covers each tip's digest, so that a forked lane cannot make
     /// one cut mean two things.
     pub fn digest(&self) -> Digest {
-        let hasher = Hasher::new(b"tidelog/cut/");
+        let hasher =
+            Hasher::new(b"tidelog/cut/").number(self.leaders[0].0).number(self.leaders[1].0);
         self.tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher)).finish()
     }
 
     /// Leaves out the digests.
     pub fn outline(&self) -> Outline {
-        Outline { tips: self.tips.iter().map(|tip| (tip.lane, tip.id())).collect() }
+        Outline {
+            tips: self.tips.iter().map(|tip| (tip.lane, tip.id())).collect(),
+            leaders: self.leaders,
+        }
     }
 }
 
@@ -38,7 +48,8 @@ impl Outline {
     /// The cut with this outline and `digest`, if `lanes` knows its tips.
     pub(crate) fn fill(&self, lanes: &Lanes, digest: &Digest) -> Option<Cut> {
         let tips = self.tips.iter().map(|(lane, id)| lanes.guess(*lane, *id));
-        Some(Cut { tips: tips.collect::<Option<_>>()? }).filter(|cut| cut.digest() == *digest)
+        Some(Cut { tips: tips.collect::<Option<_>>()?, leaders: self.leaders })
+            .filter(|cut| cut.digest() == *digest)
     }
 }
 
@@ -51,6 +62,7 @@ impl Fits for Cut {
 impl Fits for Outline {
     fn fits(&self, thresholds: Thresholds) -> bool {
         self.tips.is_sorted_by(|a, b| a.0 < b.0)
+            && self.leaders.iter().all(|leader| thresholds.contains(*leader))
             && self.tips.last().is_none_or(|(lane, _)| thresholds.contains(*lane))
     }
 }

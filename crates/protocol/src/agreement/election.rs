@@ -1,5 +1,5 @@
 //! Finding a view's winner (rule A5). The coin stays unknown until q runners have finished, so
-//! that nobody can starve the winner in time.
+//! that nobody can starve the winner in time. In a led view, the leader wins unopposed.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,7 @@ use crate::context::Context;
 
 pub(super) struct Election {
     statement: Statement,
+    pub leader: Option<ValidatorId>,
     /// Each runner's finish, and whether it has been verified.
     finishes: BTreeMap<ValidatorId, (Endorsed, bool)>,
     shares: BTreeMap<ValidatorId, CoinShare>,
@@ -19,9 +20,10 @@ pub(super) struct Election {
 }
 
 impl Election {
-    pub fn new(instance: BlockNumber, view: View) -> Self {
+    pub fn new(instance: BlockNumber, view: View, leader: Option<ValidatorId>) -> Self {
         Self {
             statement: Statement::Coin { instance, view },
+            leader,
             finishes: BTreeMap::new(),
             shares: BTreeMap::new(),
             share: None,
@@ -35,11 +37,17 @@ impl Election {
     }
 
     pub fn on_share(&mut self, from: ValidatorId, share: CoinShare) {
-        self.shares.entry(from).or_insert(share);
+        if self.leader.is_none() {
+            self.shares.entry(from).or_insert(share);
+        }
     }
 
-    /// Takes the coin from a peer that has it already. Returns whether it is the true one.
-    pub fn on_coin(&mut self, cx: &Context, coin: Coin) -> bool {
+    /// Takes the coin of a peer's status. Returns whether it is the view's.
+    pub fn on_status(&mut self, cx: &Context, coin: Option<Coin>) -> bool {
+        coin.is_none() == self.leader.is_some() && coin.is_none_or(|coin| self.on_coin(cx, coin))
+    }
+
+    fn on_coin(&mut self, cx: &Context, coin: Coin) -> bool {
         if self.coin.is_none() && cx.verifier.verify_coin(&self.statement, &coin) {
             self.coin = Some(coin);
         }
@@ -107,10 +115,13 @@ impl Election {
         cx.verifier.combine(&shares).is_some_and(|coin| self.on_coin(cx, coin))
     }
 
+    pub fn winner(&self, cx: &Context) -> Option<ValidatorId> {
+        self.leader.or(self.coin.map(|coin| coin.winner(cx.thresholds)))
+    }
+
     /// The winner's finish, if both are known.
     pub fn decision(&mut self, cx: &mut Context) -> Option<Elected> {
-        let coin = self.coin?;
-        let endorsed = self.true_finish(cx, coin.winner(cx.thresholds))?.clone();
-        Some(Elected { endorsed, coin })
+        let endorsed = self.true_finish(cx, self.winner(cx)?)?.clone();
+        Some(Elected { endorsed, coin: self.coin })
     }
 }

@@ -1,60 +1,28 @@
 //! One agreement instance: which view a validator is in, and what moves it on (rules A2 to A9).
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use tidelog_core::{Ballot, BlockNumber, Coin, Digest, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{Ballot, BlockNumber, Digest, Tip, ValidatorId, ValidatorSet, View};
 
 use super::ballots::Ballots;
 use super::election::Election;
+use super::papers::{Papers, Progress};
 use super::run::Run;
 use super::statuses::Statuses;
-use super::{AgreementMessage, Cut, Elected, Justification, OwnProposal, Proposal, Says, Status};
+use super::{
+    AgreementMessage, Cut, Elected, Justification, Leaders, OwnProposal, Proposal, Says, Status,
+};
 use crate::context::Context;
 use crate::lane::Lanes;
 use crate::pace::Backoff;
-use crate::record::{Key, Record};
+use crate::record::Record;
 
 /// How long a view may last before what was said in it is said again.
 const SAY_AGAIN: Duration = Duration::from_millis(1500);
 
-/// Where a validator stands in an instance. It is written whole, so that a restart finds the view,
-/// the stop and the lock as they were together (rule A9).
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Progress {
-    view: View,
-    justification: Option<Justification>,
-    /// The view's coin, once it has stopped voting in the view.
-    stopped: Option<Coin>,
-    /// The highest winner's lock that it holds.
-    lock: Option<Elected>,
-}
-
-/// An instance's records. They all go when its block is applied.
-#[derive(Default)]
-pub(super) struct Papers {
-    keys: BTreeSet<Key>,
-    /// The fresh cuts that it voted for in any view, since any of them may be decided.
-    cuts: BTreeMap<Digest, Cut>,
-}
-
-impl Papers {
-    pub fn keep(&mut self, cx: &mut Context, record: &Record) {
-        cx.remember(record);
-        self.note(record);
-    }
-
-    fn note(&mut self, record: &Record) {
-        self.keys.insert(record.key());
-        if let Record::LockVote(ballot, Some(cut)) = record {
-            self.cuts.insert(ballot.cut, cut.clone());
-        }
-    }
-}
-
 pub(super) struct Instance {
     number: BlockNumber,
+    leaders: Leaders,
     progress: Progress,
     papers: Papers,
     round: Round,
@@ -70,11 +38,12 @@ struct Round {
 }
 
 impl Round {
-    fn new(cx: &Context, instance: BlockNumber, view: View) -> Self {
+    fn new(cx: &Context, instance: BlockNumber, leaders: Leaders, view: View) -> Self {
+        let leader = cx.rules.is_led(view).then(|| leaders[view.0 as usize]);
         Self {
             run: None,
             ballots: Ballots::default(),
-            election: Election::new(instance, view),
+            election: Election::new(instance, view, leader),
             statuses: Statuses::new(instance, view),
             say_again: Backoff::new(cx.now, SAY_AGAIN),
         }
@@ -82,19 +51,16 @@ impl Round {
 }
 
 impl Instance {
-    pub fn new(cx: &Context, number: BlockNumber) -> Self {
-        Self::restore(cx, number, &[])
-    }
-
-    pub fn restore(cx: &Context, number: BlockNumber, records: &[&Record]) -> Self {
+    /// Takes the instance up where its `records` leave it, or at the start if it has none.
+    pub fn new(cx: &Context, number: BlockNumber, leaders: Leaders, records: &[&Record]) -> Self {
         let progress = records.iter().find_map(|record| match record {
             Record::Progress(_, progress) => Some(progress.clone()),
             _ => None,
         });
         let progress = progress.unwrap_or_default();
         let (view, mut papers) = (progress.view, Papers::default());
-        let mut round = Round::new(cx, number, view);
-        round.election.coin = progress.stopped;
+        let mut round = Round::new(cx, number, leaders, view);
+        round.election.coin = progress.coin;
         for record in records {
             papers.note(record);
             match record {
@@ -110,15 +76,25 @@ impl Instance {
                 _ => {}
             }
         }
-        Self { number, progress, papers, round }
+        Self { number, leaders, progress, papers, round }
     }
 
     pub fn view(&self) -> View {
         self.progress.view
     }
 
+    /// The one runner of the current view, if it is led.
+    pub fn leader(&self) -> Option<ValidatorId> {
+        self.round.election.leader
+    }
+
+    /// Whether it has come far enough that it ought to finish.
+    pub fn is_under_way(&self) -> bool {
+        self.view() > View(0) || !self.round.ballots.is_empty()
+    }
+
     pub fn cut(&self, digest: &Digest) -> Option<&Cut> {
-        self.papers.cuts.get(digest)
+        self.papers.cut(digest)
     }
 
     /// The tips that this validator has proposed in the current view.
@@ -128,7 +104,7 @@ impl Instance {
     }
 
     pub fn close(self, cx: &mut Context) {
-        self.papers.keys.into_iter().for_each(|key| cx.forget(key));
+        self.papers.burn(cx);
     }
 
     fn say(&self, says: Says) -> AgreementMessage {
@@ -163,9 +139,10 @@ impl Instance {
     fn enter(&mut self, cx: &mut Context, view: View, justification: Justification) {
         let locks = self.progress.lock.take().into_iter().chain(justification.lock.clone());
         let lock = locks.max_by_key(|lock| lock.ballot().view);
-        self.progress = Progress { view, justification: Some(justification), stopped: None, lock };
+        self.progress =
+            Progress { view, justification: Some(justification), stopped: false, coin: None, lock };
         self.papers.keep(cx, &Record::Progress(self.number, self.progress.clone()));
-        self.round = Round::new(cx, self.number, view);
+        self.round = Round::new(cx, self.number, self.leaders, view);
     }
 
     /// Takes a message of the current view.
@@ -175,7 +152,12 @@ impl Instance {
         {
             return cx.distrust(from, "a ballot that is not its own");
         }
-        let voting = self.progress.stopped.is_none();
+        if matches!(says, Says::Propose(_) | Says::Lock(_) | Says::Finish(_))
+            && self.leader().is_some_and(|it| it != from)
+        {
+            return cx.distrust(from, "a ballot in a view that it does not lead");
+        }
+        let voting = !self.progress.stopped;
         let Round { run, ballots, election, statuses, .. } = &mut self.round;
         match (says, run) {
             (Says::Propose(proposal), _) if voting => self.on_proposal(cx, lanes, from, *proposal),
@@ -188,7 +170,7 @@ impl Instance {
             (Says::CommitVote(vote), Some(run)) => run.on_commit_vote(cx, from, vote),
             (Says::Finish(finish), _) => election.on_finish(cx, finish),
             (Says::Share(share), _) => election.on_share(from, share),
-            (Says::Status(status), _) => match election.on_coin(cx, status.coin) {
+            (Says::Status(status), _) => match election.on_status(cx, status.coin) {
                 true => statuses.add(cx, from, *status),
                 false => cx.distrust(from, "a false coin"),
             },
@@ -237,14 +219,14 @@ impl Instance {
         if let Some(decision) = self.round.election.decision(cx) {
             return Some(decision);
         }
-        if let (Some(coin), None) = (self.round.election.coin, self.progress.stopped) {
-            self.stop(cx, coin);
+        // Of f + 1 that have left a led view one is honest, and without them it cannot finish.
+        if self.round.election.coin.is_some() || self.round.statuses.len() > cx.thresholds.f {
+            self.stop(cx);
         }
         if let Some(justification) = self.round.statuses.justification(cx) {
             self.enter(cx, self.view().next(), justification);
         }
-        if self.progress.stopped.is_none() {
-            self.propose(cx, lanes);
+        if !self.progress.stopped {
             self.round.ballots.reconsider(cx, lanes, &mut self.papers);
         }
         if self.round.say_again.due(cx) {
@@ -253,15 +235,21 @@ impl Instance {
         None
     }
 
-    fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes) {
-        if self.round.run.is_some() {
-            return;
-        }
+    /// Whether this validator is a runner of the view, and has yet to propose.
+    pub fn awaits_proposal(&self, cx: &Context) -> bool {
+        self.round.run.is_none()
+            && !self.progress.stopped
+            && self.leader().is_none_or(|it| it == cx.me)
+    }
+
+    /// Proposes the dictated cut, or else all that is certified, with `leaders` to follow.
+    pub fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes, leaders: Leaders) {
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
                 let certificates = lanes.certified(cx, |_| true);
-                let cut = Cut { tips: certificates.iter().map(|it| it.header.tip()).collect() };
+                let cut =
+                    Cut { tips: certificates.iter().map(|it| it.header.tip()).collect(), leaders };
                 (cut.digest(), Some((cut, certificates)))
             }
         };
@@ -273,18 +261,22 @@ impl Instance {
 
     /// Stops voting first and reports second, so that no lock can arrive after the status that
     /// left it out.
-    fn stop(&mut self, cx: &mut Context, coin: Coin) {
-        if let Some(lock) = self.round.ballots.lock_of(coin.winner(cx.thresholds)) {
+    pub fn stop(&mut self, cx: &mut Context) {
+        let Some(winner) = self.round.election.winner(cx).filter(|_| !self.progress.stopped) else {
+            return;
+        };
+        let coin = self.round.election.coin;
+        if let Some(lock) = self.round.ballots.lock_of(winner) {
             self.progress.lock = Some(Elected { endorsed: lock.clone(), coin });
         }
-        self.progress.stopped = Some(coin);
+        (self.progress.stopped, self.progress.coin) = (true, coin);
         self.papers.keep(cx, &Record::Progress(self.number, self.progress.clone()));
         self.send_status(cx, cx.everyone.clone());
     }
 
     fn send_status(&self, cx: &mut Context, to: ValidatorSet) {
-        if let Some(coin) = self.progress.stopped {
-            let lock = self.progress.lock.clone();
+        if self.progress.stopped {
+            let (coin, lock) = (self.progress.coin, self.progress.lock.clone());
             let vote = cx.signer.vote(&self.round.statuses.statement(lock.as_ref()));
             cx.send_to(to, self.say(Says::Status(Box::new(Status { coin, lock, vote }))));
         }

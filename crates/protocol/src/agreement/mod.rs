@@ -6,11 +6,17 @@
 //! lock that it holds, and q statuses open the next view, in which that lock binds every runner.
 //!
 //! No step waits for a clock, and none needs a byte of any batch.
+//!
+//! The first two views are a shortcut (rules V1 to V4): each has one known runner, its *leader*,
+//! and needs no coin. A validator leaves such a view when its patience runs out.
 
 mod ballots;
 mod cut;
 mod election;
 mod instance;
+mod leaders;
+mod papers;
+mod patience;
 mod proofs;
 mod run;
 mod statuses;
@@ -22,7 +28,8 @@ use tidelog_core::{BlockNumber, CoinShare, Digest, Thresholds, ValidatorSet, Vie
 use crate::lane::Certificate;
 use crate::message::Fits;
 pub use cut::{Cut, Outline};
-pub(crate) use instance::Progress;
+pub use leaders::Leaders;
+pub(crate) use papers::Progress;
 pub use proofs::{Elected, Endorsed, Justification};
 pub(crate) use run::OwnProposal;
 pub use statuses::Status;

@@ -22,8 +22,8 @@ pub struct Endorsed {
 pub struct Elected {
     /// The lock or finish.
     pub endorsed: Endorsed,
-    /// The coin of its view.
-    pub coin: Coin,
+    /// The coin of its view. In a led view there is none: only the leader gets votes.
+    pub coin: Option<Coin>,
 }
 
 impl Elected {
@@ -44,8 +44,12 @@ impl Elected {
 
     fn verify(&self, verifier: &dyn Verifier, kind: fn(Ballot) -> Statement) -> bool {
         let Ballot { instance, view, runner, .. } = *self.ballot();
-        self.coin.winner(verifier.thresholds()) == runner
-            && verifier.verify_coin(&Statement::Coin { instance, view }, &self.coin)
+        let won = |coin: Coin| {
+            coin.winner(verifier.thresholds()) == runner
+                && verifier.verify_coin(&Statement::Coin { instance, view }, &coin)
+        };
+        verifier.rules().is_led(view) == self.coin.is_none()
+            && self.coin.is_none_or(won)
             && verifier.verify_quorum(kind(*self.ballot()), &self.endorsed.votes)
     }
 }

@@ -12,8 +12,8 @@ use crate::tally::Tally;
 /// "I have stopped voting in this view, and this is the highest winner's lock that I hold."
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// The view's coin, which stops the receiver too.
-    pub coin: Coin,
+    /// The coin of an asynchronous view, which stops the receiver too.
+    pub coin: Option<Coin>,
     /// The lock, from this view or an earlier one.
     pub lock: Option<Elected>,
     /// The signature over the instance, the view and the lock's view.

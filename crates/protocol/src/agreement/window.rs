@@ -7,17 +7,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Digest, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::instance::Instance;
-use super::{AgreementMessage, Cut, Says};
+use super::leaders::{FIRST_LEADERS, Reputation};
+use super::patience::Patience;
+use super::{AgreementMessage, Cut, Leaders, Says};
 use crate::context::Context;
 use crate::lane::Lanes;
-use crate::ledger::Ledger;
+use crate::ledger::{Decision, Ledger};
 use crate::record::Record;
 
 /// The most early messages that are kept of one peer. Older ones are dropped, and come again.
-const MOST_EARLY: usize = 16;
+const MOST_EARLY: usize = 32;
 
 pub(crate) struct Agreement {
     instances: BTreeMap<BlockNumber, Instance>,
@@ -26,11 +28,20 @@ pub(crate) struct Agreement {
     early: Vec<VecDeque<AgreementMessage>>,
     /// The open range and each instance's view when the early messages were last tried.
     tried_at: (RangeInclusive<BlockNumber>, Vec<View>),
+    /// The leaders of the W instances after the head.
+    leaders: BTreeMap<BlockNumber, Leaders>,
+    reputation: Reputation,
+    patience: Patience,
     next_start: Duration,
 }
 
+/// The leaders of the instance W after `block` (rule V1).
+fn nominated(block: &FullBlock) -> Leaders {
+    Decision::of(block).map_or(FIRST_LEADERS, |decision| decision.cut.leaders)
+}
+
 impl Agreement {
-    pub fn new(cx: &Context, records: &[Record]) -> Self {
+    pub fn new(cx: &Context, records: &[Record], ledger: &Ledger) -> Self {
         let mut papers = BTreeMap::<BlockNumber, Vec<&Record>>::new();
         for record in records {
             let instance = match record {
@@ -42,14 +53,24 @@ impl Agreement {
             };
             papers.entry(instance).or_default().push(record);
         }
-        let restore =
-            |(number, records): (_, Vec<_>)| (number, Instance::restore(cx, number, &records));
+        let (head, window) = (ledger.head().block.number, cx.window());
+        let leaders_of = |number: BlockNumber| {
+            ledger.block(number.minus(window)).map_or(FIRST_LEADERS, |it| nominated(&it))
+        };
+        let restore = |(number, records): (_, Vec<_>)| {
+            (number, Instance::new(cx, number, leaders_of(number), &records))
+        };
         let none = BlockNumber(1)..=BlockNumber(0);
         Self {
             instances: papers.into_iter().map(restore).collect(),
             open: none.clone(),
             early: vec![VecDeque::new(); cx.thresholds.n],
             tried_at: (none, Vec::new()),
+            leaders: (1..=window)
+                .map(|ahead| (head.plus(ahead), leaders_of(head.plus(ahead))))
+                .collect(),
+            reputation: Reputation::new(cx.thresholds),
+            patience: Patience::default(),
             next_start: Duration::ZERO,
         }
     }
@@ -59,11 +80,42 @@ impl Agreement {
         self.instances.get(&instance)?.cut(digest)
     }
 
-    /// Drops the instances up to a new head, with their records.
-    pub fn on_block(&mut self, cx: &mut Context, head: BlockNumber) {
+    /// Drops the instances up to a new head, with their records, and judges the block's leader.
+    pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
+        let head = block.block.number;
         self.instances
             .extract_if(..=head, |_, _| true)
             .for_each(|(_, instance)| instance.close(cx));
+        self.leaders.retain(|number, _| *number > head);
+        self.leaders.insert(head.plus(cx.window()), nominated(block));
+        let delay = self.patience.on_block(cx, block);
+        let led = Decision::of(block).filter(|decision| decision.proof.coin.is_none());
+        let Some(leader) = led.map(|decision| decision.proof.ballot().runner) else { return };
+        if self.patience.sees_censorship(cx) {
+            self.reputation.bar(cx, leader, "it leaves out a certificate");
+        } else if let Some(delay) = delay {
+            self.reputation.on_ordered(cx, leader, delay);
+        }
+    }
+
+    /// An open instance, which begins here if it has not yet.
+    fn instance(&mut self, cx: &Context, number: BlockNumber) -> &mut Instance {
+        let leaders = &self.leaders;
+        self.instances
+            .entry(number)
+            .or_insert_with(|| Instance::new(cx, number, leaders[&number], &[]))
+    }
+
+    /// The open instances that are not decided, in order.
+    fn undecided(&self, ledger: &Ledger) -> Vec<BlockNumber> {
+        let open = (self.open.start().0..=self.open.end().0).map(BlockNumber);
+        open.filter(|number| !ledger.has_decided(*number)).collect()
+    }
+
+    /// The view that an open instance is in, and its leader if it has one.
+    fn stage(&self, cx: &Context, number: BlockNumber) -> (View, Option<ValidatorId>) {
+        let first = || (View(0), cx.rules.is_led(View(0)).then(|| self.leaders[&number][0]));
+        self.instances.get(&number).map_or_else(first, |it| (it.view(), it.leader()))
     }
 
     pub fn handle(
@@ -81,11 +133,11 @@ impl Agreement {
         if number > *self.open.end() {
             return self.keep_early(from, message);
         }
-        let instance = self.instances.entry(number).or_insert_with(|| Instance::new(cx, number));
+        let instance = self.instance(cx, number);
         instance.follow(cx, from, &message);
         if message.view == instance.view() {
             instance.handle(cx, lanes, from, message.says);
-        } else if message.view > instance.view() && cx.listens_to(from) {
+        } else if message.view > instance.view() {
             self.keep_early(from, message);
         }
     }
@@ -118,37 +170,99 @@ impl Agreement {
     ) {
         let head = ledger.head().block.number;
         self.open = head.max(horizon).next()..=head.min(ledger.quorum_block()).plus(cx.window());
+        if cx.rules.led_views > 0 {
+            let leaders = self.leaders.values().flatten().copied().collect();
+            self.patience.watch_lanes(cx, lanes, &leaders);
+            cx.leaders = Some(leaders);
+        }
         loop {
-            self.start_next(cx, lanes, ledger);
-            for (number, instance) in &mut self.instances {
-                if self.open.contains(number)
-                    && !ledger.has_decided(*number)
-                    && let Some(decision) = instance.drive(cx, lanes)
+            for number in self.undecided(ledger) {
+                if let Some(decision) =
+                    self.instances.get_mut(&number).and_then(|it| it.drive(cx, lanes))
                 {
                     ledger.decide(cx, decision);
                 }
             }
+            self.give_up_on_leaders(cx, lanes, ledger);
+            self.propose(cx, lanes, ledger);
             if !self.retry_early(cx, lanes, ledger) {
                 return;
             }
         }
     }
 
-    /// Starts an instance when there is a certificate that it has not proposed, or when a later
-    /// instance is under way, since blocks are applied in order.
-    fn start_next(&mut self, cx: &mut Context, lanes: &Lanes, ledger: &Ledger) {
-        let numbers = (self.open.start().0..=self.open.end().0).map(BlockNumber);
-        let mut idle = numbers
-            .clone()
-            .filter(|it| !self.instances.contains_key(it) && !ledger.has_decided(*it));
-        let Some(number) = idle.next() else { return };
-        let covered = |tip: &Tip| self.instances.values().any(|it| it.proposed().contains(tip));
-        let overtaken =
-            self.instances.range(number..).next().is_some() || ledger.has_decided_after(number);
-        if overtaken || (!lanes.claimed().all(covered) && cx.reached(self.next_start)) {
-            self.instances.insert(number, Instance::new(cx, number));
-            self.next_start = cx.now + cx.tuning.block_interval(cx.thresholds);
-            cx.wake_at(self.next_start);
+    /// Whether a later instance is ahead of this one, and so waits for it.
+    fn is_overtaken(&self, ledger: &Ledger, number: BlockNumber) -> bool {
+        ledger.has_decided_after(number)
+            || self.instances.range(number.next()..).any(|it| it.1.is_under_way())
+    }
+
+    /// Proposes wherever this validator is a runner. It starts an instance only at its own pace,
+    /// and only for a certificate that it has not yet proposed, unless others wait for it.
+    fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes, ledger: &Ledger) {
+        for number in self.undecided(ledger) {
+            let (view, leader) = self.stage(cx, number);
+            let begun = self.instances.get(&number);
+            if !begun.map_or(leader.is_none_or(|it| it == cx.me), |it| it.awaits_proposal(cx)) {
+                continue;
+            }
+            let awaited = view > View(0)
+                || (begun.is_some() && leader.is_none())
+                || self.is_overtaken(ledger, number);
+            let proposed = |tip: &Tip| {
+                self.instances.values().any(|it| it.proposed().binary_search(tip).is_ok())
+            };
+
+            let has_news = || begun.is_some() || !lanes.claimed().all(proposed);
+            if awaited || (has_news() && cx.reached(self.next_start)) {
+                self.next_start = cx.now + cx.block_interval();
+                let incumbent = self.leaders.values().next_back().map_or(cx.me, |it| it[0]);
+                let leaders = self.reputation.nominate(cx, incumbent);
+                self.instance(cx, number).propose(cx, lanes, leaders);
+            }
+        }
+    }
+
+    /// Leaves the led view that the next block has waited too long for, and those whose leaders
+    /// are barred. So a dead leader costs one wait, and not one for each of its instances.
+    /// While a certificate is being censored it leaves them all, for the asynchronous views (V3).
+    fn give_up_on_leaders(&mut self, cx: &mut Context, lanes: &Lanes, ledger: &Ledger) {
+        let undecided = self.undecided(ledger);
+        for (number, instance) in undecided.iter().filter_map(|it| self.instances.get_key_value(it))
+        {
+            let left = instance.view().0.min(cx.rules.led_views.into()) as usize;
+            for leader in &self.leaders[number][..left] {
+                if self.reputation.bar(cx, *leader, "its view failed") {
+                    self.patience.on_failure();
+                }
+            }
+        }
+        let has_work = lanes.claimed().next().is_some();
+        let wanted = |number: &BlockNumber| {
+            has_work
+                || self.is_overtaken(ledger, *number)
+                || self.instances.get(number).is_some_and(Instance::is_under_way)
+        };
+        let led = |number: BlockNumber| {
+            let (view, leader) = self.stage(cx, number);
+            Some((number, view, leader?))
+        };
+        let next = undecided.first().copied().filter(wanted).and_then(led);
+        let censored = self.patience.sees_censorship(cx);
+        let shunned =
+            |leader| censored || (leader != cx.me && self.reputation.is_barred(cx, leader));
+        let mut leave: Vec<_> = undecided
+            .iter()
+            .copied()
+            .filter(wanted)
+            .filter_map(led)
+            .filter(|it| shunned(it.2))
+            .collect();
+        if self.patience.is_over(cx, next.map(|(number, view, _)| (number, view))) {
+            leave.extend(next);
+        }
+        for (number, ..) in leave {
+            self.instance(cx, number).stop(cx);
         }
     }
 

@@ -68,8 +68,9 @@ impl Dispersal {
         flight.votes.add(voter, vote);
         if let Some(votes) = flight.votes.quorum(cx) {
             let certificate = Certificate { header: flight.signed.header, votes };
+            let offered = std::mem::take(&mut flight.offered);
             self.abandon(id);
-            cx.broadcast(LaneMessage::Certified(certificate.clone()));
+            announce(cx, &certificate, &offered);
             self.newest = Some(certificate);
         }
     }
@@ -98,4 +99,15 @@ impl Dispersal {
             }
         }
     }
+}
+
+/// Tells everybody (rule L6). It is urgent only for leaders, and for those that cannot vouch for
+/// the batch without it.
+fn announce(cx: &mut Context, certificate: &Certificate, offered: &ValidatorSet) {
+    let can_wait = |id: &ValidatorId| {
+        offered.contains(*id) && cx.leaders.as_ref().is_some_and(|it| !it.contains(*id))
+    };
+    let (later, now): (Vec<_>, Vec<_>) = cx.thresholds.validators().partition(can_wait);
+    cx.send_to(now.into_iter().collect(), LaneMessage::Certified(certificate.clone()));
+    cx.send_lazily(later.into_iter().collect(), LaneMessage::Certified(certificate.clone()));
 }

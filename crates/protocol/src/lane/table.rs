@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::record::Record;
 
 /// How many of its last ordered tips a lane remembers, for outlines that are a little behind.
-const PAST_TIPS: usize = 4;
+const PAST_TIPS: usize = 8;
 
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
@@ -123,6 +123,11 @@ impl Lanes {
     /// Each lane's highest tip that has, or is claimed to have, a certificate and is unordered.
     pub fn claimed(&self) -> impl Iterator<Item = &Tip> {
         self.lanes.iter().filter_map(|lane| lane.certificates.highest()).map(|held| &held.tip)
+    }
+
+    /// The same, for one lane.
+    pub fn claim(&self, lane: ValidatorId) -> Option<&Tip> {
+        self.lanes[lane.index()].certificates.highest().map(|held| &held.tip)
     }
 
     /// Each lane's highest true certificate, where it is unordered and `wanted`.

@@ -48,8 +48,9 @@ impl Ledger {
             Record::Head(number) => Some(*number),
             _ => None,
         });
-        let found: Option<VecDeque<_>> =
-            landing(cx, head.unwrap_or_default()).map(|it| shelf.block(it)).collect();
+        let found: Option<VecDeque<_>> = landing(cx, head.unwrap_or_default())
+            .map(|it| shelf.block(it).filter(|it| Decision::of(it).is_some()))
+            .collect();
         let intact = found.is_some();
         let genesis = || [Arc::new(FullBlock::genesis(cx.thresholds))].into();
         let mut ledger = Self {

@@ -1,0 +1,126 @@
+//! What a validator knows about the way to each peer. It steers speed and nothing else, so a peer
+//! that lies about it can at worst get itself avoided.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Thresholds, ValidatorId};
+
+use crate::context::Context;
+
+/// Each validator sends about this many pings a second, however many peers it has.
+const PINGS_PER_S: u32 = 64;
+const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
+/// A peer that leaves a ping unanswered for this long is not counted on.
+const SILENT: Duration = Duration::from_secs(2);
+/// Pings stop this long after the last work, so that an idle cluster is quiet.
+const LINGER: Duration = Duration::from_secs(10);
+/// No round trip is believed to be longer.
+const LONGEST: Duration = Duration::from_secs(5);
+
+/// Measuring round trips. Times are microseconds on the clock of whoever wrote them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkMessage {
+    /// Send this back.
+    Ping(u64),
+    /// Here it is.
+    Pong {
+        /// The ping's time.
+        ping: u64,
+        /// The sender's round trip to a quorum, if it is fit to lead a view.
+        reach: Option<u32>,
+    },
+}
+
+pub(crate) struct Links {
+    links: Vec<Link>,
+    /// This validator's round trip to a quorum.
+    reach: Duration,
+    next_ping: Duration,
+    busy_until: Duration,
+}
+
+#[derive(Clone, Default)]
+struct Link {
+    round_trip: Option<Duration>,
+    reach: Option<Duration>,
+    unanswered_since: Option<Duration>,
+}
+
+impl Links {
+    pub fn new(thresholds: Thresholds, now: Duration) -> Self {
+        let links = vec![Link::default(); thresholds.n];
+        Self { links, reach: Duration::ZERO, next_ping: now, busy_until: now + LINGER }
+    }
+
+    /// How long it takes this validator to hear back from a quorum, queues included.
+    pub fn reach(&self) -> Duration {
+        self.reach
+    }
+
+    /// The smoothed round trip to `peer`, or nothing before the first answer.
+    pub fn round_trip(&self, peer: ValidatorId) -> Duration {
+        self.links[peer.index()].round_trip.unwrap_or_default()
+    }
+
+    /// The reach of a peer that answers and is fit to lead. Its own word counts only as far as
+    /// the triangle inequality allows.
+    pub fn reach_of(&self, peer: ValidatorId, now: Duration) -> Option<Duration> {
+        let link = &self.links[peer.index()];
+        let answers = link.unanswered_since.is_none_or(|since| now < since + SILENT);
+        let least = self.reach.saturating_sub(link.round_trip?);
+        link.reach.filter(|_| answers).map(|reach| reach.max(least))
+    }
+
+    pub fn handle(cx: &mut Context, from: ValidatorId, message: LinkMessage, fit_to_lead: bool) {
+        match message {
+            LinkMessage::Ping(ping) if cx.serves(from, 1) => {
+                let measured = fit_to_lead && !cx.links.reach.is_zero();
+                let reach = measured.then_some(cx.links.reach.as_micros() as u32);
+                cx.ask([from], LinkMessage::Pong { ping, reach });
+            }
+            LinkMessage::Ping(_) => {}
+            LinkMessage::Pong { ping, reach } => {
+                let sample = cx.now.saturating_sub(Duration::from_micros(ping)).min(LONGEST);
+                let link = &mut cx.links.links[from.index()];
+                // Good news counts for more, since a queue that has drained is simply gone.
+                link.round_trip = Some(match link.round_trip {
+                    Some(old) if sample > old => (old * 3 + sample) / 4,
+                    Some(old) => (old + sample * 3) / 4,
+                    None => sample,
+                });
+                link.reach = reach.map(|micros| Duration::from_micros(micros.into()));
+                link.unanswered_since = None;
+                cx.links.find_reach(cx.thresholds, cx.now);
+            }
+        }
+    }
+
+    fn find_reach(&mut self, thresholds: Thresholds, now: Duration) {
+        let answering = self
+            .links
+            .iter()
+            .filter(|it| it.unanswered_since.is_none_or(|since| now < since + SILENT));
+        let mut trips: Vec<_> = answering.filter_map(|link| link.round_trip).collect();
+        // The validator itself is the first of the quorum.
+        if trips.len() + 1 >= thresholds.q {
+            self.reach = *trips.select_nth_unstable(thresholds.q - 2).1;
+        }
+    }
+
+    /// Pings everybody now and then, while there is work and for a little after.
+    pub fn drive(cx: &mut Context, busy: bool) {
+        if busy {
+            cx.links.busy_until = cx.now + LINGER;
+        }
+        if cx.now < cx.links.busy_until && cx.reached(cx.links.next_ping) {
+            let period = Duration::from_secs(cx.thresholds.n as u64) / PINGS_PER_S;
+            cx.links.next_ping = cx.now + period.max(SHORTEST_PERIOD);
+            cx.wake_at(cx.links.next_ping);
+            for link in &mut cx.links.links {
+                link.unanswered_since.get_or_insert(cx.now);
+            }
+            cx.ask(cx.thresholds.validators(), LinkMessage::Ping(cx.now.as_micros() as u64));
+        }
+    }
+}
