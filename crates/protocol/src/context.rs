@@ -73,6 +73,11 @@ impl Context {
         self.rules.window.into()
     }
 
+    /// The time as peers are told it.
+    pub fn clock(&self) -> u64 {
+        self.now.as_micros() as u64
+    }
+
     /// The least time between two instances that this validator starts. W of them should evenly
     /// span the three round trips that each takes, and an asynchronous one costs n times as much.
     pub fn block_interval(&self) -> Duration {

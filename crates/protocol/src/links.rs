@@ -15,6 +15,8 @@ const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
 const SILENT: Duration = Duration::from_secs(2);
 /// Pings stop this long after the last work, so that an idle cluster is quiet.
 const LINGER: Duration = Duration::from_secs(10);
+/// The least delay on a path is remembered for one to two of these, since routes and clocks change.
+const PERIOD_S: u64 = 20;
 /// No round trip is believed to be longer.
 const LONGEST: Duration = Duration::from_secs(5);
 
@@ -27,6 +29,8 @@ pub enum LinkMessage {
     Pong {
         /// The ping's time.
         ping: u64,
+        /// When it arrived.
+        clock: u64,
         /// The sender's round trip to a quorum, if it is fit to lead a view.
         reach: Option<u32>,
     },
@@ -45,6 +49,16 @@ struct Link {
     round_trip: Option<Duration>,
     reach: Option<Duration>,
     unanswered_since: Option<Duration>,
+    /// The least one-way delay, with the offset between the clocks in it, of the current period and
+    /// of the one before.
+    least_delay: [Option<i64>; 2],
+    period: u64,
+}
+
+impl Link {
+    fn answers(&self, now: Duration) -> bool {
+        self.unanswered_since.is_none_or(|since| now < since + SILENT)
+    }
 }
 
 impl Links {
@@ -67,9 +81,32 @@ impl Links {
     /// the triangle inequality allows.
     pub fn reach_of(&self, peer: ValidatorId, now: Duration) -> Option<Duration> {
         let link = &self.links[peer.index()];
-        let answers = link.unanswered_since.is_none_or(|since| now < since + SILENT);
+
         let least = self.reach.saturating_sub(link.round_trip?);
-        link.reach.filter(|_| answers).map(|reach| reach.max(least))
+        link.reach.filter(|_| link.answers(now)).map(|reach| reach.max(least))
+    }
+
+    pub fn answers(&self, peer: ValidatorId, now: Duration) -> bool {
+        self.links[peer.index()].answers(now)
+    }
+
+    /// How long something stood in queues that was sent at `sent` and arrived when the peer's clock
+    /// showed `clock`: its delay, less the least that has been seen lately.
+    pub fn queueing(&mut self, peer: ValidatorId, sent: Duration, clock: u64) -> Duration {
+        let link = &mut self.links[peer.index()];
+        let period = sent.as_secs() / PERIOD_S;
+        if period > link.period {
+            (link.period, link.least_delay) = (period, [None, link.least_delay[0]]);
+        }
+        let delay = clock.wrapping_sub(sent.as_micros() as u64) as i64;
+        link.least_delay[0] = Some(link.least_delay[0].map_or(delay, |least| least.min(delay)));
+        let least = link.least_delay.into_iter().flatten().min().unwrap_or(delay);
+        Duration::from_micros(delay.abs_diff(least)).min(LONGEST)
+    }
+
+    /// A peer that has restarted has a new clock.
+    pub fn forget_clock(&mut self, peer: ValidatorId) {
+        self.links[peer.index()].least_delay = [None; 2];
     }
 
     pub fn handle(cx: &mut Context, from: ValidatorId, message: LinkMessage, fit_to_lead: bool) {
@@ -77,10 +114,11 @@ impl Links {
             LinkMessage::Ping(ping) if cx.serves(from, 1) => {
                 let measured = fit_to_lead && !cx.links.reach.is_zero();
                 let reach = measured.then_some(cx.links.reach.as_micros() as u32);
-                cx.ask([from], LinkMessage::Pong { ping, reach });
+                cx.ask([from], LinkMessage::Pong { ping, clock: cx.clock(), reach });
             }
             LinkMessage::Ping(_) => {}
-            LinkMessage::Pong { ping, reach } => {
+            LinkMessage::Pong { ping, clock, reach } => {
+                cx.links.queueing(from, Duration::from_micros(ping).min(cx.now), clock);
                 let sample = cx.now.saturating_sub(Duration::from_micros(ping)).min(LONGEST);
                 let link = &mut cx.links.links[from.index()];
                 // Good news counts for more, since a queue that has drained is simply gone.
@@ -97,10 +135,7 @@ impl Links {
     }
 
     fn find_reach(&mut self, thresholds: Thresholds, now: Duration) {
-        let answering = self
-            .links
-            .iter()
-            .filter(|it| it.unanswered_since.is_none_or(|since| now < since + SILENT));
+        let answering = self.links.iter().filter(|link| link.answers(now));
         let mut trips: Vec<_> = answering.filter_map(|link| link.round_trip).collect();
         // The validator itself is the first of the quorum.
         if trips.len() + 1 >= thresholds.q {
@@ -120,7 +155,7 @@ impl Links {
             for link in &mut cx.links.links {
                 link.unanswered_since.get_or_insert(cx.now);
             }
-            cx.ask(cx.thresholds.validators(), LinkMessage::Ping(cx.now.as_micros() as u64));
+            cx.ask(cx.thresholds.validators(), LinkMessage::Ping(cx.clock()));
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
+use tidelog_core::{BlockNumber, Signer, ValidatorId, ValidatorSet, Verifier, codec};
 
 use crate::agreement::Agreement;
 use crate::context::Context;
@@ -52,13 +52,6 @@ pub struct Tuning {
     /// How long it waits for a leader before it gives up on the view.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub patience_ms: Option<u32>,
-}
-
-impl Tuning {
-    /// A batch costs every validator the same however small it is, so the interval grows with n.
-    pub(crate) fn batch_interval(&self, thresholds: Thresholds) -> Duration {
-        Duration::from_millis(self.batch_interval_ms.map_or(5 * thresholds.n as u64, u64::from))
-    }
 }
 
 /// Lanes, agreement, the ledger and recovery, as one state machine. See [`Ordering`].
@@ -143,6 +136,7 @@ impl Orderer {
             _ if recovery.horizon().is_none() => {}
             Message::Lane(LaneMessage::Offer(offer)) => lanes.on_offer(cx, from, *offer),
             Message::Lane(LaneMessage::Vote(id, vote)) => owner.on_vote(cx, from, id, vote),
+            Message::Lane(LaneMessage::Arrived(id, clock)) => owner.on_arrived(cx, from, id, clock),
             Message::Lane(LaneMessage::Conflict(shown)) => {
                 owner.on_conflict(cx, from, &shown, ledger.head())
             }
@@ -155,6 +149,7 @@ impl Orderer {
     /// Sends `peer` all that it may have missed and still needs (rule A10).
     fn resend(&mut self, peer: ValidatorId) {
         let (cx, to) = (&mut self.cx, ValidatorSet::from_iter([peer]));
+        cx.links.forget_clock(peer);
         self.recovery.ask(cx, &to);
         if self.recovery.horizon().is_some() {
             // A validator that has just begun sends this to itself, and then tells everybody.
@@ -166,11 +161,16 @@ impl Orderer {
         }
     }
 
-    fn take(&mut self, ticket: Ticket, queue: impl FnOnce(&mut Owner) -> Result<(), Refusal>) {
+    fn take(
+        &mut self,
+        ticket: Ticket,
+        queue: impl FnOnce(&mut Owner, &Context) -> Result<(), Refusal>,
+    ) {
         // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
         let ready =
             self.knows_the_order() || self.recovery.standing(self.head()) == Standing::Checking;
-        let outcome = if ready { queue(&mut self.owner) } else { Err(Refusal::Recovering) };
+        let outcome =
+            if ready { queue(&mut self.owner, &self.cx) } else { Err(Refusal::Recovering) };
         if let Err(why) = outcome {
             self.cx.announce(Event::Refused { ticket, why });
         }
@@ -234,10 +234,10 @@ impl Ordering for Orderer {
             }
             Input::Message { .. } | Input::Connected(_) => {}
             Input::Submit { ticket, transactions } => {
-                self.take(ticket, |it| it.submit(ticket, transactions))
+                self.take(ticket, |it, cx| it.submit(cx, ticket, transactions))
             }
             Input::Barrier { ticket, nonce } => {
-                self.take(ticket, |it| it.add_barrier(ticket, nonce))
+                self.take(ticket, |it, _| it.add_barrier(ticket, nonce))
             }
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {

@@ -47,6 +47,10 @@ impl Allowance {
         Self { per_second, burst, paid_until: Duration::ZERO }
     }
 
+    pub fn set_rate(&mut self, per_second: f64) {
+        self.per_second = per_second;
+    }
+
     /// The earliest time at which more may be spent.
     pub fn open_at(&self) -> Duration {
         self.paid_until.saturating_sub(self.burst)

@@ -1,101 +1,204 @@
-//! Getting the owner's batches certified (rules L2 and L4): offer every validator its chunk, and
-//! add up the votes.
+//! Getting the owner's batches certified (rules L2, L4 and D1 to D4).
+//!
+//! Each batch goes first to the peers that its quorum needs, and then, as the uplink has time, to
+//! the others. What is unsent when the certificate is made is dropped. Skipping a peer affects only
+//! speed: while the votes do not come, the circle widens until it holds everybody.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, Encoding, Statement, ValidatorId, ValidatorSet, Vote};
+use tidelog_core::{BatchId, Encoding, Height, Statement, ValidatorId, ValidatorSet, Vote};
 
+use super::audience::{Audience, Plan};
+use super::uplink::{Passage, Uplink};
 use super::{Certificate, LaneMessage, Offer, SignedHeader};
 use crate::context::Context;
 use crate::pace::Backoff;
 use crate::tally::Tally;
 
+/// The most batches without a certificate. Voters keep room for one more than this.
+const MOST_IN_FLIGHT: usize = 3;
 /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
 const OFFER_AGAIN: Duration = Duration::from_secs(2);
-const BATCH_BYTES: usize = 2_000_000;
+/// How much later than their round trips the votes may be before the circle widens.
+const WIDEN_AFTER: Duration = Duration::from_millis(150);
+/// A batch takes the uplink at most this long, and what waits for one at most twice as long.
+const BATCH_TIME: Duration = Duration::from_millis(220);
+const BATCH_BYTES: (usize, usize) = (32_000, 4_000_000);
+/// An offer beside its chunk and path: header, signature, and the packet around them.
+const OFFER_OVERHEAD: usize = 300;
 
-#[derive(Default)]
 pub(super) struct Dispersal {
     /// Batches without a certificate, lowest first.
     flights: VecDeque<Flight>,
     newest: Option<Certificate>,
+    audience: Audience,
+    uplink: Uplink,
 }
 
 struct Flight {
     signed: SignedHeader,
     encoding: Encoding,
     votes: Tally,
+    plan: Plan,
     offered: ValidatorSet,
+    passages: Vec<Passage>,
+    /// When the votes of the needed peers that have their offer should all be in.
+    due: Duration,
     again: Backoff,
 }
 
 impl Dispersal {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            flights: VecDeque::new(),
+            newest: None,
+            audience: Audience::new(cx),
+            uplink: Uplink::default(),
+        }
+    }
+
+    /// Whether another batch could leave at once. Slow peers take turns, and one that missed a
+    /// batch needs its certificate for the next, so a quorum with those in it takes one at a time.
     pub fn has_room(&self) -> bool {
-        self.flights.is_empty()
+        self.flights.len() < MOST_IN_FLIGHT
+            && self.flights.iter().all(|it| it.plan.needed.is_empty() && !it.plan.strained)
     }
 
     /// How large the next batch should be at most.
-    pub fn batch_bytes(&self) -> usize {
-        BATCH_BYTES
+    pub fn batch_bytes(&self, cx: &Context) -> usize {
+        let bytes = self.uplink.bytes_in(BATCH_TIME) * cx.thresholds.k / cx.thresholds.q;
+        bytes.clamp(BATCH_BYTES.0, BATCH_BYTES.1)
     }
 
-    /// How many submitted bytes may wait for a batch.
-    pub fn queue_bytes(&self) -> usize {
-        2 * BATCH_BYTES
-    }
-
-    pub fn launch(&mut self, cx: &Context, signed: SignedHeader, encoding: Encoding) {
-        self.flights.push_back(Flight {
+    pub fn launch(&mut self, cx: &mut Context, signed: SignedHeader, encoding: Encoding) {
+        let mut flight = Flight {
             signed,
             encoding,
             votes: Tally::new(Statement::Batch(signed.header.tip())),
+            plan: self.audience.plan(cx),
             offered: ValidatorSet::default(),
+            passages: Vec::new(),
+            due: cx.now,
             again: Backoff::new(cx.now, OFFER_AGAIN),
-        });
+        };
+        flight.offer(cx, cx.me, self.newest.as_ref());
+        self.flights.push_back(flight);
     }
 
     /// Gives up the batches up to `last`, which need no certificate any more.
     pub fn abandon(&mut self, last: BatchId) {
-        self.flights.retain(|flight| flight.signed.header.id() > last);
+        self.flights.retain(|flight| flight.id() > last);
         self.newest.take_if(|certificate| certificate.header.id() < last);
     }
 
+    pub fn on_arrived(&mut self, cx: &mut Context, peer: ValidatorId, id: BatchId, clock: u64) {
+        let passage = self.audience.on_arrived(cx, peer, id, clock);
+        if let Some(flight) = self.flights.iter_mut().find(|flight| flight.id() == id) {
+            flight.passages.extend(passage.filter(|_| flight.passages.len() < cx.thresholds.n));
+        }
+    }
+
     pub fn on_vote(&mut self, cx: &mut Context, voter: ValidatorId, id: BatchId, vote: Vote) {
-        let Some(flight) = self.flights.iter_mut().find(|it| it.signed.header.id() == id) else {
-            return;
-        };
+        let Some(flight) = self.flights.iter_mut().find(|flight| flight.id() == id) else { return };
         flight.votes.add(voter, vote);
         if let Some(votes) = flight.votes.quorum(cx) {
             let certificate = Certificate { header: flight.signed.header, votes };
-            let offered = std::mem::take(&mut flight.offered);
+            announce(cx, &certificate, &flight.offered);
+            self.uplink.learn(cx.now, &mut flight.passages);
             self.abandon(id);
-            announce(cx, &certificate, &offered);
             self.newest = Some(certificate);
         }
     }
 
     pub fn on_connected(&mut self, peer: ValidatorId) {
-        self.flights.iter_mut().for_each(|flight| flight.offered.remove(peer));
+        self.audience.on_connected(peer);
+        for flight in
+            self.flights.iter_mut().filter(|it| it.offered.contains(peer) && !it.votes.has(peer))
+        {
+            flight.offered.remove(peer);
+            flight.plan.needed.push_back(peer);
+        }
     }
 
     pub fn drive(&mut self, cx: &mut Context) {
-        for flight in &mut self.flights {
-            if flight.again.due(cx) {
-                flight.offered = ValidatorSet::default();
+        // Only the lowest batch can be short of votes for any reason but waiting its turn.
+        if let Some(flight) = self.flights.front_mut().filter(|it| it.plan.needed.is_empty()) {
+            flight.widen(cx, &self.audience, self.newest.as_ref());
+        }
+        while let Some((place, needed, turn)) = self.next_offer() {
+            if !self.uplink.is_free(cx) {
+                return;
             }
-            let parent = flight.signed.header.parent_tip().id();
-            let parent = self.newest.as_ref().filter(|it| it.header.id() == parent);
-            for peer in cx.thresholds.validators() {
-                if !flight.votes.has(peer) && flight.offered.insert(peer) {
-                    let parent = parent.filter(|it| !it.votes.signers.contains(peer));
-                    let offer = Offer {
-                        signed: flight.signed,
-                        chunk: flight.encoding.chunk(peer),
-                        parent: parent.map(|it| it.votes.clone()),
-                    };
-                    cx.send(peer, LaneMessage::Offer(Box::new(offer)));
-                }
+            let flight = &mut self.flights[place];
+            let queue = if needed { &mut flight.plan.needed } else { &mut flight.plan.extra };
+            let Some(peer) = queue.remove(turn) else { return };
+            let bytes = flight.offer(cx, peer, self.newest.as_ref());
+            self.audience.on_offered(peer, flight.id(), self.uplink.send(cx.now, bytes));
+            if needed {
+                flight.due = flight.due.max(cx.now + cx.links.round_trip(peer) + WIDEN_AFTER);
+                cx.wake_at(flight.due);
+            }
+        }
+    }
+
+    /// The flight, the queue and the place in it of the most urgent offer that can be voted for:
+    /// its receiver has been offered the parent, or the parent needs no vote any more.
+    fn next_offer(&self) -> Option<(usize, bool, usize)> {
+        let places = |needed| (0..self.flights.len()).map(move |place| (place, needed));
+        places(true).chain(places(false)).find_map(|(place, needed)| {
+            let plan = &self.flights[place].plan;
+            let parent = place.checked_sub(1).map(|lower| &self.flights[lower]);
+            let ready = |peer: &ValidatorId| {
+                parent.is_none_or(|it| it.id().height == Height(1) || it.offered.contains(*peer))
+            };
+            let turn = if needed { &plan.needed } else { &plan.extra }.iter().position(ready)?;
+            Some((place, needed, turn))
+        })
+    }
+}
+
+impl Flight {
+    fn id(&self) -> BatchId {
+        self.signed.header.id()
+    }
+
+    /// Sends `peer` its chunk, and returns the bytes that this takes.
+    fn offer(
+        &mut self,
+        cx: &mut Context,
+        peer: ValidatorId,
+        newest: Option<&Certificate>,
+    ) -> usize {
+        let parent = newest.filter(|it| it.header.id() == self.signed.header.parent_tip().id());
+        let parent =
+            parent.filter(|it| !it.votes.signers.contains(peer)).map(|it| it.votes.clone());
+        let chunk = self.encoding.chunk(peer);
+        let bytes = chunk.data.len() + size_of_val(&chunk.path[..]) + OFFER_OVERHEAD;
+        cx.send(peer, LaneMessage::Offer(Box::new(Offer { signed: self.signed, chunk, parent })));
+        self.offered.insert(peer);
+        bytes
+    }
+
+    /// When the votes are late, turns to twice as many new peers as are missing. When there are
+    /// none left, offers again to all that have not voted.
+    fn widen(&mut self, cx: &mut Context, audience: &Audience, newest: Option<&Certificate>) {
+        let Plan { needed, extra, reserve, .. } = &mut self.plan;
+        if !extra.is_empty() || !reserve.is_empty() {
+            if cx.reached(self.due) {
+                let missing = cx.thresholds.q.saturating_sub(self.votes.len()).max(1);
+                let others =
+                    std::iter::from_fn(|| extra.pop_front().or_else(|| reserve.pop_front()));
+                needed.extend(others.take(2 * missing));
+            }
+        } else if self.again.due(cx) {
+            let id = self.signed.header.id();
+            let silent = self.votes.missing(&cx.everyone);
+            needed.extend(
+                silent.iter().filter(|it| *it != cx.me && !audience.is_in_transit(cx.now, *it, id)),
+            );
+            if silent.contains(cx.me) {
+                self.offer(cx, cx.me, newest);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Submissions that wait for the next batch. They are in memory only, and so not yet accepted.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{Batch, Digest, MAX_TRANSACTION_BYTES};
@@ -23,6 +24,7 @@ struct Submission {
     ticket: Ticket,
     transactions: Vec<Bytes>,
     bytes: usize,
+    at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +46,7 @@ impl Intake {
     /// Queues a submission unless `room` bytes are waiting already.
     pub fn submit(
         &mut self,
+        now: Duration,
         ticket: Ticket,
         transactions: Vec<Bytes>,
         room: usize,
@@ -58,8 +61,22 @@ impl Intake {
             return Err(Refusal::Overloaded);
         }
         self.bytes += bytes;
-        self.submissions.push_back(Submission { ticket, transactions, bytes });
+        self.submissions.push_back(Submission { ticket, transactions, bytes, at: now });
         Ok(())
+    }
+
+    /// Takes back the submissions that have waited since before `stale`, and the newest of those
+    /// beyond `room` bytes. They are better off at another validator (rule D5).
+    pub fn shed(&mut self, stale: Duration, room: usize) -> Option<Ticket> {
+        let shed = self.submissions.pop_front_if(|oldest| oldest.at < stale);
+        let shed =
+            shed.or_else(|| self.submissions.pop_back_if(|it| self.bytes - it.bytes > room))?;
+        self.bytes -= shed.bytes;
+        Some(shed.ticket)
+    }
+
+    pub fn oldest(&self) -> Option<Duration> {
+        self.submissions.front().map(|submission| submission.at)
     }
 
     pub fn add_barrier(&mut self, barrier: Barrier) -> Result<(), Refusal> {

@@ -5,11 +5,14 @@
 //! every peer its chunk, and turns q votes into a certificate. As a *voter* on every lane, it
 //! checks offers against the lane's quota, keeps its chunk, and votes once for each height.
 
+mod audience;
+mod cadence;
 mod certificates;
 mod dispersal;
 mod intake;
 mod owner;
 mod table;
+mod uplink;
 mod voter;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +35,8 @@ pub enum LaneMessage {
     Conflict(SignedHeader),
     /// A batch has its q votes.
     Certified(Certificate),
+    /// To the owner: your offer arrived when my clock showed this many microseconds.
+    Arrived(BatchId, u64),
 }
 
 /// One validator's part of a batch.
@@ -98,7 +103,7 @@ impl Fits for LaneMessage {
     fn fits(&self, thresholds: Thresholds) -> bool {
         match self {
             Self::Offer(offer) => offer.parent.fits(thresholds),
-            Self::Vote(..) | Self::Conflict(_) => true,
+            Self::Vote(..) | Self::Arrived(..) | Self::Conflict(_) => true,
             Self::Certified(certificate) => certificate.fits(thresholds),
         }
     }

@@ -16,16 +16,17 @@ use tidelog_core::{
 };
 
 use super::SignedHeader;
+use super::cadence::Cadence;
 use super::dispersal::Dispersal;
 use super::intake::{Barrier, Intake, Load};
 use crate::context::Context;
 use crate::ledger::Ledger;
-use crate::pace::Allowance;
+
 use crate::record::{Key, Record};
 use crate::{Event, Refusal, Shelf, Ticket, Write};
 
-/// The owner keeps this far inside its quota, so that voters never have to hold it back.
-const QUOTA_SHARE: f64 = 0.9;
+/// A submission that has waited this much longer than a batch interval is refused after all.
+const LONGEST_WAIT: Duration = Duration::from_millis(900);
 /// How many blocks one poll searches for a batch that a jump passed over, and how often.
 const SEARCH_STRIDE: usize = 64;
 const SEARCH_EVERY: Duration = Duration::from_millis(100);
@@ -40,8 +41,7 @@ pub(crate) struct Owner {
     /// The highest batch that dispersal has been given since the start.
     launched: BatchId,
     dispersal: Dispersal,
-    next_seal: Duration,
-    byte_quota: Allowance,
+    cadence: Cadence,
 }
 
 struct Sealed {
@@ -62,16 +62,14 @@ impl Sealed {
 
 impl Owner {
     pub fn new(cx: &Context) -> Self {
-        let bytes_per_s = cx.rules.quota.bytes_per_s as f64 * QUOTA_SHARE;
         Self {
             intake: Intake::default(),
             unordered: BTreeMap::new(),
             generation: Generation(0),
             tip: None,
             launched: BatchId::default(),
-            dispersal: Dispersal::default(),
-            next_seal: Duration::ZERO,
-            byte_quota: Allowance::new(bytes_per_s, Duration::from_millis(500)),
+            dispersal: Dispersal::new(cx),
+            cadence: Cadence::new(cx),
         }
     }
 
@@ -138,8 +136,13 @@ impl Owner {
         self.unordered.values().any(|sealed| sealed.passed.is_none())
     }
 
-    pub fn submit(&mut self, ticket: Ticket, transactions: Vec<Bytes>) -> Result<(), Refusal> {
-        self.intake.submit(ticket, transactions, self.dispersal.queue_bytes())
+    pub fn submit(
+        &mut self,
+        cx: &Context,
+        ticket: Ticket,
+        transactions: Vec<Bytes>,
+    ) -> Result<(), Refusal> {
+        self.intake.submit(cx.now, ticket, transactions, 2 * self.dispersal.batch_bytes(cx))
     }
 
     pub fn add_barrier(&mut self, ticket: Ticket, nonce: Digest) -> Result<(), Refusal> {
@@ -148,6 +151,10 @@ impl Owner {
 
     pub fn on_vote(&mut self, cx: &mut Context, voter: ValidatorId, id: BatchId, vote: Vote) {
         self.dispersal.on_vote(cx, voter, id, vote);
+    }
+
+    pub fn on_arrived(&mut self, cx: &mut Context, peer: ValidatorId, id: BatchId, clock: u64) {
+        self.dispersal.on_arrived(cx, peer, id, clock);
     }
 
     pub fn on_connected(&mut self, peer: ValidatorId) {
@@ -190,6 +197,7 @@ impl Owner {
             self.leave_generation(cx, ordered.generation);
         }
         self.dispersal.abandon(ordered.id());
+        self.cadence.on_block(cx, block);
         self.search(cx, ledger, block);
         self.note_passed(cx, block);
     }
@@ -233,10 +241,20 @@ impl Owner {
     /// so that the cluster makes blocks.
     pub fn drive(&mut self, cx: &mut Context, ledger: &mut Ledger, press: bool) {
         self.search_skipped_blocks(cx, ledger);
+        self.dispersal.drive(cx);
         while self.dispersal.has_room()
             && (self.relaunch(cx) || self.seal_next(cx, ledger.head(), press))
-        {}
-        self.dispersal.drive(cx);
+        {
+            self.dispersal.drive(cx);
+        }
+        let patience = LONGEST_WAIT + self.cadence.interval(cx);
+        let room = 3 * self.dispersal.batch_bytes(cx);
+        while let Some(ticket) = self.intake.shed(cx.now.saturating_sub(patience), room) {
+            cx.announce(Event::Refused { ticket, why: Refusal::Overloaded });
+        }
+        if let Some(oldest) = self.intake.oldest() {
+            cx.wake_at(oldest + patience + Duration::from_millis(10));
+        }
     }
 
     /// After a jump, a batch behind the ordered tip is either in a skipped block or void. Sealing
@@ -285,7 +303,7 @@ impl Owner {
             void.map_or(self.intake.least_bytes(), |id| self.unordered[&id].batch.bytes().len());
         if live().count() >= quota.unordered_batches()
             || least > room
-            || !cx.reached(self.next_seal.max(self.byte_quota.open_at()))
+            || !self.cadence.is_due(cx, self.intake.bytes(), self.dispersal.batch_bytes(cx))
         {
             return false;
         }
@@ -297,12 +315,9 @@ impl Owner {
                 }
                 Load { batch, barrier, tickets: Vec::new() }
             }
-            None => self.intake.take(room.min(self.dispersal.batch_bytes())),
+            None => self.intake.take(room.min(self.dispersal.batch_bytes(cx))),
         };
-        let least_interval =
-            Duration::from_secs_f64(1.0 / (QUOTA_SHARE * f64::from(quota.batches_per_s)));
-        self.next_seal = cx.now + cx.tuning.batch_interval(cx.thresholds).max(least_interval);
-        self.byte_quota.spend(cx.now, load.batch.bytes().len());
+        self.cadence.on_sealed(cx, load.batch.bytes().len());
         let nonce = load.barrier.map_or_else(|| Digest(cx.rng.random()), |barrier| barrier.nonce);
         let encoding = Encoding::of(cx.thresholds, load.batch.bytes());
         self.seal(cx, head, Header::after(&parent, &load.batch, &encoding, nonce), encoding, load);

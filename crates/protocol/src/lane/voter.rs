@@ -105,6 +105,12 @@ impl Voter {
             .then(|| chunk.verify(cx.thresholds, &header, cx.me))
             .flatten();
         let Some(chunk) = chunk else { return cx.distrust(lane, "a false offer") };
+        if lane != cx.me {
+            cx.send_lazily(
+                [lane].into_iter().collect(),
+                LaneMessage::Arrived(header.id(), cx.clock()),
+            );
+        }
         // The lowest offers stay, since the others cannot be voted for before them, unless the
         // owner has moved on: to a new generation, or past them with the votes of others.
         self.waiting

@@ -1,0 +1,76 @@
+//! When to seal the next batch (rule D4).
+//!
+//! However small a batch is, it costs every validator a signature, a sync and three packets. So the
+//! busy lanes share a budget of batches a second, and a lane that is alone may go as fast as its
+//! quota. A heavy lane seals sooner, since there the bytes outweigh the fixed cost.
+
+use std::time::Duration;
+
+use tidelog_core::FullBlock;
+
+use crate::context::Context;
+use crate::pace::Allowance;
+
+/// The interval grows by this much for each busy lane: about 200 batches a second in all.
+const EACH_LANE: Duration = Duration::from_millis(5);
+/// A lane is busy for this long after a block took a batch from it.
+const BUSY: Duration = Duration::from_secs(2);
+/// With this much waiting, and this much for each chunk, a third of the interval is enough.
+const HEAVY_BATCH: usize = 256_000;
+const HEAVY_CHUNK: usize = 8_000;
+/// The owner keeps this far inside its quota, so that voters never have to hold it back.
+const QUOTA_SHARE: f64 = 0.9;
+const QUOTA_BURST: Duration = Duration::from_millis(500);
+
+pub(super) struct Cadence {
+    busy_until: Vec<Duration>,
+    busy_lanes: u32,
+    sealed_at: Option<Duration>,
+    batch_quota: Allowance,
+    byte_quota: Allowance,
+}
+
+impl Cadence {
+    pub fn new(cx: &Context) -> Self {
+        let quota = cx.rules.quota;
+        Self {
+            // Until blocks show otherwise, everybody may be about to send.
+            busy_until: vec![cx.now + BUSY; cx.thresholds.n],
+            busy_lanes: cx.thresholds.n as u32,
+            sealed_at: None,
+            batch_quota: Allowance::new(QUOTA_SHARE * f64::from(quota.batches_per_s), QUOTA_BURST),
+            byte_quota: Allowance::new(QUOTA_SHARE * quota.bytes_per_s as f64, QUOTA_BURST),
+        }
+    }
+
+    pub fn on_block(&mut self, cx: &Context, block: &FullBlock) {
+        for header in &block.headers {
+            self.busy_until[header.lane.index()] = cx.now + BUSY;
+        }
+        // The count falls slowly, so that the first small block after a lull starts no stampede.
+        let busy = self.busy_until.iter().filter(|until| **until > cx.now).count() as u32;
+        self.busy_lanes = busy.max(self.busy_lanes * 7 / 8);
+    }
+
+    /// The time between two batches of a light lane.
+    pub fn interval(&self, cx: &Context) -> Duration {
+        let configured = cx.tuning.batch_interval_ms.map(|ms| Duration::from_millis(ms.into()));
+        configured.unwrap_or(EACH_LANE * self.busy_lanes)
+    }
+
+    /// Whether to seal now, with `queued` bytes waiting of which a batch takes up to `full`.
+    pub fn is_due(&self, cx: &mut Context, queued: usize, full: usize) -> bool {
+        let heavy = queued >= HEAVY_BATCH.max(HEAVY_CHUNK * cx.thresholds.k).min(full);
+        let interval = if heavy { self.interval(cx) / 3 } else { self.interval(cx) };
+        // Batches in flight are spread over the round trip, or they would bunch and leave a gap.
+        let spread = if queued >= full { Duration::ZERO } else { cx.links.reach() * 2 / 5 };
+        let paced = self.sealed_at.map_or(Duration::ZERO, |last| last + interval.max(spread));
+        cx.reached(paced.max(self.batch_quota.open_at()).max(self.byte_quota.open_at()))
+    }
+
+    pub fn on_sealed(&mut self, cx: &Context, bytes: usize) {
+        self.sealed_at = Some(cx.now);
+        self.batch_quota.spend(cx.now, 1);
+        self.byte_quota.spend(cx.now, bytes);
+    }
+}
