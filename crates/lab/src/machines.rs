@@ -75,7 +75,7 @@ impl Rendezvous {
         for answer in exchange(&mut others, run, deadline).await {
             anyhow::ensure!(
                 answer == Some(run),
-                "another machine failed, or was given another scenario, host list or start time"
+                "another machine failed, or was given another scenario or other options"
             );
         }
         Ok(Self { others: Mutex::new(others) })

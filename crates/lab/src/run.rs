@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Client, State};
-use tidelog_core::ValidatorId;
+use tidelog_core::{Rules, ValidatorId};
 use tokio::time::{Instant, sleep};
 
 use crate::children::{Programs, Scratch};
@@ -54,6 +54,12 @@ pub struct Options {
     /// Who shapes the links.
     #[arg(long, value_enum, default_value = "user")]
     links: links::Kind,
+    /// Overrides how many agreement instances may be open at once.
+    #[arg(long, value_name = "W", help_heading = "Experiments")]
+    window: Option<u8>,
+    /// Overrides how many views have one known runner; 0 leaves the asynchronous ones alone.
+    #[arg(long, value_name = "N", help_heading = "Experiments")]
+    led_views: Option<u8>,
     /// All machines of the run, in the same order on each: HOST or HOST:PORT, separated by commas.
     #[arg(long, value_delimiter = ',', requires = "index", help_heading = "Many machines")]
     hosts: Vec<String>,
@@ -125,7 +131,7 @@ impl Run<'_> {
         let (local, logs) = (machine.share_of(scenario.nodes), options.out.join("logs"));
         eprintln!("starting {} validators; links: {}", local.len(), links.description());
         let (committee, validators) =
-            validators::found(scenario, &local, &links, scratch.path(), &logs)?;
+            validators::found(scenario, self.rules(), &local, &links, scratch.path(), &logs)?;
         let addresses = |from| {
             let address = |to| format!("http://{}", links.address(Route { from, to }));
             (0..scenario.nodes).map(address).collect()
@@ -196,6 +202,24 @@ impl Run<'_> {
         Ok(start)
     }
 
+    /// The cluster's settings. The report names those that the scenario's file does not explain.
+    fn rules(&self) -> Rules {
+        let mut rules = Rules::for_size(self.scenario.nodes.into());
+        if let Some(batches_per_s) = self.scenario.limits.lane_batches_per_s {
+            rules.quota.batches_per_s = batches_per_s;
+        }
+        for (option, given, rule) in [
+            ("--window", self.options.window, &mut rules.window),
+            ("--led-views", self.options.led_views, &mut rules.led_views),
+        ] {
+            if let Some(value) = given {
+                *rule = value;
+                self.outside.lock().remarks.push(format!("run with {option} {value}"));
+            }
+        }
+        rules
+    }
+
     fn asked_start(&self) -> Option<SystemTime> {
         self.options.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()))
     }
@@ -217,9 +241,10 @@ impl Run<'_> {
 
     /// The same on all machines that were given the same run.
     fn fingerprint(&self) -> Result<u64> {
-        let Options { file, hosts, start_at, .. } = self.options;
+        let Options { file, hosts, start_at, window, led_views, .. } = self.options;
         let text = std::fs::read_to_string(file)?;
-        Ok(self.scenario.rng(&format!("run {hosts:?} {start_at:?} {text}")).random())
+        let given = (text, hosts, start_at, window, led_views);
+        Ok(self.scenario.rng(&format!("run {given:?}")).random())
     }
 }
 

@@ -20,15 +20,12 @@ use crate::scenario::{Node, Scenario};
 /// the scenario's seed, so every machine deals the same ones.
 pub fn found(
     scenario: &Scenario,
+    rules: Rules,
     local: &[Node],
     links: &Links,
     folder: &Path,
     logs: &Path,
 ) -> anyhow::Result<(Arc<Committee>, Vec<Validator>)> {
-    let mut rules = Rules::for_size(scenario.nodes.into());
-    if let Some(batches_per_s) = scenario.limits.lane_batches_per_s {
-        rules.quota.batches_per_s = batches_per_s;
-    }
     let addresses = (0..scenario.nodes).map(|to| Addresses {
         peer: links.peer_port(to).to_string(),
         client: format!("http://{}", links.address(Route { from: Dialer::DirectClient, to })),
