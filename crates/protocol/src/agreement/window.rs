@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{Ballot, BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::instance::Instance;
 use super::leaders::{FIRST_LEADERS, Reputation};
@@ -89,7 +89,12 @@ impl Agreement {
         self.leaders.retain(|number, _| *number > head);
         self.leaders.insert(head.plus(cx.window()), nominated(block));
         let delay = self.patience.on_block(cx, block);
-        let led = Decision::of(block).filter(|decision| decision.proof.coin.is_none());
+        let decision = Decision::of(block);
+        if let Some(Ballot { view, runner, .. }) = decision.as_ref().map(|it| it.proof.ballot()) {
+            let ms = delay.map(|delay| delay.as_millis());
+            tracing::debug!(block = %head, %view, %runner, slots = block.headers.len(), ms, "ordered");
+        }
+        let led = decision.filter(|decision| decision.proof.coin.is_none());
         let Some(leader) = led.map(|decision| decision.proof.ballot().runner) else { return };
         if self.patience.sees_censorship(cx) {
             self.reputation.bar(cx, leader, "it leaves out a certificate");

@@ -43,6 +43,7 @@ struct Flight {
     plan: Plan,
     offered: ValidatorSet,
     passages: Vec<Passage>,
+    launched_at: Duration,
     /// When the votes of the needed peers that have their offer should all be in.
     due: Duration,
     again: Backoff,
@@ -79,6 +80,7 @@ impl Dispersal {
             plan: self.audience.plan(cx),
             offered: ValidatorSet::default(),
             passages: Vec::new(),
+            launched_at: cx.now,
             due: cx.now,
             again: Backoff::new(cx.now, OFFER_AGAIN),
         };
@@ -106,6 +108,15 @@ impl Dispersal {
             let certificate = Certificate { header: flight.signed.header, votes };
             announce(cx, &certificate, &flight.offered);
             self.uplink.learn(cx.now, &mut flight.passages);
+            tracing::debug!(
+                bytes = certificate.header.length,
+                ms = (cx.now - flight.launched_at).as_millis(),
+                offered = flight.offered.len(),
+                strained = flight.plan.strained,
+                uplink_mbps = self.uplink.bytes_in(Duration::from_secs(8)) / 1_000_000,
+                reach_ms = cx.links.reach().as_millis(),
+                "certified"
+            );
             self.abandon(id);
             self.newest = Some(certificate);
         }
