@@ -16,7 +16,8 @@ use crate::{Credentials, Error, Read, Reader, Saved, Saves, Sender, audit, pipel
 pub(crate) const TURN: Duration = Duration::from_secs(5);
 
 /// Which proof of being saved to ask for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Receipts {
     /// Batch by batch, whichever kind should arrive first over this client's link.
     #[default]

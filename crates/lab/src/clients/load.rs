@@ -9,11 +9,12 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use tidelog_client::{Error, Saves, Sender};
+use tidelog_client::{Error, Options, Saves, Sender};
 use tokio::time::timeout_at;
 
 use super::Scene;
 use super::traffic::{Arrival, Source};
+use crate::scenario::Load;
 
 /// A busy client hands over its transactions this often, as a gateway would.
 const GATHER_MS: u32 = 4;
@@ -53,7 +54,9 @@ pub async fn submit(scene: &Scene, source: Source) {
     let gateway = Gateway { scene, group, unsaved: Mutex::default() };
     let mut arrivals = source.arrivals(&scene.stage.scenario).peekable();
     let work = async {
-        let (sender, saves) = scene.client(source.node, load.failover, load.remote)?.pipeline();
+        let Load { failover, remote, receipts, .. } = *load;
+        let options = Options { failover, remote, receipts, ..Options::default() };
+        let (sender, saves) = scene.client(source.node, options)?.pipeline();
         // A sender only learns that the pipeline stopped; the other end knows why.
         let (sent, saved) =
             tokio::join!(gateway.send(sender, &mut arrivals), gateway.receive(saves));

@@ -67,7 +67,8 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
     let Stage { scenario, local, .. } = &scene.stage;
     // Each reader has a connection of its own, so that none waits behind another's bytes.
-    let reader = |node| scene.client(node, false, false).map(|client| (scene.clone(), client));
+    let pinned = Options { failover: false, ..Options::default() };
+    let reader = |node| scene.client(node, pinned.clone()).map(|client| (scene.clone(), client));
 
     let (mut background, mut busy, mut readings) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
     let (announce_end, log_end) = watch::channel(None);
@@ -159,9 +160,9 @@ impl Scene {
         self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
     }
 
-    fn client(&self, home: Node, failover: bool, remote: bool) -> Result<Client, Error> {
-        let addresses = if remote { &self.stage.remote } else { &self.stage.direct };
-        let options = Options { home: ValidatorId(home), failover, remote, ..Options::default() };
+    fn client(&self, home: Node, options: Options) -> Result<Client, Error> {
+        let addresses = if options.remote { &self.stage.remote } else { &self.stage.direct };
+        let options = Options { home: ValidatorId(home), ..options };
         Client::new(self.stage.committee.clone(), addresses.clone(), options)
     }
 

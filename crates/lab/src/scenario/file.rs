@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use serde::de::{self, Deserializer, IntoDeserializer, Visitor};
+use tidelog_client::Receipts;
 use toml::Spanned;
 
 use super::{How, Limits, Metric};
@@ -62,6 +63,7 @@ pub struct Load {
     pub clients_per_node: Option<Spanned<u32>>,
     pub failover: Option<bool>,
     pub remote: Option<bool>,
+    pub receipts: Option<Receipts>,
     pub from: Option<Spanned<Amount>>,
     pub until: Option<Spanned<Amount>>,
 }

@@ -24,6 +24,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
+use tidelog_client::Receipts;
 
 pub use episode::{Episode, Fault, How, Lies};
 pub use expect::{Expect, Metric};
@@ -96,6 +97,8 @@ pub struct Load {
     pub failover: bool,
     /// Whether a client's traffic crosses its validator's link.
     pub remote: bool,
+    /// Which receipts its clients ask for.
+    pub receipts: Receipts,
     /// When it starts.
     pub from: Duration,
     /// When it ends.

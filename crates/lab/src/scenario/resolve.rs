@@ -193,6 +193,7 @@ impl Context<'_> {
             clients_per_node: load.clients_per_node.as_ref().map_or(1, |count| *count.get_ref()),
             failover: load.failover.unwrap_or(true),
             remote: load.remote.unwrap_or(false),
+            receipts: load.receipts.unwrap_or_default(),
             from,
             until,
         })
