@@ -7,7 +7,7 @@ const SILENT_MS = 7000;
 // With this much lag, a validator refuses current reads. /readyz fails after this long a stall.
 const LAGGING_MS = 8000;
 const STALLED_MS = 7000;
-const HISTORY = 120;
+const HISTORY = 60;
 const RATE_OVER = 6;
 
 const $ = (selector, within = document) => within.querySelector(selector);
@@ -87,7 +87,7 @@ class Row {
     const rates = (name) => this.history.map((sample) => sample[name] ?? 0);
     const [up, down] = [rates("up_bits_per_s"), rates("down_bits_per_s")];
     const top = Math.max(1e5, ...up, ...down);
-    const point = (rate, i) => `${HISTORY - up.length + i},${21 - (20 * rate) / top}`;
+    const point = (rate, i) => `${2 * (HISTORY - up.length + i)},${21 - (20 * rate) / top}`;
     $(".up", this.element).setAttribute("points", up.map(point).join(" "));
     $(".down", this.element).setAttribute("points", down.map(point).join(" "));
   }
@@ -107,7 +107,7 @@ function show({ validator, quorum, members }) {
     voting: `${voting.length} of ${members.length}`,
     quorum: `validators vote, and ${quorum} must`,
     ordered: whole(here.ordered),
-    pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks a second`,
+    pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks/s`,
     reading: `${mbps(8 * own.rate("bytes_read"))} Mbps`,
     lag: seconds(here.lag_ms),
   };
