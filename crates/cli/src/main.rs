@@ -19,6 +19,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 
+/// Batches are allocated on one thread and freed on another, and glibc's allocator keeps such
+/// memory for good (`journal/allocator.md`).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A replicated transaction log that keeps its speed when some validators lie and others lag.
 #[derive(Parser)]
 #[command(name = "tidelog", version)]
