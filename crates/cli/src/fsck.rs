@@ -71,5 +71,8 @@ fn describe(inspection: &Inspection, out: &mut impl Write) -> io::Result<()> {
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
     }
+    for file in &inspection.repaired_files {
+        writeln!(out, "repaired file   {file}")?;
+    }
     inspection.damaged_files.iter().try_for_each(|file| writeln!(out, "DAMAGED file    {file}"))
 }

@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidelog_core::{FileError, Verifier};
 use tidelog_net::{Inbox, Mesh};
 use tidelog_protocol::{Ordering, Setup};
@@ -82,6 +82,8 @@ pub fn run_until(
         .build()?;
     let mut running = Running::default();
     let outcome = main.block_on(async {
+        // A limit on file size then fails the write, as a full disk does, and kills nobody.
+        let _too_large = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
         tokio::select! {
             biased;
             stopped = stop => Ok(stopped?),

@@ -68,7 +68,7 @@ impl Blocks {
         let first = if from_scratch { series.manifest.first } else { series.manifest.last };
         for segment in first..=series.manifest.last {
             let frames = Location::scan::<FullBlock>(&self.files, FOLDER, segment)?;
-            let rows: Vec<_> = frames.iter().map(|(location, full)| row(*location, full)).collect();
+            let rows: Vec<_> = frames.map(|(location, full)| row(location, &full)).collect();
             self.rows.put(&rows)?;
             held.extend(rows.iter().map(|(number, _)| *number..number + 1));
         }

@@ -50,6 +50,7 @@ pub enum Error {
 fn remedy(cause: &io::Error) -> &'static str {
     match cause.kind() {
         io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => ": make room on the disk",
+        io::ErrorKind::FileTooLarge => ": raise this process's limit on file size",
         io::ErrorKind::PermissionDenied => ": let this user write to the data folder",
         _ => "",
     }

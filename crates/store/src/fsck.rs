@@ -40,8 +40,10 @@ pub struct Inspection {
     pub packs: u64,
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
-    /// The files that do not hold what was written to them, up to 100 of them.
+    /// Files that do not hold what was written to them. With the next, there are at most 100.
     pub damaged_files: Vec<String>,
+    /// Damaged files whose slots or blocks are all held elsewhere, as they are after a repair.
+    pub repaired_files: Vec<String>,
 }
 
 impl Inspection {
@@ -85,7 +87,13 @@ pub fn fsck(
         progress(slot.next(), report.slots);
     }
     report.damaged_slots = damaged.into_iter().collect();
-    report.damaged_files = store.health().damaged_files;
+    let is_repaired = |path: &String| {
+        let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
+        of_slots && report.damaged_slots.is_empty()
+            || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
+    };
+    (report.repaired_files, report.damaged_files) =
+        store.health().damaged_files.into_iter().partition(is_repaired);
     Ok(report)
 }
 

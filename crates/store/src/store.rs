@@ -160,15 +160,21 @@ impl Store {
     }
 
     /// Does a bounded piece of a chore, and says whether to call again at once rather than after a
-    /// pause of some 100 ms. An error loses nothing, and the next call tries again.
+    /// pause of some 100 ms. An error loses nothing, and the next call tries again. Trouble with
+    /// the archive is no error, but an alarm in [`Self::health`].
     pub fn housekeep(&self, chore: Chore) -> Result<bool> {
+        let unless_archive = |outcome| match outcome {
+            Err(Error::Archive { .. }) => Ok(false),
+            outcome => outcome,
+        };
         match chore {
-            Chore::Chunks => self.chunks.evict(&self.blocks, &self.log, &self.packs),
+            Chore::Chunks => {
+                unless_archive(self.chunks.evict(&self.blocks, &self.log, &self.packs))
+            }
             Chore::Archive => {
-                let probed = self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                // Sweeping may be what makes room in a full archive, so it must not wait for it.
-                let (swept, thinned) = (self.chunks.sweep(&self.packs), self.log.thin());
-                probed.and(Ok(swept? | thinned?))
+                self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
+                Ok(unless_archive(self.chunks.sweep(&self.packs))?
+                    | unless_archive(self.log.thin())?)
             }
         }
     }

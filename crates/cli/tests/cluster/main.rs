@@ -6,3 +6,4 @@ mod founding;
 mod harness;
 mod outsiders;
 mod refusals;
+mod storage;

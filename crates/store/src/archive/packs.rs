@@ -128,16 +128,19 @@ impl Packs {
 
     /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
     /// is `work_waiting`, only that work's success shows that the archive has room.
-    pub fn probe(&self, work_waiting: bool) -> Result<()> {
-        if self.seen.lock().read_fault.is_some() {
-            self.archive.get(PROBE).map_err(|cause| failure("read", PROBE, cause))?;
+    pub fn probe(&self, work_waiting: bool) {
+        let is_unreadable = self.seen.lock().read_fault.is_some();
+        let answers =
+            || self.archive.list(&Shelf::Log.folder(Slot(0))).and(self.archive.get(PROBE));
+        if is_unreadable && answers().is_ok() {
             self.seen.lock().read_fault = None;
             tracing::info!("the archive can be read again");
         }
         if !work_waiting && self.seen.lock().write_fault.is_some() {
-            self.write("store", PROBE, || self.archive.put(PROBE, Draft::new(PROBE).into_file()))?;
+            let empty = Draft::new(PROBE).into_file();
+            // The alarm takes note of either outcome.
+            self.write("store", PROBE, || self.archive.put(PROBE, empty)).ok();
         }
-        Ok(())
     }
 
     /// Reads every pack, which reports any damage in it, and says how many there are.

@@ -47,12 +47,12 @@ impl Chunks {
             return Ok(false);
         }
         let segment = self.writer.with(|| self.recover(), Series::seal_first)?;
-        let mut frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
-        frames.retain(|(location, stored)| {
+        let is_indexed = |(location, stored): &(Location, Stored)| {
             let digest = stored.header.digest();
             self.index.lock().locations.get(&digest) == Some(location)
-        });
-        let chunks: Vec<_> = frames.into_iter().map(|(_, stored)| stored).collect();
+        };
+        let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
+        let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
         let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
 
         let (mut copied, mut spilled, released) = (Vec::new(), BTreeMap::new(), self.released());

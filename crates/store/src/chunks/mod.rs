@@ -95,13 +95,9 @@ impl Chunks {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
         for segment in known.unwrap_or(0).clamp(first, last)..=last {
             let frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
-            let size = self.files.size(&segment_path(FOLDER, segment))?;
-            let charges = frames.iter().map(|(location, _)| self.charge(location.size.into()));
-            let charge = charges.sum::<u64>().max(size);
-            let found: Vec<_> = frames
-                .iter()
-                .map(|(location, stored)| (stored.header.digest(), *location))
-                .collect();
+            let found: Vec<_> = frames.map(|(at, stored)| (stored.header.digest(), at)).collect();
+            let charges = found.iter().map(|(_, location)| self.charge(location.size.into()));
+            let charge = charges.sum::<u64>().max(self.files.size(&segment_path(FOLDER, segment))?);
             let mut index = self.index.lock();
             index.charges.insert(segment, charge);
             index.locations.extend(found);

@@ -11,6 +11,9 @@ use crate::{
     disk::{Files, folder_of},
 };
 
+/// How much memory a writer keeps between syncs.
+const KEPT_BUFFER: usize = 1 << 20;
+
 /// The writing end of a segment. After an error it must be dropped, and the file reopened.
 pub(crate) struct Segment {
     files: Files,
@@ -91,6 +94,7 @@ impl Segment {
         self.older_mark ^= 1;
         *start = end;
         bytes.clear();
+        bytes.shrink_to(KEPT_BUFFER);
         Ok(())
     }
 }

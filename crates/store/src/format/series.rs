@@ -29,16 +29,21 @@ impl Location {
         files.report_damage(&segment_path(folder, self.segment));
     }
 
-    /// All good frames of one segment. Damage among the others is reported.
+    /// All good frames of one segment, decoded one at a time. Damage among the others is reported.
     pub fn scan<T: DeserializeOwned>(
         files: &Files,
         folder: &str,
         segment: u32,
-    ) -> Result<Vec<(Self, T)>> {
+    ) -> Result<impl Iterator<Item = (Self, T)> + use<T>> {
         let scan = Segment::scan(files, &segment_path(folder, segment))?;
-        let locate =
-            |frame: &Frame| Self { segment, offset: frame.offset as _, size: frame.size as _ };
-        Ok(scan.untorn().filter_map(|frame| Some((locate(frame), frame.value()?))).collect())
+        let end = scan.end();
+        Ok(scan.frames.into_iter().take_while(move |frame| frame.offset < end).filter_map(
+            move |frame| {
+                let location =
+                    Self { segment, offset: frame.offset as u32, size: frame.size as u32 };
+                Some((location, frame.value()?))
+            },
+        ))
     }
 }
 

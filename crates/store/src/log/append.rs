@@ -36,7 +36,8 @@ impl Appender {
         let series = Series::<Sealed>::open(&log.files, FOLDER, segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
         let sealed = series.manifest.state;
-        let rows_were_lost = log.rows.len()? < sealed.len.0;
+        let rows = log.rows.len()?;
+        let rows_were_lost = rows < sealed.len.0;
         if rows_were_lost {
             log.rows.report_damage();
         }
@@ -53,8 +54,9 @@ impl Appender {
             }
             appender.write_tables(log)?;
         }
+        // A row is written only after its frame is synced, so the index can vouch for a lost end.
+        appender.bridge(log, sealed.len.max(Slot(rows)))?;
         if from_scratch {
-            appender.bridge(log, sealed.len)?;
             let sizes = (first..last).map(|segment| log.files.size(&segment_path(FOLDER, segment)));
             let bytes = sizes.sum::<Result<u64>>()?;
             let thinned_below = sealed.thinned_below.min(appender.len());

@@ -120,7 +120,7 @@ impl WholeLog {
         self.writer.with(|| Appender::recover(self), work)
     }
 
-    /// How many slots are durable. After damage to the newest, it is lower than before a restart.
+    /// How many slots are durable. It falls only if a slot is lost along with its hash.
     pub fn len(&self) -> Slot {
         self.extent.lock().len
     }

@@ -68,7 +68,6 @@ impl WholeLog {
         }
         let segment = self.write(|appender| appender.seal_first(self))?;
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
-            .into_iter()
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
             .collect();
         self.packs.put(Shelf::Log, &archived)?;

@@ -12,7 +12,7 @@ use std::{
 
 use tidelog_core::Slot;
 use tidelog_store::{
-    Archive, BucketArchive, Chore, Disk, Found, Held, MemoryDisk, Retention, Settings, Store, fsck,
+    Archive, BucketArchive, Disk, Found, Held, MemoryDisk, Retention, Settings, Store, fsck,
 };
 
 use crate::{
@@ -43,7 +43,8 @@ fn a_dead_archive_is_asked_once_raises_the_alarm_and_is_not_taken_for_damage() {
     }
     assert_eq!(machine.archive.calls(), calls + 1);
     assert_eq!(store.log().first_damaged(), None);
-    assert!(store.housekeep(Chore::Archive).is_err() && store.health().archive_alarm.is_some());
+    tidy(&store).unwrap();
+    assert!(store.health().archive_alarm.is_some());
 
     machine.archive.set_down(false);
     tidy(&store).unwrap();
@@ -58,7 +59,7 @@ fn a_full_archive_pauses_retrieval_and_loses_nothing() {
     machine.archive.set_full(true);
     while store.log().has_room() {
         store.log().append(&[history.entry(store.log().len().0)]).unwrap();
-        tidy(&store).ok();
+        tidy(&store).unwrap();
     }
     assert!(store.health().archive_alarm.unwrap().ends_with("quota exceeded"));
     assert_eq!(store.log().read(Slot(0)), Some(Held::Whole(history.entry(0))));

@@ -167,7 +167,7 @@ fn with_the_archive_down_it_warns_then_refuses_chunks_and_resumes_by_itself() {
             Err(Error::ChunksFull { .. }) => break batch,
             Err(error) => panic!("{error}"),
         }
-        voter.store.housekeep(Chore::Chunks).ok();
+        voter.store.housekeep(Chore::Chunks).unwrap();
         if !voter.store.has_room_for_chunks() {
             warned_at.get_or_insert(voter.machine.bytes_in("chunks"));
         }

@@ -124,6 +124,11 @@ fn a_disk_that_fills_at_any_step_stops_commits_until_it_has_room_again() {
     }
 }
 
+fn is_noticed(machine: &Machine) -> bool {
+    let inspection = machine.fsck();
+    !inspection.is_clean() || !inspection.repaired_files.is_empty()
+}
+
 fn is_table(path: &str) -> bool {
     ["blocks/index", "log/index", "log/tree"].contains(&path)
 }
@@ -150,7 +155,7 @@ fn a_flipped_bit_anywhere_is_noticed_never_served_and_repaired() {
             machine.disk.flip_bit(&path, byte * 8 + byte % 8);
             // Opening rewrites the newest rows of a table, and a bad mark passes for a torn one.
             let may_pass = is_table(&path) || (16..40).contains(&byte);
-            assert!(may_pass || !machine.fsck().is_clean(), "byte {byte} of {path}");
+            assert!(may_pass || is_noticed(&machine), "byte {byte} of {path}");
             let found = survives(&life, &machine, &path);
             if path == "safety/journal" {
                 assert_eq!(found, life.records(life.len()), "the second copy heals byte {byte}");
@@ -174,7 +179,7 @@ fn a_deleted_or_truncated_file_is_noticed_and_repaired() {
             // Replaying the last segment may restore a table, and nothing lists spilled packs.
             let may_pass = is_table(&path) && keep == Some(size - 1)
                 || path.starts_with("archive/spilled") && keep.is_none();
-            assert!(may_pass || !machine.fsck().is_clean(), "{path} cut to {keep:?}");
+            assert!(may_pass || is_noticed(&machine), "{path} cut to {keep:?}");
             let found = survives(&life, &machine, &path);
             if path == "safety/journal" {
                 assert_eq!(found, if keep.is_some() { Found::Damaged } else { Found::Empty });

@@ -34,6 +34,11 @@ fn it_names_the_damaged_slots_and_files_of_the_log_and_the_archive() {
     let inspection = machine.fsck();
     assert_eq!(inspection.damaged_slots, [Slot(5)..Slot(6), Slot(90)..Slot(91)]);
     assert_eq!(inspection.damaged_files.len(), 2);
+
+    machine.open().log().repair(&[history.entry(5), history.entry(90)]).unwrap();
+    let repaired = machine.fsck();
+    assert!(repaired.is_clean());
+    assert_eq!(repaired.repaired_files, inspection.damaged_files);
 }
 
 #[test]

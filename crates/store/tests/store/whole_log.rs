@@ -83,8 +83,8 @@ fn a_lost_tree_or_index_is_rebuilt_without_any_peer() {
 
 #[test]
 fn a_damaged_slot_is_withheld_and_listed_until_it_is_repaired() {
-    // One in an old segment, and one in the segment that a restart replays.
-    for slot in [3, 38] {
+    // One in an old segment, one in the segment that a restart replays, and the very last.
+    for slot in [3, 38, 39] {
         let (machine, _, history) = retrieved(40);
         let entry = history.entry(slot);
         machine.corrupt("log/0", &entry.bytes);

@@ -1,0 +1,176 @@
+//! Budgets, thinning, a full disk and a dead archive: each costs time, and none a saved transaction.
+
+use std::fs;
+use std::process::Command;
+use std::thread;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::harness::{Cluster, until};
+
+const BUDGET_MB: u64 = 16;
+
+/// Four validators with the smallest budgets, not yet running.
+fn cramped() -> Cluster {
+    let cluster = Cluster::created(4);
+    for node in 0..4 {
+        let path = cluster.path(&config(node));
+        let limits = format!("chunk_store_mb = {BUDGET_MB}\nwhole_log_mb = {BUDGET_MB}");
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, text.replace("chunk_store_mb = 1024", &limits)).unwrap();
+    }
+    cluster
+}
+
+fn config(node: usize) -> String {
+    format!(".tidelog/node-{node}/node.toml")
+}
+
+/// Saves `megabytes` of transactions through `node`, a megabyte at a time.
+fn load(cluster: &Cluster, node: usize, megabytes: usize) {
+    for _ in 0..megabytes {
+        let line = |_| format!("{:032x}", rand::random::<u128>()).repeat(3125) + "\n";
+        let lines: String = (0..10).map(line).collect();
+        cluster.piped(&["submit", "--lines", "-", "--node", &node.to_string()], lines.as_bytes());
+    }
+}
+
+fn first_entry(cluster: &Cluster, node: usize) -> String {
+    cluster.ok(&["read", "--limit", "1", "--node", &node.to_string()]).trim_end().to_owned()
+}
+
+fn chunks_fit(cluster: &Cluster, node: usize) -> bool {
+    let files = fs::read_dir(cluster.data(node).join("chunks")).unwrap();
+    let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
+    sizes.sum::<u64>() <= BUDGET_MB * 1_000_000
+}
+
+/// A validator that lags far refuses a current read.
+fn caught_up_log(cluster: &Cluster, node: usize) -> Vec<String> {
+    let ordered = cluster.status(0)["ordered"].as_u64();
+    until("it has caught up", || cluster.status(node)["retrieved"].as_u64() >= ordered);
+    cluster.log(node)
+}
+
+fn until_detail(cluster: &Cluster, node: usize, text: &str, is_there: bool) {
+    until(&format!("\"{text}\" comes or goes"), || {
+        cluster.status(node)["detail"].as_str().is_some_and(|it| it.contains(text) == is_there)
+    });
+}
+
+#[test]
+fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone() {
+    let mut cluster = cramped();
+    cluster.start_all();
+    // Longer than a chunk, so that no single validator's disk has all of it.
+    let first = cluster.submit(3, &format!("{}.", "pay alice 10, ".repeat(20)));
+    load(&cluster, 0, 40);
+    for node in 0..4 {
+        until("the oldest segment is thinned", || {
+            !cluster.data(node).join("log/0000000000").exists()
+        });
+        assert!(chunks_fit(&cluster, node));
+    }
+
+    (0..4).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    for node in 0..3 {
+        let report = cluster.ok(&["fsck", "--config", &config(node), "--json"]);
+        assert!(!report.contains(r#""thinned_slots":0"#), "{report}");
+        let mut grep = Command::new("grep");
+        grep.args(["-rqF", first.split_once(' ').unwrap().1]).arg(cluster.data(node));
+        assert_eq!(grep.status().unwrap().code(), Some(1), "validator {node} still has it whole");
+        cluster.start(node);
+    }
+    (0..3).for_each(|node| cluster.until_voting(node));
+    (0..3).for_each(|node| assert_eq!(first_entry(&cluster, node), first));
+
+    // The lost one gets the whole log back from nothing but thinned copies.
+    cluster.start(3);
+    cluster.until_voting(3);
+    assert!(caught_up_log(&cluster, 3).len() > 400);
+}
+
+#[test]
+fn a_validator_that_cannot_write_says_so_serves_reads_and_resumes_by_itself() {
+    let mut cluster = Cluster::running(4);
+    let before = cluster.submit(3, "before");
+    assert_eq!(cluster.log(3), std::slice::from_ref(&before));
+
+    // A limit on file size fails writes as a full disk does, and needs no privilege.
+    let limit = |current| {
+        prlimit(
+            Pid::from_raw(cluster.process_id(3) as i32),
+            Resource::Fsize,
+            Rlimit { current, maximum: None },
+        )
+        .unwrap()
+    };
+    limit(Some(0));
+    let during = cluster.submit(0, "during");
+    until("it stops voting", || cluster.status(3)["state"] == "halted");
+    until_detail(&cluster, 3, "cannot write", true);
+    assert_eq!(first_entry(&cluster, 3), before);
+
+    limit(None);
+    cluster.until_voting(3);
+    cluster.kill(0);
+    let after = cluster.submit(3, "needs its vote");
+    assert_eq!(cluster.log(3), [before, during, after]);
+}
+
+#[test]
+fn a_dead_archive_raises_the_alarm_and_costs_only_time() {
+    let mut cluster = cramped();
+    let archive = cluster.data(3).join("archive");
+    fs::write(&archive, "a file where the folder should be").unwrap();
+    cluster.start_all();
+    let first = cluster.submit(0, "pay alice 10");
+
+    // Its whole log fills and its reading pauses, but the others' checkpoints release its chunks.
+    load(&cluster, 0, 30);
+    until_detail(&cluster, 3, "the archive cannot", true);
+    assert!(cluster.logged(3).contains("ERROR the archive cannot"));
+    assert_eq!(first_entry(&cluster, 3), first);
+
+    // Now neither a checkpoint nor a batch has a quorum without it.
+    cluster.kill(2);
+    thread::scope(|scope| {
+        scope.spawn(|| load(&cluster, 0, 30));
+        until_detail(&cluster, 3, "too full to vote", true);
+        let held = chunks_fit(&cluster, 3);
+        fs::remove_file(archive).unwrap();
+        assert!(held);
+    });
+    until_detail(&cluster, 3, "the archive cannot", false);
+    assert!(caught_up_log(&cluster, 3) == caught_up_log(&cluster, 1));
+}
+
+#[test]
+fn fsck_finds_damage_that_the_validator_then_repairs_from_its_peers() {
+    let mut cluster = Cluster::running(4);
+    let log = ["pay alice 10", "pay bob 20"].map(|text| cluster.submit(0, text));
+    assert_eq!(cluster.log(3), log);
+    let fsck = ["fsck", "--config", &config(3)];
+    assert!(cluster.refusal(&fsck).contains("another process holds the data folder"));
+    cluster.terminate(3);
+    assert!(cluster.ok(&fsck).starts_with("safety records  intact"));
+
+    let segment = cluster.data(3).join("log/0000000000");
+    let mut bytes = fs::read(&segment).unwrap();
+    let amount = bytes.windows(8).position(|text| text == b"alice 10").unwrap() + 6;
+    bytes[amount] = b'9';
+    fs::write(segment, bytes).unwrap();
+    let (found, slot) = (cluster.run(&fsck, b""), log[0].split('.').next().unwrap());
+    assert_eq!(found.status.code(), Some(1));
+    assert!(
+        String::from_utf8(found.stdout).unwrap().contains(&format!("slots   {slot} to {slot}"))
+    );
+
+    cluster.start(3);
+    cluster.until_voting(3);
+    assert_eq!(cluster.log(3), log);
+    until("it has repaired the slot", || cluster.logged(3).contains("repaired the whole log"));
+    cluster.terminate(3);
+    assert!(cluster.ok(&fsck).ends_with("repaired file   log/0000000000\n"));
+}
