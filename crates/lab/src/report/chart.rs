@@ -23,7 +23,7 @@ const PLOT_HEIGHT: f64 = 190.0;
 const EVENT_ROW: f64 = 15.0;
 const PIXELS_A_POINT: f64 = 3.0;
 
-/// With more events than this, shading each would darken the whole plot.
+/// With more events than this, shading them would only stripe the plot.
 const MAX_SHADED: usize = 6;
 
 const STYLE: &str = "svg text{font:11px system-ui,sans-serif;fill:#566370}\
@@ -94,11 +94,10 @@ impl Frame {
 
     /// The time of settling, and of `marks`, shaded.
     pub fn backdrop<'a>(&self, load_seconds: f64, marks: impl Iterator<Item = &'a Mark>) -> Markup {
+        let spans: String = marks.map(|mark| self.span(mark.from, mark.until)).collect();
         html! {
             path d=(self.span(load_seconds, self.seconds)) fill="#f1f3f6" {}
-            @for mark in marks {
-                path.event d=(self.span(mark.from, mark.until)) opacity=".1" {}
-            }
+            @if !spans.is_empty() { path.event d=(spans) opacity=".1" {} }
         }
     }
 

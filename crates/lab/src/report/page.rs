@@ -167,7 +167,7 @@ fn events(run: &Run) -> Markup {
                     tr {
                         td { (mark.from) "–" (mark.until) " s" }
                         td { code { (mark.kind) } }
-                        td { "nodes " (nodes(&mark.nodes)) }
+                        td { "at " (nodes(&mark.nodes)) }
                         td { (mark.detail) }
                     }
                 }
