@@ -14,6 +14,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     tonic_prost_build::configure()
         .bytes(".")
         .type_attribute(".tidelog.v1.Status", "#[derive(serde::Serialize)]")
+        .type_attribute(".tidelog.v1.ChannelTraffic", "#[derive(serde::Serialize)]")
         .field_attribute(".tidelog.v1.Status.state", "#[serde(serialize_with = \"crate::named\")]")
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())

@@ -49,7 +49,9 @@ impl Overview {
     }
 }
 
-/// What peers are told. Words and accusations are for this validator's own operator.
+/// What peers are told. Words, accusations and details are for this validator's own operator.
 pub(crate) fn bulletin(status: Status) -> Bytes {
-    Status { detail: String::new(), accused: Vec::new(), ..status }.encode_to_vec().into()
+    Status { detail: String::new(), accused: Vec::new(), channels: Vec::new(), ..status }
+        .encode_to_vec()
+        .into()
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_api::{State, Status};
+use tidelog_api::{ChannelTraffic, State, Status};
 use tidelog_core::{Thresholds, ValidatorId};
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Standing, Summary};
@@ -135,6 +135,7 @@ impl Board {
             down_bits_per_s: notes.down_bits_per_s,
             peers: peers as u32,
             quorum: self.thresholds.q as u32,
+            channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
@@ -157,6 +158,19 @@ impl Board {
         status.stalled_ms = stalls.into_iter().max().unwrap_or_default().as_millis() as u64;
         status.detail = details.join("; ");
         status
+    }
+
+    fn describe(&self, channel: Channel) -> ChannelTraffic {
+        let traffic = self.mesh.traffic(channel);
+        ChannelTraffic {
+            name: channel.name().into(),
+            sent_bytes: traffic.bytes_sent,
+            received_bytes: traffic.bytes_received,
+            sent_messages: traffic.messages_sent,
+            received_messages: traffic.messages_received,
+            writes: traffic.writes,
+            connections: traffic.connections,
+        }
     }
 
     fn peers(&self) -> impl Iterator<Item = ValidatorId> {

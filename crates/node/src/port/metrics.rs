@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidelog_api::State;
+use tidelog_api::{ChannelTraffic, State};
 
 use super::StatusSource;
 
@@ -121,6 +121,23 @@ impl Collector for Snapshot {
                 .encode_descriptor(name, help, None, MetricType::Counter)?
                 .encode_counter::<[(&str, &str); 0], _, u64>(&value, None)?;
         }
-        Ok(())
+        encode_channels(&mut encoder, &status.channels)
     }
+}
+
+fn encode_channels(encoder: &mut DescriptorEncoder, channels: &[ChannelTraffic]) -> fmt::Result {
+    let mut family = |name, help, value: fn(&ChannelTraffic) -> u64| {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        channels.iter().try_for_each(|channel| {
+            family
+                .encode_family(&[("channel", &*channel.name)])?
+                .encode_counter::<[(&str, &str); 0], _, u64>(&value(channel), None)
+        })
+    };
+    family("channel_sent_bytes", "Bytes sent to peers.", |it| it.sent_bytes)?;
+    family("channel_received_bytes", "Bytes received from peers.", |it| it.received_bytes)?;
+    family("channel_sent_messages", "Messages sent to peers.", |it| it.sent_messages)?;
+    family("channel_received_messages", "Messages from peers.", |it| it.received_messages)?;
+    family("channel_writes", "Writes to peers' sockets.", |it| it.writes)?;
+    family("channel_connections", "Connections made with peers.", |it| it.connections)
 }
