@@ -1,4 +1,6 @@
 //! What can be tried of a validator inside one process.
 
+mod cluster;
+mod commits;
 mod config;
 mod port;

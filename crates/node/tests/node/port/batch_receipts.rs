@@ -13,7 +13,7 @@ use tidelog_core::{
 };
 use tidelog_node::port::{PortConfig, Tamper};
 
-use super::cluster::{Cluster, SEED, own_address, payments, pinned, save};
+use crate::cluster::{Cluster, SEED, own_address, payments, pinned, save};
 
 const PAYMENT_BYTES: u64 = 251;
 

@@ -10,7 +10,7 @@ use tidelog_client::{Error, Options, Read, Receipts};
 use tidelog_core::ValidatorId;
 use tidelog_node::port::{PortConfig, Tamper};
 
-use super::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
+use crate::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
 
 enum Cheat {
     Submission(fn(&mut SubmitRequest)),

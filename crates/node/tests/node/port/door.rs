@@ -7,7 +7,7 @@ use tidelog_core::{Digest, ValidatorId};
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
 use tokio::net::TcpStream;
 
-use super::cluster::{Cluster, eventually, own_address, payments, pinned, read, save};
+use crate::cluster::{Cluster, eventually, own_address, payments, pinned, read, save};
 
 /// A cluster whose validator 0 has TLS, and knows a gateway's certificate and three tokens.
 struct Locked {

@@ -6,7 +6,7 @@ use reqwest::{Method, Response, StatusCode};
 use serde_json::Value;
 use tidelog_core::{Digest, MAX_TRANSACTION_BYTES, Receipt};
 
-use super::cluster::{Cluster, eventually, payments, save};
+use crate::cluster::{Cluster, eventually, payments, save};
 
 async fn send(cluster: &Cluster, method: Method, path: &str, body: &[u8]) -> Response {
     let url = format!("http://{}{path}", cluster.addresses[0]);

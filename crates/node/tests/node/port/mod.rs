@@ -2,7 +2,6 @@
 
 mod batch_receipts;
 mod cheats;
-mod cluster;
 mod door;
 mod http;
 mod reads;

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use tidelog_client::{Error, Read};
 use tidelog_core::{Position, Slot};
 
-use super::cluster::{Cluster, payments, read, save};
+use crate::cluster::{Cluster, payments, read, save};
 
 #[tokio::test]
 async fn a_read_may_begin_and_end_inside_a_slot() {

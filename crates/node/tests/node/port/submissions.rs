@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidelog_client::{Error, Kind, Options, Receipts};
 use tidelog_core::{MAX_TRANSACTION_BYTES, Position, Proof, ValidatorId};
 
-use super::cluster::{Cluster, payments, pinned, positions, save};
+use crate::cluster::{Cluster, payments, pinned, positions, save};
 
 #[tokio::test]
 async fn every_transaction_of_a_stream_is_in_the_log_where_its_receipt_says() {

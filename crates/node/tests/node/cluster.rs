@@ -71,7 +71,7 @@ impl Cluster {
         self.run_with(id, Hooks::default());
     }
 
-    fn run_with(&mut self, id: usize, hooks: Hooks) {
+    pub fn run_with(&mut self, id: usize, hooks: Hooks) {
         let (config, (stop, stopped)) =
             (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
         let stopped = stopped.map(|_| Ok(()));
