@@ -279,6 +279,12 @@ impl Ordering for Orderer {
             unordered_chunk_bytes: self.lanes.chunk_bytes(&self.cx),
             stalled: self.cx.now.saturating_sub(self.unstalled_at),
             accused: self.lanes.accused(),
+            ignored: self
+                .cx
+                .thresholds
+                .validators()
+                .filter(|id| !self.cx.listens_to(*id))
+                .collect(),
         }
     }
 }

@@ -223,4 +223,6 @@ pub struct Summary {
     pub stalled: Duration,
     /// Validators of whom it keeps two signed headers for one height.
     pub accused: Vec<ValidatorId>,
+    /// Validators that it is not listening to, since they sent what no honest one does.
+    pub ignored: Vec<ValidatorId>,
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::thread;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidelog_core::View;
@@ -27,6 +28,8 @@ pub struct Tally {
     pub blocks: u64,
     /// Their saved transactions and passed barriers.
     pub saved: usize,
+    /// The longest that one took to converge, and its seed.
+    pub slowest: (Duration, u64),
     /// How many of them had each highest view.
     pub highest_views: BTreeMap<View, u64>,
     /// How often each fault struck in them, and each lie was told.
@@ -45,7 +48,7 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
             let history = catch_unwind(|| play(seed, n));
             let tally = &mut shared.lock().1;
             match history {
-                Ok(history) => tally.add(history),
+                Ok(history) => tally.add(seed, history),
                 Err(panic) => {
                     let why = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
                     let nodes = n.map_or(String::new(), |n| format!(" --nodes {n}"));
@@ -64,7 +67,8 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
 }
 
 impl Tally {
-    fn add(&mut self, history: History) {
+    fn add(&mut self, seed: u64, history: History) {
+        self.slowest = self.slowest.max((history.slowest_convergence, seed));
         self.passed += 1;
         self.events += history.events;
         self.blocks += history.blocks;
@@ -81,6 +85,7 @@ impl fmt::Display for Tally {
         let Self { passed, events, blocks, saved, .. } = self;
         writeln!(f, "{passed} histories kept every promise, and {} did not", self.failures.len())?;
         writeln!(f, "{events} events, {blocks} blocks, {saved} transactions and barriers saved")?;
+        writeln!(f, "slowest to converge: seed {}, in {:.1?}", self.slowest.1, self.slowest.0)?;
         let views = self.highest_views.iter().map(|(view, count)| format!("{count} to {view}"));
         writeln!(f, "highest view: {}", views.collect::<Vec<_>>().join(", "))?;
         let troubles = self.troubles.iter().map(|(name, times)| format!("{name} {times}"));

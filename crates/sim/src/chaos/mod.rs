@@ -5,7 +5,9 @@
 //! honest validator votes, saves a new transaction, passes a barrier, and can read the whole log.
 //!
 //! Crashes, power cuts, full disks and partitions strike anybody, and any number at once. Liars
-//! and validators whose disk is harmed in the same act are together at most f.
+//! and validators whose disk is harmed in the same act are together at most f. Some histories
+//! end with an act in which anybody may be wiped besides: that may halt the log or lose batches,
+//! but must never fork it.
 
 mod draw;
 mod nemesis;
@@ -18,7 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Slot, View};
 
-use self::nemesis::Nemesis;
+use self::nemesis::{Budget, Nemesis};
 use crate::{Cluster, Weather};
 
 /// What a history came to, so that a test can tell that it tested something.
@@ -34,6 +36,8 @@ pub struct History {
     pub saved: usize,
     /// The highest view in which an honest validator spoke.
     pub highest_view: View,
+    /// The longest that the cluster took to converge after an act.
+    pub slowest_convergence: Duration,
     /// How often each fault struck, and each lie was told.
     pub troubles: BTreeMap<&'static str, u64>,
 }
@@ -49,22 +53,17 @@ pub fn play(seed: u64, n: Option<usize>) -> History {
     tracing::info!("{shape:?}");
     let acts = if shape.n <= 7 { *[1, 1, 2, 3].choose(&mut rng).unwrap_or(&1) } else { 1 };
     let mut cluster = Cluster::starting(shape);
-    let mut troubles = BTreeMap::new();
+    let (mut troubles, mut slowest_convergence) = (BTreeMap::new(), Duration::ZERO);
     for _ in 0..acts {
-        let weather = draw::weather(&mut rng);
-        tracing::info!(at = ?cluster.now(), "an act begins in {weather:?}");
-        cluster.set_weather(weather);
-        let mut nemesis = Nemesis::new(&mut cluster, &mut rng, &mut troubles);
-        let (moments, moment) = draw::length(&nemesis.cluster.world.shape, &weather, nemesis.rng);
-        for _ in 0..moments {
-            nemesis.meddle(moment);
-            use_the_log(nemesis.cluster, nemesis.rng);
-            nemesis.cluster.run_for(moment);
-        }
-        nemesis.cluster.world.check_bounds();
-        nemesis.relent();
-        cluster.set_weather(Weather { unruly: None, ..weather });
+        act(&mut cluster, &mut rng, &mut troubles, Budget::Kept);
+        let start = cluster.now();
         converge(&mut cluster);
+        slowest_convergence = slowest_convergence.max(cluster.now() - start);
+    }
+    if cluster.world.shape.n <= 7 && rng.random_ratio(1, 4) {
+        tracing::info!(at = ?cluster.now(), "now anybody may be wiped");
+        act(&mut cluster, &mut rng, &mut troubles, Budget::Overdrawn);
+        cluster.run_for(Duration::from_secs(2)).world.audit.check_saved();
     }
     troubles.extend(cluster.lies_told());
     History {
@@ -73,8 +72,30 @@ pub fn play(seed: u64, n: Option<usize>) -> History {
         blocks: cluster.newest_block().0,
         saved: cluster.world.audit.saved(),
         highest_view: cluster.highest_view(),
+        slowest_convergence,
         troubles,
     }
+}
+
+fn act(
+    cluster: &mut Cluster,
+    rng: &mut ChaCha8Rng,
+    troubles: &mut BTreeMap<&'static str, u64>,
+    budget: Budget,
+) {
+    let weather = draw::weather(rng);
+    tracing::info!(at = ?cluster.now(), "an act begins in {weather:?}");
+    cluster.set_weather(weather);
+    let mut nemesis = Nemesis::new(cluster, rng, troubles, budget);
+    let (moments, moment) = draw::length(&nemesis.cluster.world.shape, &weather, nemesis.rng);
+    for _ in 0..moments {
+        nemesis.meddle(moment);
+        use_the_log(nemesis.cluster, nemesis.rng);
+        nemesis.cluster.run_for(moment).world.check_trust();
+    }
+    nemesis.cluster.world.check_bounds();
+    nemesis.relent();
+    cluster.set_weather(Weather { unruly: None, ..weather });
 }
 
 /// One thing that a client might do.
@@ -99,10 +120,13 @@ fn converge(cluster: &mut Cluster) {
     let mut last: Vec<_> = honest.iter().map(|id| (*id, None)).collect();
     cluster.run_until("a last transaction and barrier of everybody", |cluster| {
         last.retain_mut(|(id, asked)| {
-            let requests = *asked
-                .get_or_insert_with(|| [cluster.submit_any(*id, 0), cluster.read_current(*id)]);
-            // A late message can still show a validator that its disk is old.
-            asked.take_if(|_| requests.iter().any(|it| cluster.outcome(*it).refused.is_some()));
+            let orderer = cluster.world.hosts[usize::from(*id)].orderers;
+            let (asked_of, requests) = *asked.get_or_insert_with(|| {
+                (orderer, [cluster.submit_any(*id, 0), cluster.read_current(*id)])
+            });
+            // A sync can still fail, and a late message still show a validator that its disk is old.
+            let refused = requests.iter().any(|it| cluster.outcome(*it).refused.is_some());
+            asked.take_if(|_| refused || asked_of != orderer);
             !requests.iter().all(|request| cluster.is_saved(*request))
         });
         last.is_empty()

@@ -25,6 +25,7 @@ enum Fault {
     FailedSync,
     SlowDisk,
     Wipe,
+    WipeAnybody,
     RollBack,
     FlipBits,
     Partition,
@@ -34,7 +35,7 @@ enum Fault {
     NewLies,
 }
 
-/// The name of every fault that a history can have.
+/// The faults that any act can have, with their names.
 const FAULTS: [(Fault, &str); 15] = [
     (Fault::Kill, "kill"),
     (Fault::PowerCut, "power-cut"),
@@ -52,6 +53,13 @@ const FAULTS: [(Fault, &str); 15] = [
     (Fault::Starve, "starve"),
     (Fault::NewLies, "new-lies"),
 ];
+
+/// Whether liars and harmed disks together stay within f.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Budget {
+    Kept,
+    Overdrawn,
+}
 
 #[derive(Debug)]
 enum Remedy {
@@ -79,12 +87,14 @@ impl<'a> Nemesis<'a> {
         cluster: &'a mut Cluster,
         rng: &'a mut ChaCha8Rng,
         struck: &'a mut BTreeMap<&'static str, u64>,
+        budget: Budget,
     ) -> Self {
         let kinds = rng.random_range(1..=6);
         let spare = cluster.world.shape.thresholds().f - cluster.world.shape.liars.len();
         let frail = cluster.world.honest().map(|host| host.id.0).sample(rng, spare);
+        let wipes = (budget == Budget::Overdrawn).then_some((Fault::WipeAnybody, "wipe-anybody"));
         let nemesis = Self {
-            faults: FAULTS.sample(rng, kinds).copied().collect(),
+            faults: FAULTS.sample(rng, kinds).copied().chain(wipes).collect(),
             odds: one_of(rng, [0.02, 0.06, 0.15, 0.4]),
             frail: frail.into_iter().map(|id| (id, cluster.disk(id).snapshot())).collect(),
             remedies: Vec::new(),
@@ -97,7 +107,7 @@ impl<'a> Nemesis<'a> {
             tracing::info!("host {liar} will tell {lies:?}");
             nemesis.cluster.lie(liar, lies).start(liar);
         }
-        let spoiled = Foresight::Until(View(nemesis.rng.random_range(2..=6)));
+        let spoiled = Foresight::Until(View(nemesis.rng.random_range(1..=7)));
         if let Some(it) =
             one_of(nemesis.rng, [None, None, Some(Foresight::Earliest), Some(spoiled)])
         {
@@ -172,7 +182,7 @@ impl<'a> Nemesis<'a> {
                 cluster.slow_disk(host, 10 * moment);
                 Remedy::SpeedUp(host)
             }
-            Fault::Wipe => {
+            Fault::Wipe | Fault::WipeAnybody => {
                 cluster.wipe(host);
                 Remedy::Start(host)
             }

@@ -37,10 +37,15 @@ impl Cluster {
         self
     }
 
-    /// Breaks all connections of a validator. They are made anew at [`Self::release`].
-    pub fn cut_off(&mut self, id: u16) -> &mut Self {
-        self.world.network.obstruct(Fate::Broken, move |it| it.from.0 == id || it.to.0 == id);
+    /// Loses the messages that `which` picks. Their connections are made anew at [`Self::release`].
+    pub fn break_on(&mut self, which: impl FnMut(&Packet) -> bool + 'static) -> &mut Self {
+        self.world.network.obstruct(Fate::Broken, which);
         self
+    }
+
+    /// Breaks all connections of a validator, until [`Self::release`].
+    pub fn cut_off(&mut self, id: u16) -> &mut Self {
+        self.break_on(move |packet| packet.from.0 == id || packet.to.0 == id)
     }
 
     /// Sets the scheduler on the winner of every view, until [`Self::release`].
@@ -121,6 +126,7 @@ impl Cluster {
     /// A validator whose disk is harmed may lose what it had only accepted, and its lane votes.
     fn harm(&mut self, id: u16) -> &mut Self {
         self.world.audit.excuse(self.host(id).id);
+        self.host_mut(id).harmed = true;
         self.host_mut(id).witness.pardon_lanes();
         self.kill(id)
     }

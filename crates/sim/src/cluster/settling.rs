@@ -51,7 +51,7 @@ impl Cluster {
         self.run_until("all to vote", |cluster| cluster.running().all(votes));
         self.run_for(2 * self.world.shape.sync_time);
         self.run_until("all that was accepted to be read", |cluster| {
-            let is_running = |id: u16| cluster.host(id).is_running();
+            let is_running = |id: u16| cluster.host(id).switched_on;
             !cluster.world.audit.owed().any(|it| it.saved.is_some() || is_running(it.validator.0))
         });
         let end = self.ordered();
@@ -83,7 +83,7 @@ impl Cluster {
     }
 
     fn running(&self) -> impl Iterator<Item = &Host> {
-        self.world.honest().filter(|host| host.is_running())
+        self.world.honest().filter(|host| host.switched_on)
     }
 
     fn describe(&self) -> String {

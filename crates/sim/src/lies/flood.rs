@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_core::{
-    Aggregate, AggregateSignature, Ballot, BlockNumber, Chunk, CoinShare, Digest, Generation,
-    Header, Height, Seal, Signature, Statement, Tip, ValidatorId, View, Vote,
+    Aggregate, AggregateSignature, Ballot, BatchId, BlockNumber, Chunk, CoinShare, Digest,
+    Generation, Header, Height, Seal, Signature, Statement, Tip, ValidatorId, View, Vote,
 };
 use tidelog_protocol::Message;
 use tidelog_protocol::agreement::{AgreementMessage, Cut, Endorsed, Proposal, Says};
 use tidelog_protocol::lane::{Certificate, LaneMessage, Offer, SignedHeader};
 use tidelog_protocol::ledger::LedgerMessage;
+use tidelog_protocol::links::LinkMessage;
 use tidelog_protocol::recovery::{RecoveryMessage, Stamp};
 
 use super::liar::{Scene, Trick};
@@ -62,7 +63,7 @@ fn far_header(scene: &mut Scene, lane: ValidatorId) -> Header {
 
 fn far_future(scene: &mut Scene) -> Message {
     let (instance, signer) = (scene.head.plus(far(scene)), scene.setup.signer.clone());
-    match scene.rng.random_range(0..5) {
+    match scene.rng.random_range(0..8) {
         0 => {
             let cut = Cut::default();
             let (outline, justification) = (Some(cut.outline()), None);
@@ -81,6 +82,15 @@ fn far_future(scene: &mut Scene) -> Message {
             LaneMessage::Offer(Box::new(offer)).into()
         }
         3 => RecoveryMessage::Counter(Stamp { counter: far(scene), seal: Seal([0; 16]) }).into(),
+        4 => LinkMessage::Ping(far(scene)).into(),
+        5 => {
+            let (ping, clock, reach) = (far(scene), far(scene), Some(far(scene) as u32));
+            LinkMessage::Pong { ping, clock, reach }.into()
+        }
+        6 => {
+            let id = BatchId { generation: Generation(1), height: Height(far(scene)) };
+            LaneMessage::Arrived(id, far(scene)).into()
+        }
         _ => LedgerMessage::Newest(instance.plus(100), Signature([0; 64])).into(),
     }
 }

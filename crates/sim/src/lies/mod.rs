@@ -8,7 +8,7 @@
 //! | `withhold` | disperses to a bare quorum | ignores requests for chunks | |
 //! | `bad-chunks` | | garbage, or a trickle | |
 //! | `censor` | hides its victims' batches | | |
-//! | `stall` | runs late and never finishes | | |
+//! | `stall` | leads late, gives no vote | | |
 //! | `flood` | far futures, requests, forgeries | requests, forgeries | oversized and random frames |
 //! | `cheat-clients` | | | false receipts, stale reads, dropped submissions |
 //!

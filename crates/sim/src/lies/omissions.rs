@@ -1,4 +1,4 @@
-//! The lies that say nothing false, and only leave things out: `withhold`, `censor` and `stall`.
+//! The lies that sign nothing false, and only leave things out: `withhold`, `censor` and `stall`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use tidelog_core::ValidatorSet;
 use tidelog_protocol::agreement::{AgreementMessage, Says};
 use tidelog_protocol::lane::LaneMessage;
 use tidelog_protocol::ledger::LedgerMessage;
+use tidelog_protocol::links::LinkMessage;
 use tidelog_protocol::{Input, Message, Outgoing};
 
 use super::liar::{Scene, Trick};
@@ -31,13 +32,27 @@ impl Trick for Withhold {
     }
 }
 
+/// A censor or a staller does most harm as a leader. So it tells its peers that nobody is nearer
+/// to a quorum, and its own orderer that no peer is fit to lead, which then names itself.
+fn usurp(message: &mut Message, claim: Option<u32>) {
+    if let Message::Link(LinkMessage::Pong { reach, .. }) = message {
+        *reach = claim;
+    }
+}
+
 /// Keeps its victims' batches and certificates from its orderer, which so never proposes them, and
 /// also the proposals that contain them.
 pub(super) struct Censor(pub ValidatorSet);
 
 impl Trick for Censor {
-    fn hear(&mut self, scene: &mut Scene, input: Input) -> Option<Input> {
-        let Input::Message { from, message } = &input else { return Some(input) };
+    fn say(&mut self, _: &mut Scene, mut outgoing: Outgoing) -> Option<Outgoing> {
+        usurp(&mut outgoing.message, Some(0));
+        Some(outgoing)
+    }
+
+    fn hear(&mut self, scene: &mut Scene, mut input: Input) -> Option<Input> {
+        let Input::Message { from, message } = &mut input else { return Some(input) };
+        usurp(message, None);
         let censored = match message {
             Message::Lane(LaneMessage::Offer(_)) => self.0.contains(*from),
             Message::Lane(LaneMessage::Certified(it)) => self.0.contains(it.header.lane),
@@ -54,33 +69,37 @@ impl Trick for Censor {
     }
 }
 
-/// Runs late, as far as a lock and never to a finish, so that a view that it wins decides nothing
-/// and binds the next. It gives no vote, share, status or ack, so that every quorum needs the
-/// slowest honest validators. Its own lane goes on, so that it looks alive.
+/// As a leader it proposes as late as its peers' patience allows. In an asynchronous view it runs
+/// as far as a lock and never to a finish, so that a view that it wins decides nothing and binds the
+/// next. It reports chunks as arrived, and gives no vote, share, status or ack, so that every quorum
+/// needs the slowest honest validators. Its own lane goes on, so that it looks alive.
 #[derive(Default)]
 pub(super) struct Stall {
     held: VecDeque<(Duration, Outgoing)>,
 }
 
 impl Stall {
-    const DELAY: Duration = Duration::from_millis(150);
+    const DELAY: Duration = Duration::from_millis(280);
 }
 
 impl Trick for Stall {
-    fn hear(&mut self, _: &mut Scene, input: Input) -> Option<Input> {
-        let Input::Message { message: Message::Agreement(message), .. } = &input else {
-            return Some(input);
-        };
-        (!matches!(message.says, Says::CommitVote(_))).then_some(input)
+    fn hear(&mut self, scene: &mut Scene, mut input: Input) -> Option<Input> {
+        let Input::Message { message, .. } = &mut input else { return Some(input) };
+        usurp(message, None);
+        match message {
+            Message::Agreement(AgreementMessage { view, says: Says::CommitVote(_), .. }) => {
+                scene.setup.verifier.rules().is_led(*view).then_some(input)
+            }
+            _ => Some(input),
+        }
     }
 
-    fn say(&mut self, scene: &mut Scene, outgoing: Outgoing) -> Option<Outgoing> {
+    fn say(&mut self, scene: &mut Scene, mut outgoing: Outgoing) -> Option<Outgoing> {
+        usurp(&mut outgoing.message, Some(0));
         match &outgoing.message {
             Message::Agreement(AgreementMessage { says, .. }) => match says {
-                Says::Propose(_) | Says::Lock(_) => {
-                    self.held.push_back((scene.now + Self::DELAY, outgoing));
-                }
-                Says::Cut(..) => return Some(outgoing),
+                Says::Propose(_) => self.held.push_back((scene.now + Self::DELAY, outgoing)),
+                Says::Cut(..) | Says::Lock(_) | Says::Finish(_) => return Some(outgoing),
                 _ => {}
             },
             Message::Lane(LaneMessage::Vote(..)) => {}

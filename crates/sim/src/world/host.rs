@@ -30,8 +30,14 @@ pub(crate) struct Host {
     /// `None` for an honest host.
     pub mischief: Option<Mischief>,
     pub witness: Witness,
+    /// Its disk has at some time been wiped, rolled back or damaged.
+    pub harmed: bool,
     /// It has an old disk, and has not shown yet whether it will notice.
     pub rolled_back: bool,
+    /// It has been started, though perhaps its disk has not let a process come up yet.
+    pub switched_on: bool,
+    /// How many orderers it has had. Each forgets what its clients were still waiting for.
+    pub orderers: u32,
     pub(super) signer: Arc<Watched>,
     /// Rises at every stop.
     pub(super) life: u32,
@@ -66,7 +72,10 @@ impl Host {
             sync_time: shape.sync_time,
             mischief: shape.liars.contains(&id).then(|| Mischief::new(seed)),
             witness: Witness::default(),
+            harmed: false,
             rolled_back: false,
+            switched_on: false,
+            orderers: 0,
             signer: Watched::new(keys.signer(id)),
             life: 0,
             process: None,
@@ -97,6 +106,7 @@ impl Host {
 impl World {
     /// Starts the host's process unless it runs. On a disk that fails, it keeps trying.
     pub fn start(&mut self, host: HostId) {
+        self.hosts[host].switched_on = true;
         let Host { id, disk, process: None, mischief, signer, .. } = &self.hosts[host] else {
             return;
         };
@@ -135,6 +145,7 @@ impl World {
     /// Ends the host's process. What it wrote stays in the disk's cache, and what it sent travels on.
     pub fn stop(&mut self, host: HostId) {
         self.hosts[host].process = None;
+        self.hosts[host].switched_on = false;
         self.hosts[host].life += 1;
     }
 
@@ -171,6 +182,7 @@ impl World {
             None => orderer,
         });
         process.orderer_alarm = Alarm::default();
+        self.hosts[host].orderers += 1;
         self.give_turn(self.now, host, Turn::PollOrderer);
     }
 }

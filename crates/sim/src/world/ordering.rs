@@ -9,7 +9,7 @@ use tidelog_node::ordering::stage;
 use tidelog_protocol::{Event, Input, Outgoing, Standing, Step, retrieval};
 use tidelog_store::{Commit, Error};
 
-use super::host::Process;
+use super::host::{Host, Process};
 use super::{Turn, World};
 use crate::network::HostId;
 
@@ -69,14 +69,14 @@ impl World {
     fn see_if_it_noticed(&mut self, host: HostId) {
         let host = &mut self.hosts[host];
         match host.summary().map(|summary| summary.standing) {
-            Some(Standing::Voting) => {
+            None | Some(Standing::Checking) => {}
+            Some(Standing::Recovering { horizon: None }) => {
+                host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
+            }
+            Some(_) => {
                 tracing::info!("its roll-back has gone unnoticed");
                 (host.witness, host.rolled_back) = Default::default();
             }
-            Some(Standing::Recovering { horizon: Some(_) }) => {
-                host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
-            }
-            _ => {}
         }
     }
 
@@ -123,6 +123,16 @@ impl World {
                 sender.witness.see(&sender.signer, &message);
             }
             self.send_order(host, &to, message);
+        }
+    }
+
+    /// An honest validator is never taken for a liar, unless it has lost its memory.
+    pub fn check_trust(&self) {
+        for host in self.honest() {
+            for peer in host.summary().map(|summary| summary.ignored).unwrap_or_default() {
+                let Host { mischief, harmed, .. } = &self.hosts[peer.index()];
+                assert!(mischief.is_some() || *harmed, "validator {} ignores {peer}", host.id);
+            }
         }
     }
 

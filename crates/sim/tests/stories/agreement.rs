@@ -1,0 +1,81 @@
+//! Agreement in a whole cluster: lost messages, the window, and a hostile scheduler.
+
+use tidelog_core::{BlockNumber, View};
+use tidelog_protocol::ledger::LedgerMessage;
+use tidelog_sim::{Cluster, Foresight, Shape};
+
+use crate::listening::Listen;
+use crate::{MOMENT, SECOND, asynchronous};
+
+#[test]
+fn what_a_broken_connection_lost_is_sent_again_at_once() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    cluster.kill(3).break_on(|packet| packet.to.0 == 1 && packet.agreement().is_some());
+    let payment = cluster.submit(0, "pay alice 10");
+    cluster.run_for(3 * MOMENT);
+    assert!(!cluster.is_saved(payment));
+
+    cluster.release().run_for(7 * MOMENT);
+    assert!(cluster.is_saved(payment), "the slow tick is not needed");
+}
+
+#[test]
+fn what_is_lost_without_a_trace_is_sent_again_on_a_slow_tick() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    cluster.lose(|packet| packet.agreement().is_some());
+    let payment = cluster.submit(0, "pay alice 10");
+    cluster.run_for(10 * SECOND).release().run_until_quiet();
+    assert_eq!(cluster.positions_of(payment).len(), 1);
+}
+
+#[test]
+fn a_validator_that_missed_a_decision_is_given_its_proof() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    let is_jump = |it: &LedgerMessage| matches!(it, LedgerMessage::Landing(_));
+    cluster.lose(move |it| {
+        it.to.0 == 3 && (it.agreement().is_some() || it.ledger().is_some_and(is_jump))
+    });
+    cluster.run_for_blocks(0, 3).run_until_quiet();
+    assert_eq!(cluster.summary(3).block, cluster.newest_block());
+}
+
+#[test]
+fn a_validator_goes_no_further_than_w_beyond_the_block_that_it_has_seen_q_ack() {
+    for window in 1..=4 {
+        let mut shape = asynchronous(4);
+        shape.rules.window = window;
+        let mut cluster = Cluster::of(shape);
+        let is_ack = |it: &LedgerMessage| matches!(it, LedgerMessage::Newest(..));
+        cluster.lose(move |it| it.to.0 == 3 && it.from.0 != 0 && it.ledger().is_some_and(is_ack));
+        cluster.overhear();
+        cluster.run_for_blocks(0, 12).run_until_quiet();
+
+        let sent = cluster.overhear().into_iter().filter(|packet| packet.from.0 == 3);
+        let furthest = sent.filter_map(|packet| Some(packet.agreement()?.instance)).max();
+        assert_eq!(furthest, Some(BlockNumber(window.into())));
+    }
+}
+
+#[test]
+fn a_scheduler_that_learns_each_coin_as_early_as_it_can_does_not_stop_the_log() {
+    let mut cluster = Cluster::of(asynchronous(7));
+    cluster.ambush_winners(Foresight::Earliest).run_for_blocks(0, 50);
+}
+
+#[test]
+fn a_scheduler_that_foresees_the_coin_forces_a_sixth_view_and_still_one_cut_is_decided() {
+    let highest_view = |seed, led_views| {
+        let mut shape = Shape { seed, ..asynchronous(4) };
+        shape.rules.led_views = led_views;
+        let mut cluster = Cluster::of(shape);
+        cluster.ambush_winners(Foresight::Until(View(5)));
+        for at in (0..4).cycle().take(200) {
+            cluster.submit_any(at, 100);
+            cluster.run_for(MOMENT);
+        }
+        cluster.release().run_until_quiet().highest_view()
+    };
+    for led_views in 0..=2 {
+        assert!((0..20).map(|seed| highest_view(seed, led_views)).max() >= Some(View(5)));
+    }
+}

@@ -1,0 +1,124 @@
+//! Dispersal: late batches, slow peers, quotas and forgotten generations.
+
+use tidelog_core::{Encoding, Generation};
+use tidelog_protocol::Channel;
+use tidelog_sim::{Cluster, Shape};
+
+use crate::listening::Listen;
+use crate::solo::{Solo, opening};
+use crate::{MOMENT, SECOND, asynchronous};
+
+#[test]
+fn a_late_batch_is_ordered_without_being_proposed_again() {
+    let mut cluster = Cluster::new(4);
+    cluster.overhear();
+    let payment = cluster.submit(3, "pay alice 10");
+    cluster.hold_messages_from(3).run_for_blocks(0, 20);
+    cluster.release().run_until_quiet();
+
+    assert_eq!(cluster.positions_of(payment).len(), 1);
+    let offers = cluster.overhear();
+    let mut headers: Vec<_> =
+        offers.iter().filter_map(|it| Some(it.offer()?.signed.header)).collect();
+    headers.retain(|header| header.lane.0 == 3 && header.count > 0);
+    headers.dedup();
+    assert_eq!(headers.len(), 1);
+}
+
+#[test]
+fn the_last_batch_of_a_lane_is_ordered_though_its_owner_takes_no_part_in_agreement() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    cluster.lose(|packet| packet.from.0 == 3 && packet.agreement().is_some());
+    let payment = cluster.submit(3, "pay alice 10");
+    cluster.run_for(SECOND);
+    assert!(cluster.is_saved(payment));
+}
+
+#[test]
+fn a_peer_that_is_behind_is_offered_few_of_the_batches() {
+    let mut cluster = Cluster::new(4);
+    cluster.hold(|packet| packet.to.0 == 3 && packet.offer().is_some());
+    cluster.run_for_blocks(0, 40).overhear();
+    cluster.run_for_blocks(0, 100);
+
+    let packets = cluster.overhear();
+    let offers_to =
+        |peer| packets.iter().filter(|it| it.to.0 == peer && it.offer().is_some()).count();
+    assert!(4 * offers_to(3) < offers_to(1), "{} of {}", offers_to(3), offers_to(1));
+}
+
+#[test]
+fn an_owner_that_lacks_a_certificate_gets_round_to_the_peers_that_it_skips() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|packet| packet.to.0 == 3 && packet.offer().is_some()).run_for_blocks(0, 40);
+
+    // Validator 1 goes on answering promptly, and only its votes are missing.
+    cluster.release().lose(|packet| packet.from.0 == 1 && packet.is_lane_vote());
+    let payment = cluster.submit(0, "pay alice 10");
+    cluster.run_until("the payment", |cluster| cluster.is_saved(payment));
+}
+
+#[test]
+fn a_validator_whose_chunk_stream_is_paused_still_makes_the_quorum_for_others() {
+    let mut cluster = Cluster::new(4);
+    let is_chunks = |it: &tidelog_protocol::Message| it.channel() == Channel::Chunks;
+    cluster
+        .kill(2)
+        .hold(move |packet| packet.from.0 == 3 && packet.message().is_some_and(is_chunks));
+    cluster.run_for_blocks(0, 5);
+}
+
+#[test]
+fn a_lane_gets_votes_up_to_its_allowance_and_a_new_generation_needs_none() {
+    let mut shape = Shape::of(4);
+    shape.rules.quota.unordered_bytes = 4_000_000;
+    let mut solo = Solo::of(Cluster::of(shape));
+    let mut tip = opening(1, 1).tip();
+    let votes = [999_997, 999_997, 999_997, 999_997, 1].map(|bytes| {
+        let (header, answers) = solo.offer(&tip, &vec![7; bytes]);
+        tip = header.tip();
+        answers.has_lane_vote()
+    });
+    assert_eq!(votes, [true, true, true, true, false]);
+
+    let mut tip = opening(2, 1).tip();
+    let batches = std::iter::from_fn(|| {
+        let (header, answers) = solo.offer(&tip, b"small");
+        tip = header.tip();
+        answers.has_lane_vote().then_some(())
+    });
+    assert_eq!(
+        batches.take(1000).count(),
+        solo.cluster.verifier().rules().quota.unordered_batches() + 1
+    );
+
+    let nothing = Encoding::of(solo.cluster.verifier().thresholds(), &[]);
+    assert!(solo.offer_header(opening(1, 2), &nothing).has_lane_vote());
+    assert!(solo.offer_header(opening(2, 2), &nothing).has_lane_vote());
+}
+
+#[test]
+fn a_lane_vote_survives_a_restart() {
+    let mut solo = Solo::new();
+    assert!(solo.offer(&opening(1, 1).tip(), b"pay alice 10").1.has_lane_vote());
+    solo.restart();
+    assert!(!solo.offer(&opening(1, 1).tip(), b"pay bob 10").1.has_lane_vote());
+    assert_eq!(solo.cluster.summary(0).accused, [opening(1, 1).lane]);
+}
+
+#[test]
+fn an_owner_that_has_forgotten_a_header_opens_a_generation_and_loses_nothing_accepted_since() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    cluster.run_for_blocks(3, 2).run_until_quiet();
+    let copy = cluster.disk(3).snapshot();
+
+    // Its peers vote for a batch, and never hear the counter that would show the roll-back.
+    cluster.lose(|it| (it.from.0 == 3 && it.offer().is_none()) || it.to.0 == 3);
+    cluster.submit(3, "forgotten");
+    cluster.run_for(2 * MOMENT).roll_back(3, copy).run_for(MOMENT).release().start(3);
+
+    let payment = cluster.submit(3, "pay alice 10");
+    cluster.run_until("the payment", |cluster| cluster.is_saved(payment)).run_until_quiet();
+    assert_eq!(cluster.positions_of(payment).len(), 1);
+    assert_eq!(cluster.summary(3).generation, Generation(2));
+}

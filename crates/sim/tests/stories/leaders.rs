@@ -1,0 +1,105 @@
+//! Led views: a shortcut that a dead, slow or censoring leader can only make longer.
+
+use std::time::Duration;
+
+use tidelog_core::{ValidatorId, View};
+use tidelog_protocol::agreement::Says;
+use tidelog_protocol::ledger::Decision;
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Request, Shape};
+
+use crate::listening::Listen;
+use crate::solo::{FIRST, Solo, cut};
+use crate::{MOMENT, SECOND};
+
+/// How long `request` takes to be saved, while validator `busy` keeps the blocks coming.
+fn wait_for(cluster: &mut Cluster, request: Request, busy: u16) -> Duration {
+    let start = cluster.now();
+    while !cluster.is_saved(request) && cluster.now() < start + 60 * SECOND {
+        cluster.submit_any(busy, 100);
+        cluster.run_for(MOMENT / 2);
+    }
+    cluster.now() - start
+}
+
+#[test]
+fn a_calm_cluster_never_leaves_the_first_view() {
+    let mut cluster = Cluster::new(7);
+    assert_eq!(cluster.run_for_blocks(5, 50).highest_view(), View(0));
+}
+
+#[test]
+fn a_dead_leader_costs_one_short_delay() {
+    let mut cluster = Cluster::new(4);
+    cluster.kill(0);
+    let waits = [(); 20].map(|()| {
+        let payment = cluster.submit_any(2, 100);
+        wait_for(&mut cluster, payment, 3)
+    });
+    assert!(waits[0] < SECOND && waits[1..].iter().all(|wait| *wait < 3 * MOMENT), "{waits:?}");
+}
+
+#[test]
+fn with_no_patience_at_all_the_asynchronous_views_decide() {
+    let mut shape = Shape::of(4);
+    shape.tuning.patience_ms = Some(0);
+    assert!(Cluster::of(shape).run_for_blocks(2, 20).highest_view() >= View(2));
+}
+
+#[test]
+fn only_the_leader_gets_votes_in_a_led_view() {
+    let mut solo = Solo::of(Cluster::new(4));
+    solo.enter(1, 1, solo.way_into(1, None));
+    assert!(!solo.propose(2, 1, &cut(2), Some(solo.way_into(1, None))).has_lock_vote());
+    assert!(!solo.show_lock(3, 1, &cut(3)).has_commit_vote());
+    assert!(solo.propose(1, 1, &cut(1), Some(solo.way_into(1, None))).has_lock_vote());
+}
+
+#[test]
+fn validators_that_decide_one_cut_in_different_views_agree_on_the_next_leader() {
+    let mut shape = Shape::of(4);
+    shape.rules.window = 1;
+    let mut cluster = Cluster::of(shape);
+    cluster.lose(|packet| {
+        let finish = packet.agreement().is_some_and(|it| matches!(it.says, Says::Finish(_)));
+        packet.from.0 == 0 && (finish || packet.ledger().is_some())
+    });
+    cluster.submit(2, "pay alice 10");
+    cluster.run_until("the others", |it| (0..4).all(|id| it.summary(id).block >= FIRST));
+    cluster.run_for(MOMENT / 10);
+    let won_by = |id| {
+        let block = cluster.shelves(id).store().blocks().get(FIRST)?;
+        Some(Decision::of(&block)?.proof.ballot().runner.0)
+    };
+    assert_eq!([won_by(0), won_by(2)], [Some(0), Some(1)]);
+
+    cluster.release().run_for_blocks(2, 10).run_until_quiet();
+    assert!((0..4).all(|id| cluster.summary(id).ignored.is_empty()));
+}
+
+#[test]
+fn a_leader_that_lacks_a_certificate_is_sent_it_and_keeps_its_place() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(2, 10).run_until_quiet();
+    let newest = cluster.shelves(2).store().blocks().newest().unwrap();
+    let leader = Decision::of(&newest).unwrap().cut.leaders[0];
+    let (owner, busy) = ((leader.0 + 1) % 4, (leader.0 + 2) % 4);
+
+    cluster.lose(move |it| it.from.0 == owner && it.to == leader && it.is_certificate());
+    let payment = cluster.submit(owner, "pay alice 10");
+    assert!(wait_for(&mut cluster, payment, busy) < 2 * SECOND);
+    assert_eq!(cluster.highest_view(), View(0));
+}
+
+#[test]
+fn leaders_that_censor_a_lane_and_name_each_other_are_passed_over() {
+    let mut cluster = Cluster::of(Shape::of(7).with_liar(0).with_liar(1));
+    let censor = || [Lie::Censor { victims: vec![ValidatorId(6)] }];
+    cluster.lie(0, censor()).lie(1, censor());
+
+    for _ in 0..30 {
+        let payment = cluster.submit_any(6, 100);
+        assert!(wait_for(&mut cluster, payment, 3) < 3 * SECOND);
+    }
+    assert!(cluster.lies_told()["censor"] > 0);
+}

@@ -1,0 +1,99 @@
+//! Each lie on its own: it is really told, and it costs the honest validators only time.
+
+use tidelog_core::ValidatorId;
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Shape};
+
+use crate::{MOMENT, SECOND, asynchronous};
+
+const BAD_ENCODING: Lie = Lie::BadEncoding { batches_per_s: 500.0, batch_bytes: 2000 };
+
+/// Runs a busy cluster of four in which validator 0, the first leader, tells `lie` and then stops.
+fn survive(lie: &Lie) -> [Cluster; 2] {
+    [Shape::of(4), asynchronous(4)].map(|shape| {
+        let mut cluster = Cluster::of(shape.with_liar(0));
+        cluster.lie(0, [lie.clone()]);
+        let mut payments = Vec::new();
+        for at in (0..4).cycle().take(80) {
+            let payment = cluster.submit_any(at, 300);
+            payments.extend((at != 0).then_some(payment));
+            cluster.run_for(MOMENT);
+        }
+        cluster.run_for(3 * SECOND);
+        assert!(payments.iter().all(|payment| cluster.is_saved(*payment)));
+
+        let told = cluster.lie(0, []).run_for(SECOND).lies_told()[lie.name()];
+        cluster.run_for_blocks(1, 5).kill(0).run_until_quiet().read_everything();
+        assert_eq!(cluster.lies_told()[lie.name()], told, "the lie has been switched off");
+        cluster
+    })
+}
+
+#[test]
+fn miscoded_batches_are_the_same_invalid_batches_everywhere_and_name_their_owner() {
+    for cluster in survive(&BAD_ENCODING) {
+        assert!(cluster.lies_told()["bad-encoding"] > 5000);
+        assert!(cluster.invalid_slots().len() > 100);
+        assert_eq!(cluster.shelves(2).store().accused(), [ValidatorId(0)]);
+    }
+}
+
+#[test]
+fn an_equivocator_splits_nothing() {
+    survive(&Lie::Equivocate);
+}
+
+#[test]
+fn batches_that_are_withheld_are_rebuilt_from_the_k_honest_holders() {
+    survive(&Lie::Withhold);
+}
+
+#[test]
+fn garbage_and_trickles_are_routed_around() {
+    survive(&Lie::BadChunks);
+}
+
+#[test]
+fn a_censor_starves_no_lane() {
+    survive(&Lie::Censor { victims: vec![ValidatorId(3)] });
+}
+
+#[test]
+fn a_staller_only_slows_agreement() {
+    survive(&Lie::Stall);
+}
+
+#[test]
+fn a_flood_does_not_stop_agreement() {
+    survive(&Lie::Flood);
+}
+
+#[test]
+fn twins_fork_their_lane_and_not_the_log() {
+    let shape = Shape { twins: vec![ValidatorId(0)], ..Shape::of(4).with_liar(0) };
+    let mut cluster = Cluster::of(shape);
+    for twin in [0, 4].into_iter().cycle().take(100) {
+        cluster.submit_any(twin, 100);
+        cluster.run_for(MOMENT / 20);
+    }
+    cluster.run_for_blocks(2, 10).run_until_quiet().read_everything();
+    assert!((1..4).any(|id| cluster.summary(id).accused == [ValidatorId(0)]));
+}
+
+/// With agreement halted, nothing that a validator takes from a liar is ever cleared away.
+#[test]
+fn neither_memory_nor_disk_grows_with_the_length_of_a_flood() {
+    let mut shape = Shape::of(4).with_liar(0);
+    shape.rules.quota.batches_per_s = 8;
+    let mut cluster = Cluster::of(shape);
+    cluster
+        .run_for_blocks(1, 5)
+        .kill(2)
+        .kill(3)
+        .lie(0, [Lie::Flood, Lie::Equivocate, BAD_ENCODING]);
+    cluster.run_for(48 * SECOND);
+
+    let growth = allocation_counter::measure(|| _ = cluster.run_for(240 * SECOND)).bytes_current;
+    assert!(cluster.lies_told()["flood"] > 50_000);
+    assert!(growth < 200_000, "{growth} more bytes are in use");
+}

@@ -1,0 +1,45 @@
+//! Telling packets apart.
+
+use tidelog_protocol::Message;
+use tidelog_protocol::agreement::AgreementMessage;
+use tidelog_protocol::lane::{LaneMessage, Offer};
+use tidelog_protocol::ledger::LedgerMessage;
+use tidelog_protocol::recovery::RecoveryMessage;
+use tidelog_sim::Packet;
+
+pub trait Listen {
+    fn lane(&self) -> Option<&LaneMessage>;
+    fn agreement(&self) -> Option<&AgreementMessage>;
+    fn ledger(&self) -> Option<&LedgerMessage>;
+    fn recovery(&self) -> Option<&RecoveryMessage>;
+
+    fn offer(&self) -> Option<&Offer> {
+        if let LaneMessage::Offer(offer) = self.lane()? { Some(offer) } else { None }
+    }
+
+    fn is_lane_vote(&self) -> bool {
+        matches!(self.lane(), Some(LaneMessage::Vote(..)))
+    }
+
+    fn is_certificate(&self) -> bool {
+        matches!(self.lane(), Some(LaneMessage::Certified(_)))
+    }
+}
+
+impl Listen for Packet {
+    fn lane(&self) -> Option<&LaneMessage> {
+        if let Message::Lane(message) = self.message()? { Some(message) } else { None }
+    }
+
+    fn agreement(&self) -> Option<&AgreementMessage> {
+        if let Message::Agreement(message) = self.message()? { Some(message) } else { None }
+    }
+
+    fn ledger(&self) -> Option<&LedgerMessage> {
+        if let Message::Ledger(message) = self.message()? { Some(message) } else { None }
+    }
+
+    fn recovery(&self) -> Option<&RecoveryMessage> {
+        if let Message::Recovery(message) = self.message()? { Some(message) } else { None }
+    }
+}

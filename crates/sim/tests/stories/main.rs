@@ -1,0 +1,28 @@
+//! Stories about a cluster, each with one point, and thousands of histories drawn from seeds.
+//!
+//! `docs/testing.md` says which story fails when which rule is taken out.
+
+mod agreement;
+mod lanes;
+mod leaders;
+mod liars;
+mod listening;
+mod reads;
+mod restarts;
+mod seeds;
+mod solo;
+mod views;
+
+use std::time::Duration;
+
+use tidelog_sim::Shape;
+
+const MOMENT: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+
+/// `n` validators with asynchronous views only, and one instance at a time.
+fn asynchronous(n: usize) -> Shape {
+    let mut shape = Shape::of(n);
+    (shape.rules.led_views, shape.rules.window) = (0, 1);
+    shape
+}

@@ -1,0 +1,97 @@
+//! Receipts and current reads.
+
+use bytes::Bytes;
+use tidelog_core::{Ack, Batch, Invalid, Proof, ProofError, Receipt, Slot, ValidatorId};
+use tidelog_protocol::lane::{Certificate, LaneMessage, Offer, SignedHeader};
+use tidelog_sim::lies::Miscoding;
+use tidelog_sim::{Cluster, Shape};
+
+use crate::listening::Listen;
+use crate::solo::opening;
+use crate::{MOMENT, SECOND};
+
+#[test]
+fn a_validator_that_is_cut_off_passes_no_barrier() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(3, 2).run_until_quiet().cut_off(3);
+    let payment = cluster.submit(0, "pay alice 10");
+    cluster.run_until("the payment", |cluster| cluster.is_saved(payment));
+
+    let read = cluster.read_current(3);
+    assert!(!cluster.run_for(30 * SECOND).is_saved(read));
+    cluster.release().run_until("the read", |cluster| cluster.is_saved(read));
+    assert!(cluster.outcome(read).saved > cluster.outcome(payment).saved);
+}
+
+#[test]
+fn a_batch_that_was_sealed_before_a_read_is_no_barrier_for_it() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(3, 2).run_until_quiet();
+    cluster.hold(|packet| packet.to.0 == 3 && packet.lane().is_none());
+    cluster.submit(3, "ordered, and its owner does not know");
+    cluster.run_for(2 * SECOND);
+    let payment = cluster.submit(0, "pay alice 10");
+    cluster.run_until("the payment", |cluster| cluster.is_saved(payment));
+
+    let read = cluster.read_current(3);
+    cluster.release().run_until("the read", |cluster| cluster.is_saved(read));
+    assert!(cluster.outcome(read).saved > cluster.outcome(payment).saved);
+}
+
+#[test]
+fn a_batch_that_a_rolled_back_validator_makes_again_is_no_barrier_either() {
+    let mut cluster = Cluster::new(4);
+    cluster.lose(|packet| {
+        matches!(packet.recovery(), Some(tidelog_protocol::recovery::RecoveryMessage::Counter(_)))
+    });
+    cluster.run_for_blocks(3, 2).run_until_quiet();
+    let copy = cluster.disk(3).snapshot();
+    let first = cluster.read_current(3);
+    cluster.run_until("the first read", |cluster| cluster.is_saved(first));
+    cluster.run_for_blocks(0, 2).roll_back(3, copy);
+
+    // It seals an empty batch at the same height, and only the nonce tells the two apart.
+    cluster.hold(|packet| packet.to.0 == 3 && packet.recovery().is_none()).start(3);
+    let second = cluster.read_current(3);
+    cluster.run_for(SECOND).release();
+    cluster.run_until("the second read", |cluster| cluster.is_saved(second));
+    assert!(cluster.outcome(second).saved > cluster.outcome(first).saved);
+}
+
+#[test]
+fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
+    let mut cluster = Cluster::of(Shape::of(4).with_liar(3));
+    let thresholds = cluster.kill(3).verifier().thresholds();
+    let batch = Batch::of(["pay alice 10"]).unwrap();
+    // Only the liar's own chunk is spoiled, so any k of the honest chunks decode to the payment.
+    let coding = Miscoding::of(thresholds, &batch, ValidatorId(3));
+    let header = coding.header(&opening(3, 1).tip(), &batch);
+    let signed = SignedHeader::new(header, &*cluster.signer(3));
+
+    cluster.overhear();
+    for voter in 0..3 {
+        let offer = Offer { signed, chunk: coding.chunk(ValidatorId(voter)), parent: None };
+        cluster.send(3, voter, LaneMessage::Offer(Box::new(offer)));
+    }
+    let vote = |packet: &tidelog_sim::Packet| match packet.lane()? {
+        LaneMessage::Vote(_, vote) => Some((packet.from, *vote)),
+        _ => None,
+    };
+    let votes: Vec<_> = cluster.run_for(MOMENT).overhear().iter().filter_map(vote).collect();
+    let votes = cluster.verifier().aggregate(&votes).unwrap();
+    cluster.send(3, 0, LaneMessage::Certified(Certificate { header, votes }));
+    cluster.run_for(SECOND).run_until_quiet();
+    assert_eq!(cluster.invalid_slots(), [Slot(1)]);
+
+    let full = cluster.shelves(0).store().blocks().containing(Slot(1)).unwrap();
+    let ack = |id| Ack {
+        signer: ValidatorId(id),
+        signature: cluster.signer(id).sign(&full.block.statement()),
+    };
+    let order = full.prove(Slot(1), vec![ack(0), ack(1)]).unwrap();
+    assert_eq!(order.verify(cluster.verifier()), Ok(()));
+    let (transaction, proof) =
+        (Bytes::from("pay alice 10"), Proof::Batch { order, batch: batch.bytes().clone() });
+    let receipt = Receipt { slot: Slot(1), index: 0, transaction, proof };
+    assert_eq!(receipt.verify(cluster.verifier()), Err(ProofError::Batch(Invalid::Root)));
+}

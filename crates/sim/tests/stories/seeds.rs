@@ -1,0 +1,37 @@
+//! Histories drawn from seeds. `cargo run -p tidelog-sim -- run --seeds N` plays any number more.
+
+use tidelog_core::View;
+use tidelog_sim::{Tally, play, play_all};
+
+fn assert_passed(tally: &Tally) {
+    println!("{tally}");
+    assert!(tally.failures.is_empty(), "replay with:\n{}", tally.failures.join("\n"));
+}
+
+#[test]
+fn three_thousand_histories_keep_every_promise() {
+    let tally = play_all(0..3000, None);
+    assert_passed(&tally);
+
+    let in_a_fourth_view: u64 = tally.highest_views.range(View(3)..).map(|(_, count)| count).sum();
+    assert!(in_a_fourth_view > 500);
+    assert_eq!(tally.troubles.values().filter(|times| **times > 100).count(), 16 + 7);
+}
+
+#[test]
+fn histories_of_16_validators_keep_every_promise() {
+    assert_passed(&play_all(0..30, Some(16)));
+}
+
+#[test]
+fn a_history_of_128_validators_keeps_every_promise() {
+    assert_passed(&play_all(0..1, Some(128)));
+}
+
+#[test]
+fn one_seed_gives_one_history() {
+    for seed in 0..20 {
+        assert_eq!(play(seed, None), play(seed, None));
+    }
+    assert_ne!(play(1, None).fingerprint, play(2, None).fingerprint);
+}

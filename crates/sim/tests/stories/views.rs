@@ -1,0 +1,178 @@
+//! What one validator may say in a view, whatever it is shown and however often it restarts.
+
+use tidelog_core::{Statement, View};
+use tidelog_protocol::agreement::{Cut, Justification, Proposal, Says};
+use tidelog_protocol::lane::LaneMessage;
+use tidelog_protocol::ledger::LedgerMessage;
+
+use crate::listening::Listen;
+use crate::solo::{FIRST, OTHERS, Solo, ballot, cut, opening};
+
+#[test]
+fn a_vote_for_one_side_of_a_forked_lane_does_not_vouch_for_the_other() {
+    let mut solo = Solo::new();
+    let (held, _) = solo.offer(&opening(1, 1).tip(), b"pay alice 10");
+    let (fork, _) = solo.offer(&opening(1, 1).tip(), b"pay bob 10");
+
+    let with = |tip| Cut { tips: vec![tip], ..cut(0) };
+    assert!(!solo.propose(2, 0, &with(fork.tip()), None).has_lock_vote());
+    assert!(solo.propose(3, 0, &with(held.tip()), None).has_lock_vote());
+}
+
+#[test]
+fn a_runner_gets_a_lock_vote_for_one_cut_only_and_as_often_as_it_asks() {
+    let mut solo = Solo::new();
+    assert!(solo.propose(1, 0, &cut(1), None).has_lock_vote());
+    assert!(!solo.propose(1, 0, &cut(2), None).has_lock_vote());
+
+    solo.restart();
+    assert!(!solo.propose(1, 0, &cut(2), None).has_lock_vote());
+    assert!(solo.propose(1, 0, &cut(1), None).has_lock_vote());
+}
+
+#[test]
+fn a_voter_serves_the_cut_by_its_digest_after_a_restart() {
+    let mut solo = Solo::new();
+    solo.propose(1, 0, &cut(1), None);
+    solo.restart();
+
+    let answers = solo.tell(2, LedgerMessage::WantCut(FIRST, cut(1).digest()));
+    assert!(answers.0.iter().any(|it| it.ledger() == Some(&LedgerMessage::Cut(FIRST, cut(1)))));
+}
+
+#[test]
+fn a_runner_that_restarts_proposes_the_same_cut_and_still_has_its_certificates() {
+    let mut solo = Solo::new();
+    let certificate = solo.certificate(opening(1, 1));
+    let before = solo.tell(1, LaneMessage::Certified(certificate.clone())).proposed();
+    assert!(before.is_some());
+
+    assert_eq!(solo.restart().proposed(), before);
+    let answers = solo.say(2, 0, Says::WantCut([certificate.header.lane].into_iter().collect()));
+    assert!(
+        answers.said().any(|says| matches!(says, Says::Cut(_, it) if it.contains(&certificate)))
+    );
+}
+
+#[test]
+fn a_cut_that_a_lock_dictates_needs_no_certificates() {
+    let mut solo = Solo::new();
+    let unknown = Cut { tips: vec![opening(3, 7).tip()], ..cut(0) };
+    let way = solo.way_into(1, Some(solo.elected(0, solo.winner(0), &unknown)));
+
+    let proposal = Proposal { cut: unknown.digest(), outline: None, justification: Some(way) };
+    assert!(solo.say(1, 1, Says::Propose(Box::new(proposal))).has_lock_vote());
+}
+
+#[test]
+fn the_coin_share_is_kept_back_until_q_runners_have_finished() {
+    let mut solo = Solo::new();
+    let shared = OTHERS.map(|runner| {
+        let answers = solo.say(runner, 0, Says::Finish(solo.finish(ballot(0, runner, &cut(1)))));
+        answers.said().any(|says| matches!(says, Says::Share(_)))
+    });
+    assert_eq!(shared, [false, false, true]);
+}
+
+#[test]
+fn after_its_status_a_validator_votes_no_more_in_the_view() {
+    let mut solo = Solo::new();
+    assert_eq!(solo.show_coin(0).reported_lock(), None);
+
+    for _before_and_after_a_restart in 0..2 {
+        assert!(!solo.show_lock(solo.winner(0), 0, &cut(1)).has_commit_vote());
+        assert!(!solo.propose(solo.winner(0), 0, &cut(1), None).has_lock_vote());
+        solo.restart();
+    }
+}
+
+#[test]
+fn a_status_reports_the_winners_lock_even_after_a_restart() {
+    let mut solo = Solo::new();
+    assert!(solo.show_lock(solo.winner(0), 0, &cut(1)).has_commit_vote());
+    solo.restart();
+
+    let lock = Some(solo.elected(0, solo.winner(0), &cut(1)));
+    assert_eq!(solo.show_coin(0).reported_lock(), lock);
+    assert_eq!(solo.restart().reported_lock(), lock);
+}
+
+#[test]
+fn a_losers_lock_is_not_reported() {
+    let mut solo = Solo::new();
+    assert!(solo.show_lock(solo.loser(0), 0, &cut(1)).has_commit_vote());
+    assert_eq!(solo.show_coin(0).reported_lock(), None);
+}
+
+#[test]
+fn a_losers_lock_opens_no_view() {
+    let mut solo = Solo::new();
+    let way = solo.way_into(1, Some(solo.elected(0, solo.loser(0), &cut(1))));
+    assert_eq!(solo.enter(1, 1, way).0.iter().filter(|it| in_view(it, 1)).count(), 0);
+}
+
+fn in_view(packet: &tidelog_sim::Packet, view: u32) -> bool {
+    packet.agreement().is_some_and(|message| message.view == View(view))
+}
+
+#[test]
+fn statuses_cannot_be_stripped_of_their_lock() {
+    let mut solo = Solo::new();
+    let mut way = solo.way_into(1, Some(solo.elected(0, solo.winner(0), &cut(1))));
+    way.lock = None;
+    assert!(!solo.propose(1, 1, &cut(2), Some(way.clone())).has_lock_vote());
+
+    way.statuses[0].0 = None;
+    assert!(!solo.propose(2, 1, &cut(2), Some(way)).has_lock_vote());
+}
+
+#[test]
+fn statuses_of_one_view_open_only_the_next() {
+    let mut solo = Solo::new();
+    let way = solo.way_into(1, None);
+    assert!(!solo.propose(1, 2, &cut(1), Some(way.clone())).has_lock_vote());
+    assert!(solo.propose(2, 1, &cut(1), Some(way)).has_lock_vote());
+}
+
+#[test]
+fn fewer_than_q_statuses_open_no_view() {
+    let mut solo = Solo::new();
+    let status = Statement::Status { instance: FIRST, view: View(0), lock: None };
+    let way = Justification { statuses: vec![(None, solo.votes(&[1, 2], status))], lock: None };
+    assert!(!solo.propose(1, 1, &cut(1), Some(way)).has_lock_vote());
+}
+
+#[test]
+fn the_highest_lock_binds_every_runner() {
+    let mut solo = Solo::new();
+    let way = solo.way_into(1, Some(solo.elected(0, solo.winner(0), &cut(1))));
+    assert_eq!(solo.enter(1, 1, way.clone()).proposed(), Some(cut(1).digest()));
+
+    assert!(!solo.propose(1, 1, &cut(2), Some(way.clone())).has_lock_vote());
+    assert!(!solo.propose(2, 1, &cut(2), None).has_lock_vote());
+    assert!(solo.propose(3, 1, &cut(1), Some(way)).has_lock_vote());
+}
+
+#[test]
+fn a_validator_adopts_the_lock_that_it_enters_by_and_keeps_it_through_a_restart() {
+    let mut solo = Solo::new();
+    let lock = Some(solo.elected(0, solo.winner(0), &cut(1)));
+    solo.enter(1, 1, solo.way_into(1, lock.clone()));
+    solo.restart();
+    assert_eq!(solo.show_coin(1).reported_lock(), lock);
+
+    solo.enter(1, 2, solo.way_into(2, None));
+    assert_eq!(solo.show_coin(2).reported_lock(), lock);
+}
+
+#[test]
+fn a_validator_that_has_left_a_view_never_votes_in_it_again() {
+    let mut solo = Solo::new();
+    solo.enter(1, 1, solo.way_into(1, None));
+
+    for _before_and_after_a_restart in 0..2 {
+        assert!(!solo.propose(2, 0, &cut(1), None).has_lock_vote());
+        assert!(!solo.show_lock(2, 0, &cut(1)).has_commit_vote());
+        solo.restart();
+    }
+}
