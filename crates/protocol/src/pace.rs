@@ -21,6 +21,11 @@ impl Backoff {
         Self { at: now + wait, wait, attempts: 0 }
     }
 
+    /// The same, and due at once the first time.
+    pub fn at_once(now: Duration, wait: Duration) -> Self {
+        Self { at: now, wait: wait / 2, attempts: 0 }
+    }
+
     pub fn due(&mut self, cx: &mut Context) -> bool {
         let due = cx.now >= self.at;
         if due {

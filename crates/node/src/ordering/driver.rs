@@ -158,7 +158,9 @@ impl Driver {
         }
         let summary = self.orderer.summary();
         match (self.standing, summary.standing) {
-            (Standing::Checking, Standing::Recovering { .. }) => self.reading.recovering(),
+            (Standing::Checking | Standing::Voting, Standing::Recovering { .. }) => {
+                self.reading.recovering()
+            }
             (Standing::Checking | Standing::Recovering { .. }, Standing::Voting) => {
                 tracing::info!(block = summary.block.0, "voting");
             }

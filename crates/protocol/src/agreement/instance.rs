@@ -61,6 +61,10 @@ impl Instance {
         let (view, mut papers) = (progress.view, Papers::default());
         let mut round = Round::new(cx, number, leaders, view);
         round.election.coin = progress.coin;
+        if !records.is_empty() {
+            // The restart may have lost what it last said, and it is not open yet when peers connect.
+            round.say_again = Backoff::at_once(cx.now, SAY_AGAIN);
+        }
         for record in records {
             papers.note(record);
             match record {

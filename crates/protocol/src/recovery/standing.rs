@@ -23,6 +23,8 @@ const COUNTER_LEAP: u64 = 1 << 24;
 pub(crate) struct Recovery {
     phase: Phase,
     counter: u64,
+    /// It has recovered since it started, which made up for all that any counter could show.
+    has_recovered: bool,
     stamps: Vec<Option<Stamp>>,
     /// Peers whose stamp is newer than the disk's, and since when there have been any.
     unsaved: (ValidatorSet, Duration),
@@ -65,7 +67,8 @@ impl Recovery {
             }
         }
         let phase = Phase::Checking(Inquiry::new(cx, horizon.unwrap_or_default()));
-        let mut recovery = Self { phase, counter, stamps, unsaved: Default::default() };
+        let mut recovery =
+            Self { phase, counter, has_recovered: false, stamps, unsaved: Default::default() };
         if horizon.is_none() || !blocks_intact {
             recovery.recover(cx, "its disk is empty or damaged");
         }
@@ -132,6 +135,10 @@ impl Recovery {
                 }
                 self.unsaved.0.insert(from);
             }
+            // A peer may have started without this validator's answer.
+            RecoveryMessage::Counter(stamp) if kept != Some(stamp) && cx.serves(from, 1) => {
+                cx.ask([from], RecoveryMessage::YourCounter(0, kept));
+            }
             RecoveryMessage::WantCounter(nonce) => {
                 cx.ask([from], RecoveryMessage::YourCounter(nonce, kept))
             }
@@ -163,7 +170,11 @@ impl Recovery {
         let higher =
             stamp.filter(|it| it.counter > self.counter && cx.signer.seal(it.counter) == it.seal);
         match (&mut self.phase, higher) {
-            (Phase::Checking(_), Some(stamp)) => {
+            (Phase::Beyond(_), Some(stamp)) if self.has_recovered => {
+                // Or the next start would be taken for a roll-back.
+                (self.counter, cx.promised) = (stamp.counter, true);
+            }
+            (Phase::Checking(_) | Phase::Beyond(_), Some(stamp)) => {
                 self.counter = stamp.counter;
                 self.recover(cx, "its disk is older than what it has told them");
             }
@@ -207,6 +218,7 @@ impl Recovery {
         let (horizon, generation) = (block.plus(cx.window()), *generation);
         tracing::info!(%horizon, "this validator will vote again after this block");
         self.counter = self.counter.saturating_add(COUNTER_LEAP);
+        self.has_recovered = true;
         cx.remember(&Record::Horizon(Some(horizon)));
         self.begin(cx, horizon);
         Some(generation)

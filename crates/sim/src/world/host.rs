@@ -166,12 +166,13 @@ impl World {
     }
 
     fn begin_ordering(&mut self, host: HostId, found: Found) {
-        let Host { signer, mischief, process: Some(process), .. } = &mut self.hosts[host] else {
+        let Host { id, signer, mischief, process: Some(process), .. } = &mut self.hosts[host]
+        else {
             return;
         };
         let setup = Setup {
             verifier: self.keys.verifier.clone(),
-            signer: signer.clone(),
+            signer: if mischief.is_some() { self.keys.signer(*id) } else { signer.clone() },
             tuning: self.shape.tuning,
             seed: self.rng.random(),
         };
