@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | tell one story | [`Cluster`] |
 //! | let a seed draw the story | [`play`], [`play_all`], or the `tidelog-sim` command |
+//! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
 //! ```
@@ -24,6 +25,7 @@ mod cluster;
 mod keys;
 pub mod lies;
 mod network;
+mod rehearsal;
 mod seeds;
 mod shape;
 mod witness;
@@ -35,5 +37,6 @@ pub use chaos::{History, play};
 pub use cluster::Cluster;
 pub use keys::Signatures;
 pub use network::{Packet, Payload, Weather};
+pub use rehearsal::rehearse;
 pub use seeds::{Tally, play_all};
 pub use shape::Shape;

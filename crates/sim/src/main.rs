@@ -35,6 +35,8 @@ enum Command {
         #[arg(short, long, action = ArgAction::Count)]
         verbose: u8,
     },
+    /// Plays one fixed bad day, by default with 1,000 validators.
+    Rehearse,
 }
 
 fn committee_size(text: &str) -> Result<usize, &'static str> {
@@ -53,11 +55,19 @@ fn main() -> ExitCode {
             }
         }
         Command::Replay { seed, verbose } => {
-            let level = [Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))];
-            let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
-            log.without_time().with_target(false).init();
+            tell([Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))]);
             println!("{:?}", tidelog_sim::play(seed, nodes));
+        }
+        Command::Rehearse => {
+            tell(Level::INFO);
+            println!("{:?}", tidelog_sim::rehearse(nodes.unwrap_or(*Thresholds::SIZES.end())));
         }
     }
     ExitCode::SUCCESS
+}
+
+/// Prints the validators' logs. They bear the simulated time, so the real one is left out.
+fn tell(level: Level) {
+    let log = tracing_subscriber::fmt().with_max_level(level).with_ansi(false);
+    log.without_time().with_target(false).init();
 }

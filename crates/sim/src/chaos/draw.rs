@@ -30,7 +30,7 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
     let f = shape.thresholds().f;
     let liars = one_of(rng, [0, f, f / 2]);
     shape.liars = shape.thresholds().validators().sample(rng, liars);
-    shape.twins = shape.liars.iter().copied().filter(|_| rng.random_ratio(1, 3)).collect();
+    shape.twins = shape.liars.iter().copied().filter(|_| rng.random_ratio(1, 3)).take(3).collect();
     shape.signatures = if real { Signatures::Real } else { Signatures::Modelled };
     shape.rules.window = one_of(rng, [1, 1, 2, 2, 3, 4]);
     shape.rules.led_views = one_of(rng, [0, 0, 1, 2, 2, 2]);
@@ -70,14 +70,16 @@ pub(super) fn lies(thresholds: Thresholds, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         batches_per_s: one_of(rng, [1.0, 10.0]),
         batch_bytes: one_of(rng, [4, 300, 3000]),
     };
+    // Two lies cost every validator much, so a large committee has only a few who tell them.
+    let noise = (5.0 / thresholds.f as f64).min(1.0);
     let odds = [
         (Lie::Equivocate, 0.5),
-        (bad_encoding, 0.2),
+        (bad_encoding, 0.2 * noise),
         (Lie::Withhold, 0.25),
         (Lie::BadChunks, 0.25),
         (Lie::Censor { victims }, 0.2),
         (Lie::Stall, 0.15),
-        (Lie::Flood, 0.06),
+        (Lie::Flood, 0.06 * noise),
     ];
     odds.into_iter().filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
 }

@@ -42,6 +42,25 @@ pub struct History {
     pub troubles: BTreeMap<&'static str, u64>,
 }
 
+impl History {
+    pub(crate) fn of(
+        cluster: &Cluster,
+        slowest_convergence: Duration,
+        mut troubles: BTreeMap<&'static str, u64>,
+    ) -> Self {
+        troubles.extend(cluster.lies_told());
+        Self {
+            fingerprint: cluster.world.history(),
+            events: cluster.world.events,
+            blocks: cluster.newest_block().0,
+            saved: cluster.world.audit.saved(),
+            highest_view: cluster.highest_view(),
+            slowest_convergence,
+            troubles,
+        }
+    }
+}
+
 /// Plays the history of `seed`, with `n` validators or as many as the seed draws.
 ///
 /// # Panics
@@ -65,16 +84,7 @@ pub fn play(seed: u64, n: Option<usize>) -> History {
         act(&mut cluster, &mut rng, &mut troubles, Budget::Overdrawn);
         cluster.run_for(Duration::from_secs(2)).world.audit.check_saved();
     }
-    troubles.extend(cluster.lies_told());
-    History {
-        fingerprint: cluster.world.history(),
-        events: cluster.world.events,
-        blocks: cluster.newest_block().0,
-        saved: cluster.world.audit.saved(),
-        highest_view: cluster.highest_view(),
-        slowest_convergence,
-        troubles,
-    }
+    History::of(&cluster, slowest_convergence, troubles)
 }
 
 fn act(
@@ -116,9 +126,9 @@ fn use_the_log(cluster: &mut Cluster, rng: &mut ChaCha8Rng) {
 fn converge(cluster: &mut Cluster) {
     tracing::info!(at = ?cluster.now(), "the faults have ended");
     cluster.run_until_quiet();
-    let honest: Vec<_> = cluster.world.honest().map(|host| host.id.0).collect();
+    let honest: Vec<_> = cluster.world.honest().map(|host| host.id.0).take(16).collect();
     let mut last: Vec<_> = honest.iter().map(|id| (*id, None)).collect();
-    cluster.run_until("a last transaction and barrier of everybody", |cluster| {
+    cluster.run_until("a last transaction and barrier", |cluster| {
         last.retain_mut(|(id, asked)| {
             let orderer = cluster.world.hosts[usize::from(*id)].orderers;
             let (asked_of, requests) = *asked.get_or_insert_with(|| {

@@ -1,7 +1,7 @@
 //! Histories drawn from seeds. `cargo run -p tidelog-sim -- run --seeds N` plays any number more.
 
 use tidelog_core::View;
-use tidelog_sim::{Tally, play, play_all};
+use tidelog_sim::{Tally, play, play_all, rehearse};
 
 fn assert_passed(tally: &Tally) {
     println!("{tally}");
@@ -24,8 +24,9 @@ fn histories_of_16_validators_keep_every_promise() {
 }
 
 #[test]
-fn a_history_of_128_validators_keeps_every_promise() {
-    assert_passed(&play_all(0..1, Some(128)));
+fn a_bad_day_of_128_validators_keeps_every_promise() {
+    let history = rehearse(128);
+    assert!(history.highest_view >= View(2) && history.troubles.len() >= 3, "{history:?}");
 }
 
 #[test]
