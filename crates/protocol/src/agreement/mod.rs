@@ -20,6 +20,7 @@ mod patience;
 mod proofs;
 mod run;
 mod statuses;
+mod succession;
 mod window;
 
 use serde::{Deserialize, Serialize};

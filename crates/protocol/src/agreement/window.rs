@@ -7,37 +7,33 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidelog_core::{Ballot, BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::instance::Instance;
 use super::leaders::{FIRST_LEADERS, Reputation};
 use super::patience::Patience;
+use super::succession::nominated;
 use super::{AgreementMessage, Cut, Leaders, Says};
 use crate::context::Context;
 use crate::lane::Lanes;
-use crate::ledger::{Decision, Ledger};
+use crate::ledger::Ledger;
 use crate::record::Record;
 
 /// The most early messages that are kept of one peer. Older ones are dropped, and come again.
 const MOST_EARLY: usize = 32;
 
 pub(crate) struct Agreement {
-    instances: BTreeMap<BlockNumber, Instance>,
+    pub(super) instances: BTreeMap<BlockNumber, Instance>,
     /// The instances that it may take part in.
     open: RangeInclusive<BlockNumber>,
     early: Vec<VecDeque<AgreementMessage>>,
     /// The open range and each instance's view when the early messages were last tried.
     tried_at: (RangeInclusive<BlockNumber>, Vec<View>),
     /// The leaders of the W instances after the head.
-    leaders: BTreeMap<BlockNumber, Leaders>,
-    reputation: Reputation,
-    patience: Patience,
+    pub(super) leaders: BTreeMap<BlockNumber, Leaders>,
+    pub(super) reputation: Reputation,
+    pub(super) patience: Patience,
     next_start: Duration,
-}
-
-/// The leaders of the instance W after `block` (rule V1).
-fn nominated(block: &FullBlock) -> Leaders {
-    Decision::of(block).map_or(FIRST_LEADERS, |decision| decision.cut.leaders)
 }
 
 impl Agreement {
@@ -80,31 +76,17 @@ impl Agreement {
         self.instances.get(&instance)?.cut(digest)
     }
 
-    /// Drops the instances up to a new head, with their records, and judges the block's leader.
+    /// Drops the instances up to a new head, with their records.
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
         let head = block.block.number;
         self.instances
             .extract_if(..=head, |_, _| true)
             .for_each(|(_, instance)| instance.close(cx));
-        self.leaders.retain(|number, _| *number > head);
-        self.leaders.insert(head.plus(cx.window()), nominated(block));
-        let delay = self.patience.on_block(cx, block);
-        let decision = Decision::of(block);
-        if let Some(Ballot { view, runner, .. }) = decision.as_ref().map(|it| it.proof.ballot()) {
-            let ms = delay.map(|delay| delay.as_millis());
-            tracing::debug!(block = %head, %view, %runner, slots = block.headers.len(), ms, "ordered");
-        }
-        let led = decision.filter(|decision| decision.proof.coin.is_none());
-        let Some(leader) = led.map(|decision| decision.proof.ballot().runner) else { return };
-        if self.patience.sees_censorship(cx) {
-            self.reputation.bar(cx, leader, "it leaves out a certificate");
-        } else if let Some(delay) = delay {
-            self.reputation.on_ordered(cx, leader, delay);
-        }
+        self.follow_leaders(cx, block);
     }
 
     /// An open instance, which begins here if it has not yet.
-    fn instance(&mut self, cx: &Context, number: BlockNumber) -> &mut Instance {
+    pub(super) fn instance(&mut self, cx: &Context, number: BlockNumber) -> &mut Instance {
         let leaders = &self.leaders;
         self.instances
             .entry(number)
@@ -112,13 +94,13 @@ impl Agreement {
     }
 
     /// The open instances that are not decided, in order.
-    fn undecided(&self, ledger: &Ledger) -> Vec<BlockNumber> {
+    pub(super) fn undecided(&self, ledger: &Ledger) -> Vec<BlockNumber> {
         let open = (self.open.start().0..=self.open.end().0).map(BlockNumber);
         open.filter(|number| !ledger.has_decided(*number)).collect()
     }
 
     /// The view that an open instance is in, and its leader if it has one.
-    fn stage(&self, cx: &Context, number: BlockNumber) -> (View, Option<ValidatorId>) {
+    pub(super) fn stage(&self, cx: &Context, number: BlockNumber) -> (View, Option<ValidatorId>) {
         let first = || (View(0), cx.rules.is_led(View(0)).then(|| self.leaders[&number][0]));
         self.instances.get(&number).map_or_else(first, |it| (it.view(), it.leader()))
     }
@@ -175,11 +157,7 @@ impl Agreement {
     ) {
         let head = ledger.head().block.number;
         self.open = head.max(horizon).next()..=head.min(ledger.quorum_block()).plus(cx.window());
-        if cx.rules.led_views > 0 {
-            let leaders = self.leaders.values().flatten().copied().collect();
-            self.patience.watch_lanes(cx, lanes, &leaders);
-            cx.leaders = Some(leaders);
-        }
+        self.watch_lanes(cx, lanes);
         loop {
             for number in self.undecided(ledger) {
                 if let Some(decision) =
@@ -197,7 +175,7 @@ impl Agreement {
     }
 
     /// Whether a later instance is ahead of this one, and so waits for it.
-    fn is_overtaken(&self, ledger: &Ledger, number: BlockNumber) -> bool {
+    pub(super) fn is_overtaken(&self, ledger: &Ledger, number: BlockNumber) -> bool {
         ledger.has_decided_after(number)
             || self.instances.range(number.next()..).any(|it| it.1.is_under_way())
     }
@@ -225,49 +203,6 @@ impl Agreement {
                 let leaders = self.reputation.nominate(cx, incumbent);
                 self.instance(cx, number).propose(cx, lanes, leaders);
             }
-        }
-    }
-
-    /// Leaves the led view that the next block has waited too long for, and those whose leaders
-    /// are barred. So a dead leader costs one wait, and not one for each of its instances.
-    /// While a certificate is being censored it leaves them all, for the asynchronous views (V3).
-    fn give_up_on_leaders(&mut self, cx: &mut Context, lanes: &Lanes, ledger: &Ledger) {
-        let undecided = self.undecided(ledger);
-        for (number, instance) in undecided.iter().filter_map(|it| self.instances.get_key_value(it))
-        {
-            let left = instance.view().0.min(cx.rules.led_views.into()) as usize;
-            for leader in &self.leaders[number][..left] {
-                if self.reputation.bar(cx, *leader, "its view failed") {
-                    self.patience.on_failure();
-                }
-            }
-        }
-        let has_work = lanes.claimed().next().is_some();
-        let wanted = |number: &BlockNumber| {
-            has_work
-                || self.is_overtaken(ledger, *number)
-                || self.instances.get(number).is_some_and(Instance::is_under_way)
-        };
-        let led = |number: BlockNumber| {
-            let (view, leader) = self.stage(cx, number);
-            Some((number, view, leader?))
-        };
-        let next = undecided.first().copied().filter(wanted).and_then(led);
-        let censored = self.patience.sees_censorship(cx);
-        let shunned =
-            |leader| censored || (leader != cx.me && self.reputation.is_barred(cx, leader));
-        let mut leave: Vec<_> = undecided
-            .iter()
-            .copied()
-            .filter(wanted)
-            .filter_map(led)
-            .filter(|it| shunned(it.2))
-            .collect();
-        if self.patience.is_over(cx, next.map(|(number, view, _)| (number, view))) {
-            leave.extend(next);
-        }
-        for (number, ..) in leave {
-            self.instance(cx, number).stop(cx);
         }
     }
 

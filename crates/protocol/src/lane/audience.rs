@@ -1,8 +1,11 @@
 //! Whom to offer a batch to, and in which order (rules D2 and D3).
 //!
-//! A batch needs only a quorum. So a peer whose chunks stand in a queue gets a smaller share of the
-//! batches, until the queue is gone. If a quorum needs some such peers, each owner takes them in turn,
-//! by their shares, and so every one of them sees only a few of the batches.
+//! A batch needs only a quorum. The peers that answer soonest are its *core*, and get every batch.
+//! Any other peer gets a share of the batches, which falls while its chunks stand in a queue.
+//!
+//! If the core must hold some slow peers, an owner keeps to the same ones, so that its batches can
+//! follow each other without waiting for certificates. It leaves one whose queue grows, after a
+//! random while and for a random other. So the owners spread out over the slow peers.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -13,31 +16,34 @@ use tidelog_core::{BatchId, ValidatorId, ValidatorSet};
 use super::uplink::{Departure, Passage};
 use crate::context::Context;
 
-/// Above this queue a peer's share falls, and below half of it the share rises. It is well above
+/// Above this queue a peer's share falls, and below half of it the share rises. It is above
 /// what retrieval causes, so that retrieval gives way first.
-const QUEUE: Duration = Duration::from_millis(130);
+const QUEUE: Duration = Duration::from_millis(90);
 /// A peer is behind when an offer is this much later than its round trip.
 const OVERDUE: Duration = Duration::from_millis(500);
 /// An offer that is unanswered for this long is taken as lost.
 const LOST: Duration = Duration::from_secs(5);
 const LEAST_SHARE: f32 = 0.02;
-/// A peer that the last batch needed is taken again, unless another is this much nearer.
-const LOYALTY: Duration = Duration::from_millis(40);
+/// A peer of the core is taken again unless another is this much better, at least and at most.
+const LOYALTY_MS: std::ops::Range<u64> = 40..400;
+/// A peer with no share counts as this much farther away.
+const RELUCTANCE: Duration = Duration::from_millis(400);
 
 pub(super) struct Audience {
     peers: Vec<Peer>,
     /// The delays of the latest offers. The low ones show this validator's own queue.
     delays: VecDeque<Duration>,
-    last_needed: ValidatorSet,
+    /// The cores of the last two batches, the later first.
+    cores: [ValidatorSet; 2],
 }
 
 #[derive(Clone)]
 struct Peer {
     unanswered: VecDeque<(BatchId, Departure)>,
-    /// The fraction of batches that it is offered when a quorum does not need it.
+    /// The fraction of batches that it is offered outside the core.
     share: f32,
-    /// Earns `share` with each batch, and pays one for each that it is offered.
-    credit: f32,
+    /// How long its last offers stood in queues beyond this validator's own.
+    queue: Duration,
     cut_at: Duration,
 }
 
@@ -50,8 +56,6 @@ pub(super) struct Plan {
     pub extra: VecDeque<ValidatorId>,
     /// Those that get it only if the votes do not come.
     pub reserve: VecDeque<ValidatorId>,
-    /// Whether the quorum needs peers that cannot take every batch.
-    pub strained: bool,
 }
 
 impl Peer {
@@ -65,62 +69,74 @@ impl Peer {
 
 impl Audience {
     pub fn new(cx: &Context) -> Self {
-        let peer =
-            Peer { unanswered: VecDeque::new(), share: 1.0, credit: 0.0, cut_at: Duration::ZERO };
+        let peer = Peer {
+            unanswered: VecDeque::new(),
+            share: 1.0,
+            queue: Duration::ZERO,
+            cut_at: Duration::ZERO,
+        };
         Self {
             peers: vec![peer; cx.thresholds.n],
             delays: VecDeque::new(),
-            last_needed: ValidatorSet::default(),
+            cores: Default::default(),
         }
     }
 
     pub fn plan(&mut self, cx: &mut Context) -> Plan {
-        let (mut calm, mut slow, mut behind) = (Vec::new(), Vec::new(), Vec::new());
-        for (id, peer) in cx.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != cx.me)
-        {
-            peer.unanswered.retain(|(_, departure)| cx.now < departure.at + LOST);
-            let due = cx.links.round_trip(id) + OVERDUE;
-            if let Some(&(_, oldest)) = peer.unanswered.front().filter(|it| cx.now > it.1.at + due)
-            {
-                peer.cut_share(cx.now, oldest.at);
-                behind.push(id);
-            } else if !cx.links.answers(id, cx.now) || !cx.listens_to(id) {
-                behind.push(id);
-            } else {
-                peer.share = (peer.share + 0.01).min(1.0);
-                // The jitter keeps owners from all turning to the same slow peer at once.
-                peer.credit = (peer.credit + peer.share * cx.rng.random_range(0.5..1.5)).min(2.0);
-                if peer.share == 1.0 { calm.push(id) } else { slow.push(id) }
-            }
-        }
-        let loyalty = |id| if self.last_needed.contains(id) { Duration::ZERO } else { LOYALTY };
-        calm.sort_by_key(|id| cx.links.round_trip(*id) + loyalty(*id));
-        slow.sort_by(|a, b| self.peers[b.index()].credit.total_cmp(&self.peers[a.index()].credit));
-
+        let me = cx.me;
+        let peers = cx.thresholds.validators().filter(|id| *id != me);
+        let mut ranked: Vec<_> = peers.map(|id| (self.rank(cx, id), id)).collect();
+        ranked.sort_unstable();
         let (least, spare) = (cx.thresholds.q - 1, 1 + cx.thresholds.n / 32);
-        let strained = calm.len() < least;
-        let healthy = if strained { calm.len() + slow.len() } else { calm.len() };
-        let mut ranked: VecDeque<_> = calm.into_iter().chain(slow).collect();
-        let willing = ranked.len();
-        ranked.extend(&behind);
-        let count = (least + spare).min(healthy).max(least);
-        let mut needed: Vec<_> = ranked.drain(..count).collect();
+        let mut plan = Plan::default();
+        for (place, &((behind, _), id)) in ranked.iter().enumerate() {
+            let share = self.peers[id.index()].share;
+            // A newcomer can vote only once the batches in flight are certified, and until then
+            // the peer that it replaces stays.
+            let leaving = self.cores.iter().any(|core| core.contains(id));
+            let queue = if place < least
+                || (!behind && (leaving || (place < least + spare && share == 1.0)))
+            {
+                &mut plan.needed
+            } else if !behind && cx.rng.random_bool(share.into()) {
+                &mut plan.extra
+            } else {
+                &mut plan.reserve
+            };
+            queue.push_back(id);
+        }
+        self.cores =
+            [ranked[..least].iter().map(|it| it.1).collect(), std::mem::take(&mut self.cores[0])];
         // The farthest go first, so that all the votes come in together.
-        needed.sort_by_key(|id| std::cmp::Reverse(cx.links.round_trip(*id)));
-        let has_turn = |(place, id): &(usize, ValidatorId)| {
-            let peer = &self.peers[id.index()];
-            count + place < willing && (peer.share == 1.0 || peer.credit >= 1.0)
-        };
-        let (extra, reserve): (Vec<_>, Vec<_>) = ranked.into_iter().enumerate().partition(has_turn);
-        let ids = |places: Vec<(usize, ValidatorId)>| places.into_iter().map(|it| it.1).collect();
-        self.last_needed = needed.iter().copied().collect();
-        Plan { needed: needed.into(), extra: ids(extra), reserve: ids(reserve), strained }
+        plan.needed.make_contiguous().sort_by_key(|id| std::cmp::Reverse(cx.links.round_trip(*id)));
+        plan
+    }
+
+    /// Whether the peer is behind, and otherwise how dear its vote is. Lower is better.
+    fn rank(&mut self, cx: &mut Context, id: ValidatorId) -> (bool, Duration) {
+        let (peer, round_trip) = (&mut self.peers[id.index()], cx.links.round_trip(id));
+        peer.unanswered.retain(|(_, departure)| cx.now < departure.at + LOST);
+        let overdue = peer
+            .unanswered
+            .front()
+            .map(|it| it.1.at)
+            .filter(|at| cx.now > *at + round_trip + OVERDUE);
+        match overdue {
+            Some(offered_at) => peer.cut_share(cx.now, offered_at),
+            None => peer.share = (peer.share + 0.005).min(1.0),
+        }
+        let loyalty = if self.cores[0].contains(id) { 0 } else { cx.rng.random_range(LOYALTY_MS) };
+        let behind = overdue.is_some() || !cx.links.answers(id, cx.now) || !cx.listens_to(id);
+        (behind, round_trip + RELUCTANCE.mul_f32(1.0 - peer.share) + Duration::from_millis(loyalty))
+    }
+
+    /// How long the peer's vote may take before it is late.
+    pub fn expects(&self, cx: &Context, peer: ValidatorId) -> Duration {
+        cx.links.round_trip(peer) + 2 * self.peers[peer.index()].queue.min(OVERDUE)
     }
 
     pub fn on_offered(&mut self, to: ValidatorId, id: BatchId, departure: Departure) {
-        let peer = &mut self.peers[to.index()];
-        peer.credit = (peer.credit - 1.0).max(-2.0);
-        peer.unanswered.push_back((id, departure));
+        self.peers[to.index()].unanswered.push_back((id, departure));
     }
 
     /// Whether an offer of `id` may still be on its way to the peer.
@@ -150,9 +166,11 @@ impl Audience {
         let mut latest = Vec::from(self.delays.clone());
         let own_queue = *latest.select_nth_unstable(self.delays.len() / 4).1;
         let was_calm = peer.share == 1.0;
-        match delay.saturating_sub(own_queue) {
+        let queue = delay.saturating_sub(own_queue);
+        peer.queue = (peer.queue + queue) / 2;
+        match queue {
             queue if queue > QUEUE => peer.cut_share(cx.now, departure.at),
-            queue if queue < QUEUE / 2 => peer.share = (peer.share + 0.04).min(1.0),
+            queue if queue < QUEUE / 2 => peer.share = (peer.share + 0.02).min(1.0),
             _ => {}
         }
         was_calm.then_some((departure, delay))

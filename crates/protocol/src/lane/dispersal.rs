@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidelog_core::{BatchId, Encoding, Height, Statement, ValidatorId, ValidatorSet, Vote};
 
+use super::appetite::{Appetite, LARGEST_BATCH};
 use super::audience::{Audience, Plan};
 use super::uplink::{Passage, Uplink};
 use super::{Certificate, LaneMessage, Offer, SignedHeader};
@@ -21,10 +22,10 @@ const MOST_IN_FLIGHT: usize = 3;
 /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
 const OFFER_AGAIN: Duration = Duration::from_secs(2);
 /// How much later than their round trips the votes may be before the circle widens.
-const WIDEN_AFTER: Duration = Duration::from_millis(150);
+const WIDEN_AFTER: Duration = Duration::from_millis(200);
 /// A batch takes the uplink at most this long, and what waits for one at most twice as long.
 const BATCH_TIME: Duration = Duration::from_millis(220);
-const BATCH_BYTES: (usize, usize) = (32_000, 4_000_000);
+const SMALLEST_LIMIT: usize = 32_000;
 /// An offer beside its chunk and path: header, signature, and the packet around them.
 const OFFER_OVERHEAD: usize = 300;
 
@@ -34,6 +35,7 @@ pub(super) struct Dispersal {
     newest: Option<Certificate>,
     audience: Audience,
     uplink: Uplink,
+    appetite: Appetite,
 }
 
 struct Flight {
@@ -44,6 +46,9 @@ struct Flight {
     offered: ValidatorSet,
     passages: Vec<Passage>,
     launched_at: Duration,
+    /// When a quorum had been sent its offers.
+    sent_at: Duration,
+    widenings: u32,
     /// When the votes of the needed peers that have their offer should all be in.
     due: Duration,
     again: Backoff,
@@ -56,20 +61,29 @@ impl Dispersal {
             newest: None,
             audience: Audience::new(cx),
             uplink: Uplink::default(),
+            appetite: Appetite::default(),
         }
     }
 
-    /// Whether another batch could leave at once. Slow peers take turns, and one that missed a
-    /// batch needs its certificate for the next, so a quorum with those in it takes one at a time.
+    /// Whether another batch could leave at once.
     pub fn has_room(&self) -> bool {
         self.flights.len() < MOST_IN_FLIGHT
-            && self.flights.iter().all(|it| it.plan.needed.is_empty() && !it.plan.strained)
+            && self.next_offer().is_none_or(|(_, needed, _)| !needed)
     }
 
-    /// How large the next batch should be at most.
+    /// How large the next batch should be at most: what the uplink and the quorum both take in time.
     pub fn batch_bytes(&self, cx: &Context) -> usize {
+        self.uplink_bytes(cx).min(self.appetite.bytes)
+    }
+
+    /// How many submitted bytes may wait for a batch: about half a second's worth.
+    pub fn queue_bytes(&self, cx: &Context) -> usize {
+        (2 * self.uplink_bytes(cx)).min(4 * self.appetite.bytes)
+    }
+
+    fn uplink_bytes(&self, cx: &Context) -> usize {
         let bytes = self.uplink.bytes_in(BATCH_TIME) * cx.thresholds.k / cx.thresholds.q;
-        bytes.clamp(BATCH_BYTES.0, BATCH_BYTES.1)
+        bytes.clamp(SMALLEST_LIMIT, LARGEST_BATCH)
     }
 
     pub fn launch(&mut self, cx: &mut Context, signed: SignedHeader, encoding: Encoding) {
@@ -81,6 +95,8 @@ impl Dispersal {
             offered: ValidatorSet::default(),
             passages: Vec::new(),
             launched_at: cx.now,
+            sent_at: cx.now,
+            widenings: 0,
             due: cx.now,
             again: Backoff::new(cx.now, OFFER_AGAIN),
         };
@@ -108,11 +124,12 @@ impl Dispersal {
             let certificate = Certificate { header: flight.signed.header, votes };
             announce(cx, &certificate, &flight.offered);
             self.uplink.learn(cx.now, &mut flight.passages);
+            self.appetite.learn(cx, &certificate.header, flight.launched_at, flight.sent_at);
             tracing::debug!(
                 bytes = certificate.header.length,
                 ms = (cx.now - flight.launched_at).as_millis(),
                 offered = flight.offered.len(),
-                strained = flight.plan.strained,
+                limit = self.appetite.bytes,
                 uplink_mbps = self.uplink.bytes_in(Duration::from_secs(8)) / 1_000_000,
                 reach_ms = cx.links.reach().as_millis(),
                 "certified"
@@ -146,8 +163,11 @@ impl Dispersal {
             let Some(peer) = queue.remove(turn) else { return };
             let bytes = flight.offer(cx, peer, self.newest.as_ref());
             self.audience.on_offered(peer, flight.id(), self.uplink.send(cx.now, bytes));
+            if flight.offered.len() == cx.thresholds.q {
+                flight.sent_at = cx.now;
+            }
             if needed {
-                flight.due = flight.due.max(cx.now + cx.links.round_trip(peer) + WIDEN_AFTER);
+                flight.due = flight.due.max(cx.now + self.audience.expects(cx, peer) + WIDEN_AFTER);
                 cx.wake_at(flight.due);
             }
         }
@@ -191,7 +211,8 @@ impl Flight {
         bytes
     }
 
-    /// When the votes are late, turns to twice as many new peers as are missing. When there are
+    /// When the votes are late, turns to as many new peers as are missing, and twice as many each
+    /// further time: a hasty hedge would add to the very queues that made the votes late. When there are
     /// none left, offers again to all that have not voted.
     fn widen(&mut self, cx: &mut Context, audience: &Audience, newest: Option<&Certificate>) {
         let Plan { needed, extra, reserve, .. } = &mut self.plan;
@@ -200,7 +221,8 @@ impl Flight {
                 let missing = cx.thresholds.q.saturating_sub(self.votes.len()).max(1);
                 let others =
                     std::iter::from_fn(|| extra.pop_front().or_else(|| reserve.pop_front()));
-                needed.extend(others.take(2 * missing));
+                needed.extend(others.take(missing << self.widenings.min(10)));
+                self.widenings += 1;
             }
         } else if self.again.due(cx) {
             let id = self.signed.header.id();

@@ -5,6 +5,7 @@
 //! every peer its chunk, and turns q votes into a certificate. As a *voter* on every lane, it
 //! checks offers against the lane's quota, keeps its chunk, and votes once for each height.
 
+mod appetite;
 mod audience;
 mod cadence;
 mod certificates;

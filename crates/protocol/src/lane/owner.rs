@@ -142,7 +142,7 @@ impl Owner {
         ticket: Ticket,
         transactions: Vec<Bytes>,
     ) -> Result<(), Refusal> {
-        self.intake.submit(cx.now, ticket, transactions, 2 * self.dispersal.batch_bytes(cx))
+        self.intake.submit(cx.now, ticket, transactions, self.dispersal.queue_bytes(cx))
     }
 
     pub fn add_barrier(&mut self, ticket: Ticket, nonce: Digest) -> Result<(), Refusal> {
@@ -248,7 +248,7 @@ impl Owner {
             self.dispersal.drive(cx);
         }
         let patience = LONGEST_WAIT + self.cadence.interval(cx);
-        let room = 3 * self.dispersal.batch_bytes(cx);
+        let room = 2 * self.dispersal.queue_bytes(cx);
         while let Some(ticket) = self.intake.shed(cx.now.saturating_sub(patience), room) {
             cx.announce(Event::Refused { ticket, why: Refusal::Overloaded });
         }
