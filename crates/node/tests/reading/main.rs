@@ -5,6 +5,7 @@ mod checkpoints;
 mod cluster;
 mod downloads;
 mod network;
+mod pacing;
 mod serving;
 mod storage;
 mod validator;

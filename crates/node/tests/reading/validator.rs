@@ -31,6 +31,8 @@ pub struct Validator {
     pub archive: Arc<MemoryDisk>,
     pub shelves: Shelves,
     pub retriever: Retriever,
+    /// Whether it downloads at all.
+    pub reads: bool,
     /// While this is `Some`, appends are put here and not done.
     pub stuck_appends: Option<Vec<Task>>,
     pub recalled: BTreeMap<Slot, Entry>,
@@ -69,6 +71,7 @@ impl Validator {
             archive,
             shelves: Shelves::new(store, keyring.id(), committee.thresholds()),
             retriever,
+            reads: true,
             stuck_appends: None,
             recalled: BTreeMap::new(),
             proofs: BTreeMap::new(),
@@ -139,6 +142,7 @@ impl Validator {
         }
         let mut sends = step.sends;
         sends.retain_mut(|(_, envelope)| match (&mut envelope.message, self.manner) {
+            (Message::Request(_), _) => self.reads,
             (Message::Part(_) | Message::Busy(_), Manner::Silent) => false,
             (Message::Part(part), Manner::Trickling) => {
                 (part.bytes, part.last) = (part.bytes.slice(..1), false);

@@ -23,6 +23,9 @@ const SLACK: Duration = Duration::from_millis(200);
 /// A late call is lost after this much silence, or after its patience if that is longer.
 const SILENCE: Duration = Duration::from_secs(3);
 
+/// This many calls may be awaited whatever their size.
+const FEW: usize = 3;
+
 struct Call {
     peer: ValidatorId,
     question: Question,
@@ -68,6 +71,9 @@ pub(super) struct Calls {
     next_id: RequestId,
     /// The bytes of the calls that are not late.
     awaited: usize,
+    /// The usual time to an answer in seconds, and when that was last brought up to date.
+    latency: f64,
+    answered: Duration,
     reports: Vec<Report>,
 }
 
@@ -82,13 +88,19 @@ impl Calls {
             open: BTreeMap::new(),
             next_id: RequestId(0),
             awaited: 0,
+            latency: 0.3,
+            answered: Duration::ZERO,
             reports: Vec::new(),
         }
     }
 
-    /// Whether the downlink has room for one more answer (rule R5).
+    /// Whether the downlink has room for one more answer (rule R5). Besides the pace, what is awaited
+    /// may be only a little more than is usual at that pace. So when the link collapses the asking
+    /// stops with the answers, before any measurement could show it.
     pub fn has_room(&mut self, timer: &mut Timer) -> bool {
-        self.awaited < self.pace.window() && timer.passes(self.pace.held_until())
+        let usual = self.pace.rate() * (1.25 * self.latency + 0.08);
+        let is_few = || self.open.values().filter(|call| !call.late).count() < FEW;
+        ((self.awaited as f64) < usual || is_few()) && timer.passes(self.pace.held_until())
     }
 
     /// The peers that can take a request.
@@ -143,7 +155,9 @@ impl Calls {
         holder.owed += bytes;
 
         let ideal = now + Duration::from_secs_f64(bytes as f64 / rate);
-        let deadline = ideal + 2 * holder.round_trip() + patience.min(LONGEST_GRACE) + SLACK;
+        // Nobody is to blame for the queue on the own downlink.
+        let journey = holder.round_trip() + Duration::from_secs_f64(self.pace.queue());
+        let deadline = ideal + 2 * journey + patience.min(LONGEST_GRACE) + SLACK;
         let request = Request {
             id,
             question: question.clone(),
@@ -208,6 +222,9 @@ impl Calls {
 
     /// An answer was true, though it lacked the share `misses` of what was asked for.
     pub fn was_good(&mut self, now: Duration, peer: ValidatorId, timing: Timing, misses: f64) {
+        let weight =
+            (now - std::mem::replace(&mut self.answered, now)).as_secs_f64().clamp(0.002, 0.05);
+        self.latency += weight * (timing.took.as_secs_f64().min(0.8) - self.latency);
         self.holders[peer.index()].answered(now, timing.took, misses, timing.in_time);
     }
 

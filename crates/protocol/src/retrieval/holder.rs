@@ -68,7 +68,7 @@ impl Holder {
 
     /// It gave a good answer after `took`, in which it lacked the share `misses`.
     pub fn answered(&mut self, now: Duration, took: Duration, misses: f64, in_time: bool) {
-        let (took, memory) = (took.as_secs_f64(), self.memory(now));
+        let (took, memory) = (took.as_secs_f64().min(1.5), self.memory(now));
         let (usual, best) = self.latency.unwrap_or((took, took));
         let usual = best + (usual - best) * memory;
         self.latency = Some((0.7 * usual + 0.3 * took, best.min(took)));
@@ -101,6 +101,7 @@ impl Holder {
     }
 
     fn memory(&self, now: Duration) -> f64 {
-        HALF_LIFE / (HALF_LIFE + now.saturating_sub(self.measured).as_secs_f64())
+        let age = now.saturating_sub(self.measured).as_secs_f64() / HALF_LIFE;
+        1.0 / (1.0 + age * age)
     }
 }

@@ -7,6 +7,8 @@ use tidelog_core::{
     chunk_size,
 };
 
+use super::Stamp;
+
 /// The most that one request may ask for, unless a single chunk or block is larger.
 pub const ANSWER_BYTES: usize = 512 << 10;
 /// The most slots that one request may name.
@@ -19,13 +21,15 @@ pub(super) const OPEN_REQUESTS: usize = 16;
 /// One message as it goes on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope {
+    /// What both ends need to measure the queues between them.
+    pub stamp: Option<Stamp>,
     /// What it says.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { message }
+        Self { stamp: None, message }
     }
 }
 
@@ -38,6 +42,8 @@ pub enum Message {
     Part(Part),
     /// The peer could not answer this request in time, and will not.
     Busy(RequestId),
+    /// Says nothing, and is sent for its stamp.
+    Echo,
     /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
     WantAck {
         /// The length of the prefix.

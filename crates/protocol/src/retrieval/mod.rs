@@ -9,7 +9,7 @@
 //! | `download` | decides who is asked for which chunks |
 //! | `calls`, `holder` | follow each request, and route around slow, silent and lying peers |
 //! | `serving` | answers peers, each within its budget |
-//! | `pace` | spreads both over time |
+//! | `delay`, `pace` | measure the network's queues, and keep them short in both directions |
 //! | `backfill` | fetches the blocks that this validator jumped over or lost |
 //! | `notary`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //!
@@ -21,6 +21,7 @@ mod backfill;
 mod backlog;
 mod calls;
 mod checkpoints;
+mod delay;
 mod download;
 mod holder;
 mod judge;
@@ -44,6 +45,8 @@ use self::backfill::Backfill;
 use self::backlog::Backlog;
 use self::calls::{Calls, Report};
 use self::checkpoints::Checkpoints;
+use self::delay::Delays;
+pub use self::delay::Stamp;
 use self::download::Download;
 pub use self::judge::{Entry, Evidence, Gathered};
 pub use self::message::{
@@ -87,6 +90,7 @@ pub struct Retriever {
     me: ValidatorId,
     thresholds: Thresholds,
     backlog: Backlog,
+    delays: Delays,
     calls: Calls,
     download: Download,
     backfill: Backfill,
@@ -106,9 +110,18 @@ impl Retrieving for Retriever {
     fn handle(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
+                if let Some(stamp) = envelope.stamp
+                    && self.delays.handle_stamp(now, from, stamp, self.calls.pace.queue())
+                    && matches!(envelope.message, Message::Part(_))
+                {
+                    self.step.send(from, Message::Echo);
+                }
                 self.handle_message(now, from, envelope.message);
             }
             Input::Connected(peer) if self.is_peer(peer) => {
+                self.delays.handle_connected(peer);
+                // The quickest journey is best learned from a small message, before any load.
+                self.step.send(peer, Message::Echo);
                 self.calls.handle_connected(peer);
                 self.serving.handle_connected(peer);
                 self.checkpoints.handle_connected(peer, &mut self.step);
@@ -130,14 +143,18 @@ impl Retrieving for Retriever {
 
     fn poll(&mut self, now: Duration, shelf: &dyn Shelf) -> Step {
         let timer = &mut Timer { now, next: None };
-        self.calls.pace.advance(now);
-        self.serving.pace.advance(now);
+        self.calls.pace.advance(now, || self.delays.downlink(now));
+        self.serving.pace.advance(now, || self.delays.uplink(now));
         for report in self.calls.reports(now) {
             self.handle_report(now, report);
         }
         self.poll_downloads(shelf, timer);
         self.poll_checkpoints(shelf, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
+
+        for (to, envelope) in &mut self.step.sends {
+            envelope.stamp = Some(self.delays.stamp(now, *to, self.calls.pace.queue()));
+        }
 
         let deadlines = timer.next.into_iter().chain(self.calls.deadline());
         self.deadline = deadlines.fold(self.inspect_at, Duration::min);
@@ -166,6 +183,7 @@ impl Retriever {
             me,
             thresholds,
             backlog: Backlog::default(),
+            delays: Delays::new(thresholds),
             calls: Calls::new(me, thresholds, largest_block),
             download: Download::new(me, thresholds, retrieved),
             backfill: Backfill::new(thresholds),
@@ -191,6 +209,7 @@ impl Retriever {
             Message::Request(request) => self.serving.handle_request(now, from, request, step),
             Message::Part(part) => self.calls.handle_part(now, from, part),
             Message::Busy(id) => self.calls.handle_busy(now, from, id),
+            Message::Echo => {}
             Message::WantAck { slots, oldest } => self.notary.handle_wish(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
                 self.checkpoints.handle_ack(from, checkpoint, signature, step);

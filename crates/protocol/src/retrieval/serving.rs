@@ -102,6 +102,7 @@ impl Serving {
         let rate = f64::from(bytes_per_s).max(SLOWEST);
         let hold_up = ahead as f64 / self.pace.rate() - own as f64 / rate;
         if hold_up * 1e3 > f64::from(patience_ms) {
+            self.pace.turned_down();
             return step.send(from, Message::Busy(id));
         }
         let line = self.lines.entry(from).or_default();
