@@ -11,6 +11,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::ValidatorId;
+use tidelog_protocol::lane::LaneMessage;
 use tidelog_protocol::{Channel, Message, retrieval};
 
 /// A machine. The first n are the validators of their number, and any later one is a twin.
@@ -44,6 +45,13 @@ impl Packet {
         match &self.payload {
             Payload::Order(message) => Some(message),
             Payload::Bulk(_) => None,
+        }
+    }
+
+    fn chunk_bytes(&self) -> usize {
+        match self.message() {
+            Some(Message::Lane(LaneMessage::Offer(offer))) => offer.chunk.data.len(),
+            _ => 0,
         }
     }
 
@@ -105,6 +113,9 @@ pub(crate) struct Network {
     pub weather: Weather,
     /// What each host's slowness adds to the messages that it sends and receives.
     pub lag: Vec<Duration>,
+    /// The hosts that take chunks at so many bytes a second, and when each has taken the last.
+    /// All else that is sent to them stands in the same queue.
+    pub throttles: BTreeMap<HostId, (f64, Duration)>,
     wires: Vec<Vec<Wire>>,
     obstacles: BTreeMap<ObstacleId, Obstacle>,
     next_obstacle: u64,
@@ -115,6 +126,7 @@ impl Network {
         Self {
             weather: Weather::CALM,
             lag: vec![Duration::ZERO; hosts],
+            throttles: BTreeMap::new(),
             wires: vec![vec![Wire::default(); hosts]; hosts],
             obstacles: BTreeMap::new(),
             next_obstacle: 0,
@@ -141,7 +153,12 @@ impl Network {
         let (Weather { latency, stragglers, unruly }, (from, to)) = (self.weather, packet.hosts);
         let longest = if rng.random_bool(stragglers) { 20 * latency } else { latency };
         let nanos = rng.random_range(latency.as_nanos() as u64 / 10..=longest.as_nanos() as u64);
-        let arrival = now + Duration::from_nanos(nanos) + self.lag[from] + self.lag[to];
+        let mut arrival = now + Duration::from_nanos(nanos) + self.lag[from] + self.lag[to];
+        if let Some((bytes_per_s, busy_until)) = self.throttles.get_mut(&to) {
+            *busy_until = now.max(*busy_until)
+                + Duration::from_secs_f64(packet.chunk_bytes() as f64 / *bytes_per_s);
+            arrival += *busy_until - now;
+        }
         match unruly {
             Some(share) => [
                 (!rng.random_bool(share)).then_some(arrival),

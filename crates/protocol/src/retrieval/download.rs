@@ -120,7 +120,7 @@ impl Download {
         for slot in slots {
             if let Some((_, search)) = self.window.search(*slot) {
                 match news {
-                    News::Late => search.late(peer),
+                    News::Late => search.late(self.thresholds, peer),
                     _ => search.ended(peer, matches!(news, News::Busy)),
                 }
                 self.short.insert(*slot);

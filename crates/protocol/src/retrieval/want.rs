@@ -45,6 +45,8 @@ pub(super) struct Search {
     /// Who has not answered yet, and those of them that are counted on.
     open: ValidatorSet,
     awaited: ValidatorSet,
+    /// How many more than are needed it counts on in this round.
+    spare: usize,
     round: u32,
     /// Whether it waits for the own stores, or for the next round.
     pub paused: bool,
@@ -56,7 +58,7 @@ pub(super) struct Search {
 impl Search {
     /// Whether one more peer should be asked now.
     pub fn is_short(&self, thresholds: Thresholds) -> bool {
-        !self.paused && self.chunks.len() + self.awaited.len() < thresholds.k
+        !self.paused && self.chunks.len() + self.awaited.len() < thresholds.k + self.spare
     }
 
     pub fn may_ask(&self, peer: ValidatorId) -> bool {
@@ -81,8 +83,11 @@ impl Search {
         }
     }
 
-    pub fn late(&mut self, peer: ValidatorId) {
+    /// Near the end, each peer that is late is replaced by two. Otherwise the search for the last
+    /// chunk could wait for f dead peers one after the other.
+    pub fn late(&mut self, thresholds: Thresholds, peer: ValidatorId) {
         self.awaited.remove(peer);
+        self.spare += usize::from(2 * self.chunks.len() > thresholds.k);
     }
 
     pub fn ended(&mut self, peer: ValidatorId, busy: bool) {
@@ -94,7 +99,7 @@ impl Search {
     /// Makes everybody worth asking again, and says how long to wait before doing so.
     pub fn next_round(&mut self) -> Duration {
         let pause = PAUSE * (1 << self.round.min(5));
-        (self.tried, self.paused) = (ValidatorSet::default(), true);
+        (self.tried, self.spare, self.paused) = (ValidatorSet::default(), 0, true);
         self.round = self.round.saturating_add(1);
         self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
         pause

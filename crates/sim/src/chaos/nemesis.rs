@@ -212,7 +212,8 @@ impl<'a> Nemesis<'a> {
                 return Some(Vec::new());
             }
             Fault::Starve => {
-                cluster.world.network.lag[usize::from(host)] = moment * one_of(rng, [2, 8, 30]);
+                cluster.world.network.lag[usize::from(host)] = moment * one_of(rng, [0, 2, 8, 30]);
+                cluster.throttle(host, one_of(rng, [4e3, 1e9]));
                 Remedy::SpeedUp(host)
             }
             Fault::NewLies => {
@@ -232,6 +233,7 @@ impl<'a> Nemesis<'a> {
             Remedy::SpeedUp(host) => {
                 cluster.slow_disk(host, cluster.world.shape.sync_time);
                 cluster.world.network.lag[usize::from(host)] = Duration::ZERO;
+                cluster.world.network.throttles.remove(&host.into());
             }
             Remedy::Lift(obstacle) => cluster.world.lift(obstacle),
         }

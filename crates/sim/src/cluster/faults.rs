@@ -48,6 +48,12 @@ impl Cluster {
         self.break_on(move |packet| packet.from.0 == id || packet.to.0 == id)
     }
 
+    /// Lets offered chunks reach a validator at this rate only, until [`Self::release`].
+    pub fn throttle(&mut self, id: u16, bytes_per_s: f64) -> &mut Self {
+        self.world.network.throttles.insert(id.into(), (bytes_per_s, Duration::ZERO));
+        self
+    }
+
     /// Sets the scheduler on the winner of every view, until [`Self::release`].
     pub fn ambush_winners(&mut self, foresight: Foresight) -> &mut Self {
         self.world.ambush = Some(Ambush::new(foresight));
@@ -57,6 +63,7 @@ impl Cluster {
     /// Ends all that holds back or loses messages.
     pub fn release(&mut self) -> &mut Self {
         self.world.ambush = None;
+        self.world.network.throttles.clear();
         self.world.network.obstacles().into_iter().for_each(|id| self.world.lift(id));
         self
     }

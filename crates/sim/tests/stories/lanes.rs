@@ -48,6 +48,31 @@ fn a_peer_that_is_behind_is_offered_few_of_the_batches() {
 }
 
 #[test]
+fn when_every_quorum_needs_a_slow_peer_the_owners_spread_over_all_of_them() {
+    let mut cluster = Cluster::new(16);
+    // Ten owners make 100 KB of chunks a second for each peer, and six peers can take 40.
+    (10..16).for_each(|slow| _ = cluster.throttle(slow, 40_000.0));
+    let mut load = |seconds: usize| {
+        let mut payments = Vec::new();
+        for at in (0..10).cycle().take(100 * seconds) {
+            payments.push(cluster.submit_any(at, 6000));
+            cluster.run_for(MOMENT / 10);
+        }
+        let unsaved = payments.iter().filter(|payment| !cluster.is_saved(**payment)).count();
+        (unsaved, cluster.overhear())
+    };
+    load(15);
+    let (unsaved, packets) = load(10);
+
+    let offers_to =
+        |peer| packets.iter().filter(|it| it.to.0 == peer && it.offer().is_some()).count();
+    let offers: Vec<_> = (10..16).map(offers_to).collect();
+    let fair = |count: &usize| (offers_to(0) / 8..offers_to(0) / 2).contains(count);
+    assert!(offers.iter().all(fair), "{offers:?} of {}", offers_to(0));
+    assert!(unsaved < 90, "{unsaved} wait, at 100 a second");
+}
+
+#[test]
 fn an_owner_that_lacks_a_certificate_gets_round_to_the_peers_that_it_skips() {
     let mut cluster = Cluster::new(4);
     cluster.lose(|packet| packet.to.0 == 3 && packet.offer().is_some()).run_for_blocks(0, 40);

@@ -59,6 +59,15 @@ fn a_batch_that_a_rolled_back_validator_makes_again_is_no_barrier_either() {
 }
 
 #[test]
+fn a_reader_does_not_wait_for_a_row_of_dead_holders_one_by_one() {
+    let mut cluster = Cluster::new(64);
+    (10..31).for_each(|id| _ = cluster.kill(id));
+    let start = cluster.now();
+    cluster.run_for_blocks(0, 1).run_until_quiet();
+    assert!(cluster.now() - start < 10 * SECOND, "{:?}", cluster.now() - start);
+}
+
+#[test]
 fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     let mut cluster = Cluster::of(Shape::of(4).with_liar(3));
     let thresholds = cluster.kill(3).verifier().thresholds();
