@@ -99,10 +99,24 @@ fn the_chunk_of_an_invalid_batch_is_kept_until_it_is_released() {
 fn a_release_frees_the_archive_up_to_its_slot_and_no_further() {
     let mut voter = Voter::new();
     voter.run(|_| ());
-    voter.store.release(Slot(200));
-    tidy(&voter.store).unwrap();
-    assert!((0..190).all(|slot| !voter.has_slot(slot)));
-    assert!((200..450).all(|slot| voter.has_slot(slot)));
+    for released in 200..210 {
+        voter.store.release(Slot(released));
+        tidy(&voter.store).unwrap();
+        assert!((0..190).all(|slot| !voter.has_slot(slot)));
+        assert!((released..450).all(|slot| voter.has_slot(slot)));
+    }
+}
+
+#[test]
+fn a_slot_that_awaits_repair_is_not_held_whole() {
+    let mut voter = Voter::new();
+    let batch = voter.vote(1);
+    voter.order(&batch);
+    voter.retrieve();
+    voter.machine.corrupt("log/0", &batch.bytes);
+    voter.store = voter.machine.open();
+    voter.run(Voter::retrieve);
+    assert!(voter.has(&batch, 0));
 }
 
 #[test]
