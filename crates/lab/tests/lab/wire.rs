@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_lab::links::wire::{Dialer, EndId, Route, Sockets, Wire};
+use tidelog_lab::links::wire::{Dialer, EndId, Packet, Route, Sockets, Wire};
 use tidelog_lab::scenario::{Node, Scenario};
 
 const STEP: Duration = Duration::from_micros(250);
@@ -77,6 +77,9 @@ struct World {
     wires: [Wire; 2],
     fakes: Fakes,
     now: Duration,
+    /// What is between the wires, and until when it is stuck there.
+    trunk: Vec<(usize, Packet)>,
+    stalled_until: Duration,
 }
 
 /// One direction of a connection: each end, and its wire.
@@ -98,7 +101,15 @@ impl World {
         let scenario = Arc::new(Scenario::parse(&text, Path::new("wire.toml")).unwrap());
         let homes = vec![0, 0, 0, 0, 1, 1, 1, 1];
         let wires = [0, 1].map(|index| Wire::new(scenario.clone(), index, homes.clone()));
-        Self { scenario, wires, fakes: Fakes::default(), now: Duration::ZERO }
+        let now = Duration::ZERO;
+        Self {
+            scenario,
+            wires,
+            fakes: Fakes::default(),
+            now,
+            trunk: Vec::new(),
+            stalled_until: now,
+        }
     }
 
     fn dial_as(&mut self, from: Dialer, to: Node) -> Stream {
@@ -137,8 +148,9 @@ impl World {
                 self.wires[index].set_weather(self.scenario.weather(Some(self.now)));
             }
             self.wires[index].turn(self.now, self.now, &mut self.fakes);
-            for (wire, packet) in Vec::from_iter(self.wires[index].outgoing()) {
-                self.wires[wire].receive(packet);
+            self.trunk.extend(self.wires[index].outgoing());
+            if self.now >= self.stalled_until {
+                self.trunk.drain(..).for_each(|(wire, packet)| self.wires[wire].receive(packet));
             }
         }
         self.now += STEP;
@@ -233,6 +245,19 @@ fn a_vote_waits_behind_a_download_but_no_longer_than_the_queue_holds() {
     let (votes, _) = (world.dial(0, 1), world.flood(0, 2));
     world.run_until(3);
     assert_near(world.one_way_ms(votes), 100.0, 0.05);
+}
+
+#[test]
+fn packets_are_not_dropped_because_the_lab_was_late_with_them() {
+    let mut world = World::new(&[FAR_APART, "link = [{ nodes = '5', mbps = 20 }]"]);
+    let (far, near) = (world.dial(0, 5), world.dial(7, 5));
+    world.stalled_until = Duration::from_millis(400);
+    for _ in 0..200 {
+        world.offer(far, 100);
+        world.offer(near, 100);
+        (0..10).for_each(|_| world.step());
+    }
+    assert_eq!(world.wires[1].take_traffic(5).dropped_bytes, 0);
 }
 
 #[test]

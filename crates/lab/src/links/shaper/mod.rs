@@ -196,7 +196,7 @@ impl Shaper {
     fn forward(&mut self) {
         for (shaper, packet) in self.wire.outgoing() {
             if let Some(Some(trunk)) = self.trunks.get_mut(shaper) {
-                trunk.push(&packet);
+                trunk.push(packet);
             }
         }
         for index in 0..self.trunks.len() {

@@ -23,8 +23,15 @@ pub fn narrow_socket() -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     socket.set_tcp_mss(SEGMENT_BYTES)?;
-    socket.set_tcp_nodelay(true)?;
+    without_pacing(&socket)?;
     Ok(socket)
+}
+
+/// A shaper's bytes must leave when it writes them. A system's default may be BBR, which would
+/// spread them out at the rate that it last saw; Reno never does, and every Linux has it.
+pub fn without_pacing(socket: &Socket) -> io::Result<()> {
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_congestion(b"reno")
 }
 
 pub struct Loopback {

@@ -2,12 +2,14 @@
 //!
 //! A packet is handed over when it enters its uplink, long before it is due on the other side. So
 //! the trunk can hold it for company without making it late, and what the real network takes
-//! disappears in the delay that is emulated.
+//! disappears in the delay that is emulated. When the real network is busy, the packet that is due
+//! first goes first.
 //!
 //! The two clocks need not agree. Every bundle says when it left, and the least difference that the
 //! receiver has lately seen is its offset. That leaves the real network's fastest one-way time on
 //! top of the emulated delay.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::thread;
@@ -18,7 +20,10 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 
+use socket2::SockRef;
+
 use super::Plan;
+use super::sockets::without_pacing;
 use crate::links::wire::Packet;
 
 /// A packet leaves this long before it is due, if it can, in case the real network is slow.
@@ -35,15 +40,16 @@ const OFFSET_PERIOD: Duration = Duration::from_secs(5);
 const REDIAL: Duration = Duration::from_millis(50);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Both buffers are bounded by the windows of the connections that the trunk carries.
+/// All that it holds is bounded by the windows of the connections that the trunk carries.
 pub struct Trunk {
     stream: TcpStream,
     spacing: Duration,
-    /// The packets that wait for company, and when the first of them is due.
-    bundle: Vec<u8>,
-    first_due: Option<Duration>,
-    last_flush: Duration,
-    /// Bundles that the socket has not yet taken.
+    /// By arrival, and then in the order of pushing.
+    waiting: BTreeMap<(Duration, u64), Packet>,
+    waiting_bytes: usize,
+    pushed: u64,
+    last_bundle: Duration,
+    /// What the socket has not yet taken of that bundle.
     unsent: Vec<u8>,
     is_writable: bool,
     /// The first `received` bytes are bundles that are not complete.
@@ -102,16 +108,20 @@ impl Trunk {
         token: Token,
         registry: &Registry,
     ) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
+        let socket = SockRef::from(&stream);
+        without_pacing(&socket)?;
+        // What is in the socket can no longer be overtaken.
+        socket.set_tcp_notsent_lowat(BUNDLE_BYTES as u32)?;
         stream.set_nonblocking(true)?;
         let mut stream = TcpStream::from_std(stream);
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self {
             stream,
             spacing,
-            bundle: vec![0; HEAD_BYTES],
-            first_due: None,
-            last_flush: Duration::ZERO,
+            waiting: BTreeMap::new(),
+            waiting_bytes: 0,
+            pushed: 0,
+            last_bundle: Duration::ZERO,
             unsent: Vec::new(),
             is_writable: true,
             input: Vec::new(),
@@ -124,35 +134,30 @@ impl Trunk {
         self.is_writable |= event.is_writable();
     }
 
-    pub fn push(&mut self, packet: &Packet) {
-        postcard::to_io(packet, &mut self.bundle).expect("a vector takes any packet");
-        self.first_due = self.first_due.into_iter().chain([packet.arrival]).min();
+    pub fn push(&mut self, packet: Packet) {
+        self.pushed += 1;
+        self.waiting_bytes += packet.size();
+        self.waiting.insert((packet.arrival, self.pushed), packet);
     }
 
-    /// When the bundle must leave.
+    /// When the next bundle must leave.
     pub fn deadline(&self) -> Option<Duration> {
-        let due = self.first_due.filter(|_| self.is_writable)?;
-        if self.bundle.len() >= BUNDLE_BYTES {
+        let ((due, _), _) = self.waiting.first_key_value().filter(|_| self.is_writable)?;
+        if self.waiting_bytes >= BUNDLE_BYTES {
             return Some(Duration::ZERO);
         }
-        Some(due.saturating_sub(MARGIN).max(self.last_flush + self.spacing))
+        Some(due.saturating_sub(MARGIN).max(self.last_bundle + self.spacing))
     }
 
-    /// Sends what must leave by now.
+    /// Sends what must leave by now, as far as the socket takes it.
     pub fn flush(&mut self, epoch: Instant) -> io::Result<()> {
-        if self.unsent.is_empty()
-            && let Some(deadline) = self.deadline()
-            && let now = epoch.elapsed()
-            && deadline <= now
-        {
-            let length = (self.bundle.len() - HEAD_BYTES) as u64;
-            self.bundle[..8].copy_from_slice(&length.to_be_bytes());
-            self.bundle[8..HEAD_BYTES].copy_from_slice(&(now.as_nanos() as u64).to_be_bytes());
-            std::mem::swap(&mut self.bundle, &mut self.unsent);
-            self.bundle.resize(HEAD_BYTES, 0);
-            (self.first_due, self.last_flush) = (None, now);
-        }
-        while self.is_writable && !self.unsent.is_empty() {
+        while self.is_writable {
+            if self.unsent.is_empty() {
+                match self.deadline().map(|deadline| (deadline, epoch.elapsed())) {
+                    Some((deadline, now)) if deadline <= now => self.bundle(now),
+                    _ => break,
+                }
+            }
             match self.stream.write(&self.unsent) {
                 Ok(count) => drop(self.unsent.drain(..count)),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
@@ -160,6 +165,20 @@ impl Trunk {
             }
         }
         Ok(())
+    }
+
+    fn bundle(&mut self, now: Duration) {
+        self.unsent.resize(HEAD_BYTES, 0);
+        while self.unsent.len() < BUNDLE_BYTES
+            && let Some((_, packet)) = self.waiting.pop_first()
+        {
+            self.waiting_bytes -= packet.size();
+            postcard::to_io(&packet, &mut self.unsent).expect("a vector takes any packet");
+        }
+        let length = (self.unsent.len() - HEAD_BYTES) as u64;
+        self.unsent[..8].copy_from_slice(&length.to_be_bytes());
+        self.unsent[8..HEAD_BYTES].copy_from_slice(&(now.as_nanos() as u64).to_be_bytes());
+        self.last_bundle = now;
     }
 
     /// Hands over all packets that have come, with their arrival on our clock.

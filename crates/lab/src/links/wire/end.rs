@@ -25,7 +25,9 @@ pub struct End {
     pub hung_up: bool,
     pub listed_for_reading: bool,
     pub listed_for_writing: bool,
-    pub last_arrival: Duration,
+    /// The arrival of the newest packet that it sent, and of the newest that it was sent.
+    pub last_sent: Duration,
+    pub last_received: Duration,
     /// What came after a gap, by offset.
     early: BTreeMap<u64, Bytes>,
     pub output: VecDeque<Bytes>,
@@ -68,7 +70,8 @@ impl End {
             hung_up: false,
             listed_for_reading: false,
             listed_for_writing: false,
-            last_arrival: Duration::ZERO,
+            last_sent: Duration::ZERO,
+            last_received: Duration::ZERO,
             early: BTreeMap::new(),
             output: VecDeque::new(),
             received_bytes: 0,

@@ -72,6 +72,8 @@ pub struct Wire {
     to_read: Vec<EndId>,
     to_write: Vec<EndId>,
     timers: Timers,
+    /// The latest time at which a packet has been handled.
+    handled_until: Duration,
     outgoing: Vec<(usize, Packet)>,
     buffer: Box<[u8]>,
     rng: ChaCha8Rng,
@@ -98,6 +100,7 @@ impl Wire {
             to_read: Vec::new(),
             to_write: Vec::new(),
             timers: Timers::default(),
+            handled_until: Duration::ZERO,
             outgoing: Vec::new(),
             buffer: vec![0; READ_BYTES].into(),
             rng: scenario.rng(&format!("jitter {index}")),
@@ -153,9 +156,9 @@ impl Wire {
             self.ends.insert(packet.to, End::listener(route, packet.to.dialing_wire()));
         }
         if let Some(end) = self.ends.get_mut(&packet.to) {
-            // Jitter delays a connection's packets, but does not reorder them.
-            end.last_arrival = end.last_arrival.max(packet.arrival);
-            self.timers.set(end.last_arrival, Stop::Downlink, packet.to, packet.body);
+            // A change in the offset between two wires' clocks must not reorder a connection.
+            end.last_received = end.last_received.max(packet.arrival);
+            self.timers.set(end.last_received, Stop::Downlink, packet.to, packet.body);
         }
     }
 
@@ -181,6 +184,7 @@ impl Wire {
         }
         let overdue = self.timers.next().map_or(Duration::ZERO, |due| now.saturating_sub(due));
         while let Some((time, stop, id, body)) = self.timers.pop(until) {
+            self.handled_until = self.handled_until.max(time);
             match stop {
                 Stop::Downlink => self.enter_downlink(time, id, body),
                 Stop::End => self.deliver(time, id, body, sockets),

@@ -63,6 +63,13 @@ pub struct Packet {
     pub(super) body: Body,
 }
 
+impl Packet {
+    /// The bytes that it takes on a link.
+    pub fn size(&self) -> usize {
+        self.body.size()
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Body {
     Open(Route),
@@ -90,7 +97,6 @@ impl Segment {
 }
 
 impl Body {
-    /// The bytes that it takes on a link.
     pub fn size(&self) -> usize {
         match self {
             Self::Data(segment) => segment.bytes.len() + segment.packets() * HEADER_BYTES,

@@ -69,13 +69,4 @@ impl Queue {
         self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
         self.empty_at
     }
-
-    /// Queues `bytes` if they fit.
-    pub fn offer(&mut self, now: Duration, bytes: usize) -> Option<Duration> {
-        if bytes > self.room(now) {
-            self.dropped_bytes += bytes as u64;
-            return None;
-        }
-        Some(self.push(now, bytes))
-    }
 }

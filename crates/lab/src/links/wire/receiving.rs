@@ -17,13 +17,15 @@ impl Wire {
         let Some(end) = self.ends.get(&id) else { return };
         let Some(node) = end.near else { return self.timers.set(time, Stop::End, id, body) };
         let queue = &mut self.links[usize::from(node)].down;
-        if !matches!(body, Body::Data(_)) {
-            return self.timers.set(queue.push(time, body.size()), Stop::End, id, body);
-        }
-        match queue.offer(time, body.size()) {
-            Some(left) => self.timers.set(left, Stop::End, id, body),
+        // Packets that the lab itself held up come in a clump, which is no fault of their senders.
+        // The queue is deeper for them by as much as they are late.
+        let late = self.handled_until - time;
+        if matches!(body, Body::Data(_)) && body.size() > queue.room(self.handled_until + late) {
+            queue.dropped_bytes += body.size() as u64;
             // TCP finds a gap when what follows it has come through the queue.
-            None => self.timers.set(queue.empty_at().max(time), Stop::Gap, id, Body::Lost),
+            self.timers.set(queue.empty_at().max(time), Stop::Gap, id, Body::Lost);
+        } else {
+            self.timers.set(queue.push(time, body.size()), Stop::End, id, body);
         }
     }
 

@@ -109,7 +109,11 @@ impl Wire {
             let left = self.links[usize::from(node)].up.push(now, body.size());
             left + self.weather.link(node).extra_delay
         });
-        let packet = Packet { arrival: sent + self.distance(near, far), to: id.opposite(), body };
+        let arrival = sent + self.distance(near, far);
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        // Jitter delays a connection's packets, but does not reorder them.
+        end.last_sent = end.last_sent.max(arrival);
+        let packet = Packet { arrival: end.last_sent, to: id.opposite(), body };
         if far_wire == self.index {
             self.receive(packet);
         } else {
