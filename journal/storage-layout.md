@@ -1,0 +1,55 @@
+# Budgets, the archive, and a start that does not depend on the log's length
+
+**The problem.** A chunk is stored before its batch has a slot, and is asked for by slot, perhaps from
+the archive. A day has 11 million slots, and neither memory nor a start may grow with them.
+
+**Finding a chunk's slot.** We first meant to note slots in the chunk index as blocks arrive. That state
+is lost at a restart, and is wrong after a jump, when blocks are missing. Instead each chunk records the
+newest block at the time of its vote, and eviction walks the blocks from there. The first block whose
+tip has reached the batch either holds it, or proves it void, or, if blocks before it are missing, says
+nothing, and the chunk is copied forward. Eviction needs no state, and voting no more than an append.
+
+**Finding a slot in the archive.** A local catalogue grows, can be damaged, and dies with the disk that
+the archive is meant to outlive. Names that carry their slot range, in folders of 10,000 slots, need one
+listing and no catalogue. The local archive goes through our own `Disk` and not through `object_store`,
+which serves S3: that way its objects are synced before the originals are deleted, and the simulator's
+power cuts and full disks reach it too.
+
+**Two chores, not one.** With one housekeeping thread, a thinning that waits for a slow archive would
+also stop the deleting of chunks that need no archive, and fill the chunk store for no reason.
+
+**A day's worth.** `examples/long_log.rs`: 128 lanes, tiny batches, a 512 MB budget for the log. Three
+starts each, on a busy machine. What a start reads is the chunk store and two last segments.
+
+| slots | start, ms | peak memory of a start, MB | a slot's block and path, µs |
+| --- | --- | --- | --- |
+| 110,592 | 343, 391, 370 | 49 | 108 to 116 |
+| 1,101,824 | 312, 395, 435 | 40 | 97 to 112 |
+| 11,001,856 | 279, 260, 261 | 50 | 121 to 123 |
+| the same, with none of it in the page cache | 491, 547, 451 | 50 | about 1,000 |
+
+The process that wrote the last ten million slots peaked at 113 MB. Its folder held 1.5 GB of blocks,
+2.2 GB of log, index and tree, and 4.3 GB of archive. Batches this small grow when they are thinned,
+since a chunk has a path and at least 64 bytes.
+
+**Speed**, from `benches/stores.rs`: medians on ext4, with 300 KB batches at n = 128.
+
+| | |
+| --- | --- |
+| commit 1 record / 32 records | 0.21 / 0.31 ms |
+| commit 1 vote / 32 votes with their chunks | 0.51 / 0.93 ms |
+| append to the whole log | 431 MB/s |
+| thin the whole log | 346 MB/s |
+| read a batch, cached / a path among 100,000 slots | 73 / 41 µs |
+| create and open a store in memory, for the simulator | 21 µs |
+
+**Wrong guesses.**
+
+- A test expected a validator with a dead archive to fill its chunk store, and waited six minutes for
+  it. It never does while the other three sign checkpoints, which release its chunks. It takes a second
+  fault, and the test now has one.
+- At first a damaged last slot just shortened the log, to be retrieved again. `fsck` could not tell that
+  from a repaired log. An index row is written only after its frame is synced, so the index now vouches
+  for the length.
+- A commit whose chunks did not fit was retried for ever. But room may come only from ordering older
+  chunks, and agreement's records wait behind that commit. It is now given up after two seconds.
