@@ -1,0 +1,54 @@
+"""Makes a cluster for the check: one folder, which can be copied to every machine."""
+
+import secrets
+import subprocess
+from hashlib import sha256
+from pathlib import Path
+
+CLIENT_PORT = 7400
+# So small that chunks are evicted and old batches thinned while the faults go on.
+BUDGET_MB = 16
+
+NODE_FILE = """\
+cluster = "../cluster.toml"
+key = "node.key"
+data = "data"
+listen = {{ peers = "0.0.0.0:{peers}", clients = "0.0.0.0:{clients}" }}
+limits = {{ chunk_store_mb = {budget}, whole_log_mb = {budget} }}
+
+[port]
+certificate = "../port.pem"
+key = "../port.key"
+clients = [{{ name = "check", token_sha256 = "{token}", rights = ["submit", "read"], nearby = true }}]
+"""
+
+
+def found(tidelog: Path, folder: Path, n: int, hosts: list[str]):
+    """Validator i is to run on host i mod len(hosts), from `folder/node-i/node.toml`."""
+    quietly(tidelog, "dev", "--no-run", "--nodes", n, "--dir", folder, "--base-port", CLIENT_PORT)
+    names = ",".join(f"DNS:{host}" for host in hosts)
+    quietly(
+        *"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256".split(),
+        *("-subj", "/CN=check", "-addext", f"subjectAltName={names}"),
+        *("-keyout", folder / "port.key", "-out", folder / "port.pem"),
+    )
+    token = secrets.token_hex(32)
+    (folder / "token").write_text(token)
+
+    cluster = (folder / "cluster.toml").read_text()
+    for node in range(n):
+        host, clients, peers = hosts[node % len(hosts)], CLIENT_PORT + node, peer_port(n, node)
+        cluster = cluster.replace(f'"127.0.0.1:{peers}"', f'"{host}:{peers}"')
+        cluster = cluster.replace(f'"http://127.0.0.1:{clients}"', f'"https://{host}:{clients}"')
+        known = sha256(token.encode()).hexdigest()
+        text = NODE_FILE.format(peers=peers, clients=clients, budget=BUDGET_MB, token=known)
+        (folder / f"node-{node}/node.toml").write_text(text)
+    (folder / "cluster.toml").write_text(cluster)
+
+
+def peer_port(n: int, node: int) -> int:
+    return CLIENT_PORT + n + node
+
+
+def quietly(*command):
+    subprocess.run([str(word) for word in command], check=True, capture_output=True)

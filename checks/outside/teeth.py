@@ -1,0 +1,57 @@
+"""Shows that the judge can fail: each promise must notice a few false events in a good record."""
+
+from judge import PROMISES, History
+from record import Event
+
+
+def forgeries(history: History) -> dict[str, list[Event]]:
+    """For each promise, events that break it. They happen at validator 0, which never lies."""
+    end = history["log"][-1].t + 10
+    slot = history["saved"][0].slot
+    there, free = history.log[slot][0], max(history.log) + 1000
+
+    def event(kind, after=0, **fields):
+        return Event(kind=kind, t=end + after, node=0, **fields)
+
+    def sent(id, after=0, insists=False):
+        return event("sent", after, ids=[id], insists=insists)
+
+    def saved(id, slot, after=0):
+        return event("saved", after, ids=[id], slot=slot, index=0, proven=True)
+
+    def read(first, next, retrieved, current=False):
+        told = dict(first=first, next=next, retrieved=retrieved, current=current)
+        return event("read", 1, asked=end, slots={}, proven=False, last=False, **told)
+
+    def logged(*ids):
+        return event("log", slot=free, ids=list(ids))
+
+    def status(state="voting", accused=(), chunk_store_bytes=0):
+        return event("status", state=state, accused=accused, chunk_store_bytes=chunk_store_bytes)
+
+    return {
+        "saved_stays": [saved(there, slot + 1)],
+        "proofs_hold": [event("unproven", why="an ack does not verify")],
+        "one_log": [read(slot, slot + 1, free)],
+        "only_the_prefix": [read(0, 0, retrieved=1)],
+        "never_stale": [read(0, 0, retrieved=slot, current=True)],
+        "submitted_is_saved": [sent("x", insists=True)],
+        "accepted_is_ordered": [sent("x"), event("accepted", ids=["x"])],
+        "refused_is_not": [sent("x"), event("refused", ids=["x"]), logged("x")],
+        "retry_is_safe": [sent("x"), saved("x", 1, 1), sent("x", 2), saved("x", 2, 3)],
+        "no_repeats": [sent("x"), sent("x", 1), logged("x", "x")],
+        "nothing_invented": [event("log", slot=slot, ids=["x"])],
+        "heals": [status(state="recovering")],
+        "bounded": [status(chunk_store_bytes=10**9)],
+        "no_false_charge": [status(accused=[99])],
+    }
+
+
+def bite(events: list[Event]) -> bool:
+    """Whether every promise notices its forgery."""
+    false = forgeries(History(events))
+    blind = [it for it in PROMISES if not any(it(History(events + false[it.__name__])))]
+    print(f"{len(PROMISES) - len(blind)} of {len(PROMISES)} promises notice a forged record")
+    for promise in blind:
+        print(f"BLIND    {promise.__doc__}")
+    return not blind

@@ -1,0 +1,124 @@
+"""Validators on this machine, and the things that can be done to them.
+
+This needs network and mount namespaces of its own, which `run` provides. Each validator's folder
+is a tmpfs that can really fill up. Each pair talks over an address of its own, and taking that
+away loses their packets in silence.
+"""
+
+import json
+import random
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+from founding import found, peer_port, quietly
+from record import Pen
+
+DISK_BYTES = 1 << 30
+
+
+class Validators:
+    def __init__(self, programs: Path, folder: Path, n: int, logs: Path, pen: Pen):
+        self.programs, self.folder, self.n, self.logs, self.pen = programs, folder, n, logs, pen
+        self.processes: dict[int, subprocess.Popen] = {}
+        self.liars: set[int] = set()
+        self.cut_pairs: set[tuple[int, int]] = set()
+
+        quietly("ip", "link", "set", "lo", "up")
+        found(programs / "tidelog", folder, n, ["localhost"])
+        for node in range(n):
+            genesis = self.data(node).rename(folder / f"genesis-{node}")
+            self.data(node).mkdir()
+            quietly("mount", "-t", "tmpfs", "-o", f"size={DISK_BYTES}", "disk", self.data(node))
+            shutil.copytree(genesis, self.data(node), dirs_exist_ok=True)
+            with open(folder / f"node-{node}/node.toml", "a") as config:
+                print("\n[dial]", file=config)
+                for peer in range(node + 1, n):
+                    quietly("ip", "address", "add", _address(node, peer), "dev", "lo")
+                    print(f'{peer} = "{_address(node, peer)}:{peer_port(n, peer)}"', file=config)
+
+    def data(self, node: int) -> Path:
+        return self.folder / f"node-{node}/data"
+
+    def start(self, *nodes: int):
+        for node in nodes:
+            command = [self.programs / "tidelog", "node"]
+            if node in self.liars:
+                seed = str(random.getrandbits(32))
+                command = [self.programs / "tidelog-lab", "misbehave", "--seed", seed]
+            command += ["--config", self.folder / f"node-{node}/node.toml"]
+            with open(self.logs / f"validator-{node}.log", "a") as log:
+                self.processes[node] = subprocess.Popen(
+                    command, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True
+                )
+
+    def signal(self, which: signal.Signals, *nodes: int):
+        for node in nodes:
+            self.processes[node].send_signal(which)
+
+    def kill(self, *nodes: int):
+        for node in nodes:
+            if (code := self.processes[node].poll()) is not None:
+                self.pen.note("failed", node=node, why=f"it ended by itself, with {code}")
+        self.signal(signal.SIGKILL, *nodes)
+        for node in nodes:
+            self.processes.pop(node).wait()
+
+    def cut_off(self, *nodes: int):
+        """Parts these from all others."""
+        for node in nodes:
+            for other in set(range(self.n)) - set(nodes):
+                self.cut_pairs.add((node, other))
+                quietly("ip", "address", "delete", _address(node, other) + "/32", "dev", "lo")
+
+    def heal(self):
+        while self.cut_pairs:
+            quietly("ip", "address", "add", _address(*self.cut_pairs.pop()), "dev", "lo")
+
+    def fill_disk(self, node: int):
+        used = shutil.disk_usage(self.data(node)).used
+        self._resize(node, used + (1 << 20))
+
+    def free_disk(self, node: int):
+        self._resize(node, DISK_BYTES)
+
+    def _resize(self, node: int, size: int):
+        quietly("mount", "-o", f"remount,size={size}", "disk", self.data(node))
+
+    def back_up(self, node: int):
+        """Copies the disk of a validator that is stopped or paused."""
+        shutil.copytree(self.data(node), self.folder / f"backup-{node}")
+
+    def wipe(self, node: int):
+        self.pen.note("forgot", node=node)
+        for entry in self.data(node).iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    def roll_back(self, node: int):
+        self.wipe(node)
+        shutil.copytree(self.folder / f"backup-{node}", self.data(node), dirs_exist_ok=True)
+        shutil.rmtree(self.folder / f"backup-{node}")
+
+    def corrupt(self, node: int):
+        """Flips a bit in about every other file of a validator that is stopped."""
+        self.pen.note("forgot", node=node)
+        for path in self.data(node).rglob("*"):
+            if path.is_file() and path.stat().st_size and random.random() < 0.5:
+                contents = bytearray(path.read_bytes())
+                contents[random.randrange(len(contents))] ^= 1 << random.randrange(8)
+                path.write_bytes(contents)
+
+    def lie(self, node: int, lies: list):
+        """Replaces all that a validator does wrong."""
+        if node not in self.liars:
+            self.pen.note("liar", node=node)
+            self.liars.add(node)
+            self.kill(node)
+            self.start(node)
+        orders = json.dumps({"lies": lies, "is_disk_full": False})
+        print(orders, file=self.processes[node].stdin, flush=True)
+
+
+def _address(one: int, other: int) -> str:
+    return f"10.0.{min(one, other)}.{max(one, other)}"
