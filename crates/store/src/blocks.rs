@@ -20,10 +20,12 @@ use crate::{
 };
 
 pub(crate) const FOLDER: &str = "blocks";
+/// A thousand blocks a second stay below this for seventeen years, and so the index below 16 TiB.
+const BEYOND_ANY_BLOCK: u64 = 1 << 39;
 const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// The numbers of the blocks that are held: a range for each jump that is not yet backfilled.
-pub(crate) type Numbers = RangeSet<u64>;
+pub(crate) type Numbers = Vec<Range<u64>>;
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -36,7 +38,7 @@ pub struct Blocks {
     files: Files,
     segment_bytes: u64,
     rows: Table<Row, 28>,
-    held: Mutex<Numbers>,
+    held: Mutex<RangeSet<u64>>,
     cache: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
     writer: Writer<Series<Numbers>>,
 }
@@ -59,15 +61,18 @@ impl Blocks {
 
     fn recover(&self) -> Result<Series<Numbers>> {
         let mut series = Series::<Numbers>::open(&self.files, FOLDER, self.segment_bytes)?;
-        let mut held = series.manifest.state.clone();
+        let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
+        let mut held: RangeSet<u64> = runs.cloned().collect();
         let rows_were_lost = self.rows.len()? < held.last().map_or(0, |range| range.end);
         if rows_were_lost {
             self.rows.report_damage();
+            held.clear();
         }
         let from_scratch = rows_were_lost || series.state_was_lost;
         let first = if from_scratch { series.manifest.first } else { series.manifest.last };
         for segment in first..=series.manifest.last {
             let frames = Location::scan::<FullBlock>(&self.files, FOLDER, segment)?;
+            let frames = frames.filter(|(_, full)| full.block.number.0 < BEYOND_ANY_BLOCK);
             let rows: Vec<_> = frames.map(|(location, full)| row(location, &full)).collect();
             self.rows.put(&rows)?;
             held.extend(rows.iter().map(|(number, _)| *number..number + 1));
@@ -119,7 +124,7 @@ impl Blocks {
 
     fn roll(&self, series: &mut Series<Numbers>) -> Result<()> {
         self.rows.sync()?;
-        series.manifest.state = self.held.lock().clone();
+        series.manifest.state = self.held.lock().iter().cloned().collect();
         series.roll()
     }
 

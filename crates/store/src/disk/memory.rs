@@ -8,6 +8,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Disk, folder_of};
 
+/// Its files have no holes, so a write far out must not be taken at its word.
+const LARGEST_FILE: u64 = 1 << 30;
+
 /// A [`Disk`] for tests and the simulator. To kill a process, just drop its store: what it wrote
 /// stays in the cache.
 pub struct MemoryDisk(Mutex<State>);
@@ -245,6 +248,9 @@ impl Disk for MemoryDisk {
     fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.0.lock();
         state.draw_power()?;
+        if offset > LARGEST_FILE {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
         if state.full {
             // What is already allocated is overwritten whole, or not at all.
             let appends = state.inode(path).is_ok_and(|inode| inode.cached.len() as u64 <= offset);

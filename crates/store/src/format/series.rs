@@ -66,8 +66,12 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
 
     /// Reads the manifest, or makes one up from the files that are there and says `false`.
     pub fn read(files: &Files, folder: &str) -> Result<(Self, bool)> {
-        if let Some(manifest) = note::read(files, &Self::path(folder))? {
-            return Ok((manifest, true));
+        if let Some(manifest) = note::read::<Self>(files, &Self::path(folder))? {
+            // One that names no file near its end is not believed: it could name billions.
+            let size = |back| files.size(&segment_path(folder, manifest.last.saturating_sub(back)));
+            if manifest.first <= manifest.last && (manifest.last == 0 || size(0)? + size(1)? > 0) {
+                return Ok((manifest, true));
+            }
         }
         let names = files.list(folder)?;
         let segments = || names.iter().filter_map(|name| name.parse::<u32>().ok());

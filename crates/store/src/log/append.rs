@@ -41,7 +41,9 @@ impl Appender {
         if rows_were_lost {
             log.rows.report_damage();
         }
-        let edge = log.tree.edge(sealed.len).filter(|_| !rows_were_lost && !series.state_was_lost);
+        let edge = (!rows_were_lost && !series.state_was_lost)
+            .then(|| log.tree.edge(sealed.len))
+            .flatten();
         let from_scratch = edge.is_none();
         let mut appender = Self { series, edge: edge.unwrap_or_default(), rows: Vec::new() };
         log.extent.lock().first_segment = first;
@@ -118,7 +120,7 @@ impl Appender {
         let sealed = self.series.manifest.state;
         let mut extent = log.extent.lock();
         extent.len = self.len();
-        extent.bytes = sealed.bytes + self.series.last_size();
+        extent.bytes = sealed.bytes.saturating_add(self.series.last_size());
         extent.thinned_below = sealed.thinned_below;
         Ok(())
     }
@@ -137,8 +139,9 @@ impl Appender {
         self.write_tables(log)?;
         log.rows.sync()?;
         log.tree.sync()?;
-        self.series.manifest.state.len = self.len();
-        self.series.manifest.state.bytes += self.series.last_size();
+        let sealed = self.series.manifest.state;
+        let bytes = sealed.bytes.saturating_add(self.series.last_size());
+        self.series.manifest.state = Sealed { len: self.len(), bytes, ..sealed };
         self.series.roll()
     }
 

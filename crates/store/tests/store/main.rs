@@ -6,6 +6,7 @@ mod chunks;
 mod concurrency;
 mod faults;
 mod folder;
+mod forgery;
 mod fsck;
 mod history;
 mod life;

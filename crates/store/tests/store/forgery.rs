@@ -1,0 +1,60 @@
+//! Damage that happens to fit its checksum. It can be served, but must not crash or hang a start.
+
+use tidelog_core::Slot;
+use tidelog_store::{Chore, Disk};
+
+use crate::{history::decide, life::Life, machine::Machine};
+
+/// Where each frame of a segment begins, and its payload.
+fn frames(file: &[u8]) -> Vec<(usize, &[u8])> {
+    let (mut frames, mut at) = (Vec::new(), 40);
+    while let Some(length) = file[at..].first_chunk().map(|bytes| u32::from_le_bytes(*bytes)) {
+        frames.push((at, &file[at + 24..][..length as usize]));
+        at += 24 + length as usize;
+    }
+    frames
+}
+
+/// A frame as `docs/storage.md` lays it out.
+fn frame(path: &str, at: usize, payload: &[u8]) -> Vec<u8> {
+    let fields = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes).concat();
+    let sum = crc32fast::hash(&[path.as_bytes(), &(at as u64).to_le_bytes(), &fields].concat());
+    let head = [&fields[..], &sum.to_le_bytes()].concat();
+    [&head[..], &head, payload].concat()
+}
+
+#[test]
+fn any_number_in_any_frame_can_be_zero_or_huge() {
+    let (life, aged) = (Life::new(), Machine::new(Life::settings()));
+    life.live(&aged.open(), 0);
+    let largest = |bytes: usize, last| [vec![0xff; bytes - 1], vec![last]].concat();
+    let numbers = [vec![0], vec![0x7f], largest(5, 0x0f), largest(9, 0x7f), largest(10, 1)];
+
+    let is_last = |folder: &&str| aged.files_in(folder).pop();
+    let segments = ["own/0", "chunks/0", "blocks/0", "log/0", "archive/log", "archive/spilled"];
+    let notes = aged.disk.files().into_keys().filter(|path| path.ends_with("manifest"));
+    for path in segments.iter().filter_map(is_last).chain(notes).chain(["safety/journal".into()]) {
+        let file = aged.disk.read(&path, 0, usize::MAX).unwrap();
+        let name = path.strip_prefix("archive/").unwrap_or(&path);
+        let (at, payload) = frames(&file)[0];
+        assert_eq!(frame(name, at, payload), file[at..][..24 + payload.len()]);
+        for (place, number) in
+            (0..payload.len().min(150)).flat_map(|p| numbers.iter().map(move |n| (p, n)))
+        {
+            let forged = [&payload[..place], number, &payload[place + 1..]].concat();
+            let machine = aged.snapshot();
+            machine.disk.write(&path, at as u64, &frame(name, at, &forged)).unwrap();
+            let Ok((store, _)) = machine.try_open() else { continue };
+            for (slot, batch) in (0..).map(Slot).zip(&life.history.slots) {
+                store.log().read(slot);
+                store.blocks().containing(slot);
+                store.chunk(&batch.header, slot);
+            }
+            store.commit(&decide(&life.history.blocks[1])).ok();
+            store.log().append(&life.history.entries(0..life.history.slots.len() as u64)).ok();
+            for chore in [Chore::Chunks, Chore::Archive] {
+                store.housekeep(chore).ok();
+            }
+        }
+    }
+}
