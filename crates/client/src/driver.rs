@@ -199,7 +199,7 @@ impl Driver {
                 self.router.refused(now, validator, present(refused.numbers, "numbers")?.range());
                 *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
             }
-            Outcome::Accepted(numbers) => self.router.accepted(validator, numbers.range()),
+            Outcome::Accepted(numbers) => self.router.accepted(now, validator, numbers.range()),
             Outcome::Compact(saved) => {
                 let claims = self.claims(validator, saved.placements)?;
                 let proven = self.auditor.compact(saved.log, &claims)?;

@@ -71,7 +71,7 @@ impl Router {
                 continue;
             }
             let Some(rank) = self.choose(now, best, &run, now - since) else { return };
-            let run = run.head(self.routes[rank].pace.allowance(now));
+            let run = run.head(self.routes[rank].window.room(now));
             self.choice.sent_since_probe += run.transactions().len();
             self.send(now, rank, run);
         }
@@ -150,10 +150,10 @@ impl Router {
         self.routes[rank].delay(now, best) <= quick_limit(best)
     }
 
-    fn takes(&mut self, now: Instant, rank: usize, run: &Run) -> bool {
-        let route = &mut self.routes[rank];
+    fn takes(&self, now: Instant, rank: usize, run: &Run) -> bool {
+        let route = &self.routes[rank];
         route.is_open()
-            && route.pace.allowance(now) > 0
+            && route.window.room(now) > 0
             && route.owed.get(run.numbers()).next().is_none()
     }
 }

@@ -6,19 +6,19 @@
 //! 1. Transactions go to the home validator while it takes them and is not much slower than the
 //!    quickest one known. The rest is spread over a few others that have been quick (`choice`).
 //! 2. A refused transaction is certainly not in the log, so it is routed afresh at once, and the
-//!    validator that refused it is paced (`pace`).
+//!    validator that refused it is sent less (`window`).
 //! 3. Any other transaction may be in the log already. After a broken stream it goes to the same
 //!    validator again, which recognises it. It goes to another only once transactions sent much
 //!    later have been saved, so a stall of the whole cluster causes no repeats (`patience`).
 //! 4. Every number is reported saved exactly once.
 //!
-//! A pinned router knows one validator, and so only paces and retries.
+//! A pinned router knows one validator, and so only holds back and retries.
 
 mod choice;
-mod pace;
 mod patience;
 mod route;
 mod run;
+mod window;
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -37,6 +37,10 @@ use self::run::Runs;
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// How often transactions that no validator would take are offered again.
 const OFFER_EVERY: Duration = Duration::from_millis(10);
+/// How long home, and how long any other validator, is sent nothing after a refusal. The difference
+/// gives a validator's own clients the first claim on its queue.
+const HOME_PAUSE: Duration = Duration::from_millis(40);
+const SPARE_PAUSE: Duration = Duration::from_millis(250);
 /// How long a validator that was caught lying gets nothing, where there are others to turn to.
 const DISTRUST: Duration = Duration::from_secs(60);
 
@@ -81,8 +85,9 @@ impl Router {
     }
 
     fn new(now: Instant, validators: Vec<ValidatorId>, phase: u8) -> Self {
+        let route = |rank| Route::new(now, if rank == 0 { HOME_PAUSE } else { SPARE_PAUSE });
         Self {
-            routes: validators.iter().map(|_| Route::new(now)).collect(),
+            routes: (0..validators.len()).map(route).collect(),
             validators,
             unsaved: Runs::default(),
             waiting: Runs::default(),
@@ -109,7 +114,7 @@ impl Router {
         let Some(route) = self.route(validator) else { return };
         route.stream = Stream::Open { since: now, used: now };
         route.failing = false;
-        route.owed.retain(|attempt| !attempt.abandoned);
+        route.drop_abandoned();
         let again: Vec<_> = route.owed.iter().map(|(run, _)| run.clone()).collect();
         self.commands.extend(again.into_iter().map(|run| Command::Send(validator, run)));
     }
@@ -128,7 +133,7 @@ impl Router {
         let pause = route.fail();
         route.close(now + if pinned { pause } else { DISTRUST });
         if !pinned {
-            for (run, attempt) in route.owed.take(0..u64::MAX) {
+            for (run, attempt) in route.settle(0..u64::MAX) {
                 self.requeue(run.numbers(), attempt.sent);
             }
         }
@@ -136,18 +141,16 @@ impl Router {
     }
 
     /// `validator` says that it has these transactions on disk.
-    pub fn accepted(&mut self, validator: ValidatorId, numbers: Range<u64>) {
-        let Some(route) = self.route(validator) else { return };
-        for (run, attempt) in route.owed.take(numbers) {
-            route.owed.insert(run, Attempt { accepted: true, ..attempt });
+    pub fn accepted(&mut self, now: Instant, validator: ValidatorId, numbers: Range<u64>) {
+        if let Some(route) = self.route(validator) {
+            route.accepted(now, numbers);
         }
     }
 
     /// `validator` will not put these transactions in the log.
     pub fn refused(&mut self, now: Instant, validator: ValidatorId, numbers: Range<u64>) {
         let Some(route) = self.route(validator) else { return };
-        let refused = route.owed.take(numbers);
-        route.pace.refused(now, refused.iter().map(|(run, _)| run.bytes()).sum());
+        let refused = route.refused(now, numbers);
         for (run, attempt) in refused.into_iter().filter(|(_, attempt)| !attempt.abandoned) {
             self.requeue(run.numbers(), attempt.sent);
         }
@@ -172,7 +175,7 @@ impl Router {
         let Some(rank) = self.rank(validator) else { return Vec::new() };
         let (mut news, mut sent) = (Vec::new(), Vec::new());
         for numbers in numbers {
-            let attempts = self.routes[rank].owed.take(numbers.clone());
+            let attempts = self.routes[rank].settle(numbers.clone());
             sent.extend(attempts.iter().map(|(_, attempt)| attempt.sent));
             self.waiting.take(numbers.clone());
             news.extend(self.unsaved.take(numbers).into_iter().map(|(run, ())| run));
@@ -229,7 +232,7 @@ impl Router {
         if let Stream::Open { used, .. } = &mut route.stream {
             *used = now;
         }
-        route.pace.sent(run.bytes());
+        route.window.sent(run.bytes());
         route.owed.insert(run.clone(), Attempt::new(now));
         self.commands.push(Command::Send(self.validators[rank], run));
     }

@@ -90,7 +90,7 @@ impl Router {
         for rank in 0..self.routes.len() {
             let route = &mut self.routes[rank];
             let Stream::Open { since, used } = route.stream else {
-                route.owed.retain(|attempt| !attempt.abandoned);
+                route.drop_abandoned();
                 if !route.owed.is_empty() && route.may_open(now) {
                     self.open(now, rank);
                 }

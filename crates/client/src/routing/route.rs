@@ -1,9 +1,10 @@
 //! What a client knows of one validator: its stream, what it owes, and how quick it has been.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::pace::Pace;
-use super::run::Runs;
+use super::run::{Run, Runs};
+use super::window::Window;
 
 /// A measurement this old says nothing about a link any more.
 const FORGET_AFTER: Duration = Duration::from_secs(30);
@@ -45,7 +46,8 @@ impl Attempt {
 pub(super) struct Route {
     pub stream: Stream,
     pub owed: Runs<Attempt>,
-    pub pace: Pace,
+    /// Counts all of `owed` that is not accepted.
+    pub window: Window,
     /// When the oldest of `owed` was sent. Refreshed by `review`, because that takes a scan.
     oldest: Option<Instant>,
     /// The smoothed time from sending to saving, and when it was last measured.
@@ -55,11 +57,12 @@ pub(super) struct Route {
 }
 
 impl Route {
-    pub fn new(now: Instant) -> Self {
+    /// After a refusal, it is sent nothing for `pause`.
+    pub fn new(now: Instant, pause: Duration) -> Self {
         Self {
             stream: Stream::Closed { until: now },
             owed: Runs::default(),
-            pace: Pace::new(now),
+            window: Window::new(pause),
             oldest: None,
             measured: None,
             retry: FIRST_RETRY,
@@ -130,6 +133,40 @@ impl Route {
 
     pub fn close(&mut self, until: Instant) {
         self.stream = Stream::Closed { until };
-        self.owed.retain(|attempt| !attempt.abandoned);
+        self.drop_abandoned();
     }
+
+    /// With no stream, no late receipt can come for them.
+    pub fn drop_abandoned(&mut self) {
+        let abandoned = self.owed.iter().filter(|(_, attempt)| attempt.abandoned);
+        for numbers in abandoned.map(|(run, _)| run.numbers()).collect::<Vec<_>>() {
+            self.settle(numbers);
+        }
+    }
+
+    /// Removes and returns what is owed of `numbers`.
+    pub fn settle(&mut self, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
+        let attempts = self.owed.take(numbers);
+        self.window.forget(unaccepted_bytes(&attempts));
+        attempts
+    }
+
+    pub fn accepted(&mut self, now: Instant, numbers: Range<u64>) {
+        let attempts = self.owed.take(numbers);
+        self.window.accepted(now, unaccepted_bytes(&attempts));
+        for (run, attempt) in attempts {
+            self.owed.insert(run, Attempt { accepted: true, ..attempt });
+        }
+    }
+
+    /// Removes and returns what is owed of `numbers`.
+    pub fn refused(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
+        let attempts = self.owed.take(numbers);
+        self.window.refused(now, unaccepted_bytes(&attempts));
+        attempts
+    }
+}
+
+fn unaccepted_bytes(attempts: &[(Run, Attempt)]) -> usize {
+    attempts.iter().filter(|(_, attempt)| !attempt.accepted).map(|(run, _)| run.bytes()).sum()
 }

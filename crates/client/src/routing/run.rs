@@ -95,10 +95,6 @@ impl<T: Copy> Runs<T> {
         self.0.insert(run.numbers.start, (run, note));
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.0.retain(|_, (_, note)| keep(note));
-    }
-
     /// The parts of the runs that lie within `numbers`.
     pub fn get(&self, numbers: Range<u64>) -> impl Iterator<Item = (Run, T)> {
         self.overlapping(numbers.clone()).map(move |(run, note)| (run.part(numbers.clone()), *note))

@@ -127,7 +127,7 @@ fn a_pinned_client_keeps_its_overloaded_validator_busy_without_flooding_it() {
     let load = world.offer(3800, 60);
     let saved = world.share(&load, |fate| fate.saved.is_some()) * 3800.0;
     assert!(saved > 1700.0, "{saved} a second");
-    assert!(world.validators[HOME].refused < 2 * 1800 * 60);
+    assert!(world.validators[HOME].refused < 1800 * 60 / 4);
     world.settle();
     assert_eq!(world.validators_used(), 1);
 }
@@ -140,4 +140,13 @@ fn a_pinned_client_asks_again_when_its_submission_was_dropped() {
     world.validators[HOME].drops = false;
     world.settle();
     assert_eq!(world.share_saved_by(&load, HOME), 1.0);
+}
+
+#[test]
+fn a_backlog_is_not_dumped_on_a_validator_that_has_yet_to_answer() {
+    let mut world = World::pinned(4);
+    world.validators[HOME].per_second = 2000;
+    (0..1000).for_each(|_| drop(world.submit(100)));
+    world.settle();
+    assert!(world.validators[HOME].refused < 25_000, "{}", world.validators[HOME].refused);
 }

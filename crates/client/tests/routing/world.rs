@@ -27,7 +27,17 @@ pub struct Validator {
     pub refused: u64,
     open: bool,
     busy_until: f64,
+    /// When it will accept what, and when it will have saved what.
+    queue: VecDeque<(u64, Range<u64>)>,
     answers: VecDeque<(u64, Range<u64>)>,
+}
+
+impl Validator {
+    fn hang_up(&mut self) {
+        self.open = false;
+        self.queue.clear();
+        self.answers.clear();
+    }
 }
 
 /// What became of one transaction.
@@ -69,6 +79,7 @@ impl World {
             refused: 0,
             open: false,
             busy_until: 0.0,
+            queue: VecDeque::new(),
             answers: VecDeque::new(),
         };
         let (start, validators) = (Instant::now(), vec![validator; n.into()]);
@@ -125,11 +136,14 @@ impl World {
     fn answer(&mut self, index: usize) {
         let (now, id) = (self.now(), ValidatorId(index as u16));
         let validator = &mut self.validators[index];
-        if validator.down && std::mem::take(&mut validator.open) {
-            validator.answers.clear();
+        if validator.down && validator.open {
+            validator.hang_up();
             self.router.broken(now, id);
         }
         let due = |(at, _): &mut (u64, _)| !self.stalled && *at <= self.ms;
+        while let Some((_, numbers)) = validator.queue.pop_front_if(due) {
+            self.router.accepted(now, id, numbers);
+        }
         while let Some((_, numbers)) = validator.answers.pop_front_if(due) {
             assert!(self.router.owed(id, numbers.clone()).is_some(), "the bytes must be at hand");
             for number in self.router.saved(now, id, [numbers]).iter().flat_map(Run::numbers) {
@@ -148,10 +162,7 @@ impl World {
                 self.validators[id.index()].streams_opened += 1;
                 self.router.opened(now, id);
             }
-            Command::Close(id) => {
-                self.validators[id.index()].open = false;
-                self.validators[id.index()].answers.clear();
-            }
+            Command::Close(id) => self.validators[id.index()].hang_up(),
             Command::Send(id, run) => {
                 let (validator, count) = (&mut self.validators[id.index()], run.numbers().count());
                 if validator.drops || !validator.open {
@@ -165,7 +176,7 @@ impl World {
                 validator.busy_until = validator.busy_until.max(self.ms as f64) + work;
                 let done = validator.busy_until as u64 + validator.delay_ms;
                 validator.answers.push_back((done, run.numbers()));
-                self.router.accepted(id, run.numbers());
+                validator.queue.push_back((validator.busy_until as u64, run.numbers()));
                 for (_, fate) in self.fates.range_mut(run.numbers()) {
                     if !fate.taken_by.contains(&id.index()) {
                         fate.taken_by.push(id.index());
