@@ -29,8 +29,9 @@ dials says who calls whom.
 | the file says | user space | kernel |
 | --- | --- | --- |
 | 10 Mbps up | 10.00 | 9.87 |
-| 100 Mbps down, 80 ms away | 99.97 | 98.85 (no delay) |
-| 80 ms round trip, least of 20 | 80.34 | |
+| 100 Mbps down, 80 ms away | 99.95 | 99.01 (no delay) |
+| 80 ms round trip, least of 20 | 80.25 | |
+| 30 ms round trip, least of 20 | 30.26 | |
 
 The kernel's are lower because it counts 14 bytes of Ethernet too.
 

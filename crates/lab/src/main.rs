@@ -10,6 +10,10 @@ use tidelog_lab::children::{self, Programs};
 use tidelog_lab::{links, report, run, validators};
 use tokio::signal::unix::{SignalKind, signal};
 
+/// The allocator of `tidelog`, so that a validator that runs in here uses as much memory.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs a WAN, a load and a bad day against real validators, and checks every promise.
 #[derive(Parser)]
 #[command(name = "tidelog-lab", version)]

@@ -94,6 +94,8 @@ pub async fn run(options: &Options, programs: &Programs) -> Result<bool> {
     ensure!(machine.index < machine.count, "--index must be below {}", machine.count);
     ensure!(machine.count <= scenario.nodes.into(), "there are more --hosts than validators");
     programs.tidelog()?;
+    // If this run fails, a script must not find the verdict of an earlier one.
+    std::fs::remove_file(options.out.join("report.json")).ok();
     let mut descriptors = getrlimit(Resource::Nofile);
     descriptors.current = descriptors.maximum;
     setrlimit(Resource::Nofile, descriptors)?;

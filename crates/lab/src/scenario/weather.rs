@@ -43,6 +43,14 @@ pub struct Link {
     pub extra_delay: Duration,
 }
 
+impl Link {
+    fn up_and_running(self) -> Self {
+        let [up_mbps, down_mbps] =
+            [self.up_mbps, self.down_mbps].map(|cap| cap.filter(|mbps| *mbps > 0.0));
+        Self { up_mbps, down_mbps, ..self }
+    }
+}
+
 /// One `[[link]]` table.
 #[derive(Clone, Debug)]
 pub struct LinkEntry {
@@ -87,11 +95,12 @@ impl Weather {
 }
 
 impl Scenario {
-    /// The links at `time`. `None` is the time before the load, when no event has begun.
+    /// The links at `time`. `None` is the time before the load, when no event has begun and no
+    /// link is down, so that the validators can find each other.
     pub fn weather(&self, time: Option<Duration>) -> Weather {
         let links = (0..self.nodes).map(|node| match time {
             Some(time) => self.link_at(node, time),
-            None => self.link_without_events(node, Duration::ZERO),
+            None => self.link_without_events(node, Duration::ZERO).up_and_running(),
         });
         let on = self.episodes.iter().filter(|episode| time.is_some_and(|now| episode.is_on(now)));
         let cuts = on.filter_map(|episode| match episode.fault {
@@ -136,7 +145,7 @@ impl Scenario {
     pub fn weather_changes(&self) -> Vec<Duration> {
         let rows = self.links.iter().flat_map(|entry| entry.trace.times());
         let events = self.link_episodes().flat_map(|(from, until)| [from, until]);
-        let during = rows.chain(events).filter(|time| *time < self.length);
+        let during = rows.chain(events).chain([Duration::ZERO]).filter(|time| *time < self.length);
         during.chain([self.length]).collect::<BTreeSet<_>>().into_iter().collect()
     }
 

@@ -32,6 +32,13 @@ fn every_public_scenario_is_accepted() {
 }
 
 #[test]
+fn the_example_in_the_manual_is_accepted() {
+    let manual = include_str!("../../../../docs/lab.md");
+    let example = manual.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+    assert_eq!(Scenario::parse(example, Path::new("lab.md")).unwrap().episodes.len(), 1);
+}
+
+#[test]
 fn a_load_needs_only_a_name_and_a_rate() {
     let load = &parse("[[load]]\nname = 'a'\ntx_per_s = 5").unwrap().loads[0];
     assert_eq!(load.nodes, Vec::from_iter(0..16));
@@ -133,6 +140,14 @@ fn a_one_way_cut_loses_only_what_its_nodes_send() {
     assert!(weather.reaches(Some(0), Some(1)) && weather.reaches(Some(2), Some(0)));
     assert!(!weather.reaches(Some(0), Some(2)) && !weather.reaches(Some(0), None));
     assert!(scenario.weather(None).reaches(Some(0), Some(2)));
+}
+
+#[test]
+fn a_link_with_no_rate_goes_down_only_when_the_load_starts() {
+    let scenario = parse("link = [{ nodes = '3', mbps = 0 }]").unwrap();
+    assert!(scenario.weather(None).reaches(Some(0), Some(3)));
+    assert_eq!(scenario.weather_changes(), [at(0), at(100)]);
+    assert!(!scenario.weather(Some(at(0))).reaches(Some(0), Some(3)));
 }
 
 #[test]

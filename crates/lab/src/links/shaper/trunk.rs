@@ -9,7 +9,7 @@
 //! receiver has lately seen is its offset. That leaves the real network's fastest one-way time on
 //! top of the emulated delay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::thread;
@@ -46,6 +46,8 @@ pub struct Trunk {
     spacing: Duration,
     /// By arrival, and then in the order of pushing.
     waiting: BTreeMap<(Duration, u64), Packet>,
+    direct: VecDeque<Packet>,
+    /// The size of both.
     waiting_bytes: usize,
     pushed: u64,
     last_bundle: Duration,
@@ -110,8 +112,9 @@ impl Trunk {
     ) -> io::Result<Self> {
         let socket = SockRef::from(&stream);
         without_pacing(&socket)?;
-        // What is in the socket can no longer be overtaken.
+        // What is in the socket or in the real network's queues can no longer be overtaken.
         socket.set_tcp_notsent_lowat(BUNDLE_BYTES as u32)?;
+        socket.set_send_buffer_size(4 * BUNDLE_BYTES)?;
         stream.set_nonblocking(true)?;
         let mut stream = TcpStream::from_std(stream);
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
@@ -119,6 +122,7 @@ impl Trunk {
             stream,
             spacing,
             waiting: BTreeMap::new(),
+            direct: VecDeque::new(),
             waiting_bytes: 0,
             pushed: 0,
             last_bundle: Duration::ZERO,
@@ -137,12 +141,17 @@ impl Trunk {
     pub fn push(&mut self, packet: Packet) {
         self.pushed += 1;
         self.waiting_bytes += packet.size();
-        self.waiting.insert((packet.arrival, self.pushed), packet);
+        if packet.is_direct {
+            self.direct.push_back(packet);
+        } else {
+            self.waiting.insert((packet.arrival, self.pushed), packet);
+        }
     }
 
     /// When the next bundle must leave.
     pub fn deadline(&self) -> Option<Duration> {
-        let ((due, _), _) = self.waiting.first_key_value().filter(|_| self.is_writable)?;
+        let at_once = self.direct.front().map(|_| Duration::ZERO);
+        let due = at_once.or(self.first_due()).filter(|_| self.is_writable)?;
         if self.waiting_bytes >= BUNDLE_BYTES {
             return Some(Duration::ZERO);
         }
@@ -167,10 +176,23 @@ impl Trunk {
         Ok(())
     }
 
+    fn first_due(&self) -> Option<Duration> {
+        self.waiting.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    /// No link limits what direct clients send, so they yield to whatever they could make late.
+    fn pop(&mut self, now: Duration) -> Option<Packet> {
+        if self.direct.is_empty() || self.first_due().is_some_and(|due| due <= now + 2 * MARGIN) {
+            self.waiting.pop_first().map(|(_, packet)| packet)
+        } else {
+            self.direct.pop_front()
+        }
+    }
+
     fn bundle(&mut self, now: Duration) {
         self.unsent.resize(HEAD_BYTES, 0);
         while self.unsent.len() < BUNDLE_BYTES
-            && let Some((_, packet)) = self.waiting.pop_first()
+            && let Some(packet) = self.pop(now)
         {
             self.waiting_bytes -= packet.size();
             postcard::to_io(&packet, &mut self.unsent).expect("a vector takes any packet");
@@ -202,7 +224,8 @@ impl Trunk {
                     (packet, packets) =
                         postcard::take_from_bytes(packets).map_err(io::Error::other)?;
                     let nanos = (packet.arrival.as_nanos() as u64).saturating_add_signed(offset);
-                    packet.arrival = Duration::from_nanos(nanos);
+                    packet.arrival =
+                        if packet.is_direct { now } else { Duration::from_nanos(nanos) };
                     take(packet);
                 }
                 rest = after;

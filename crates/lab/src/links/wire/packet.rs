@@ -59,6 +59,8 @@ impl EndId {
 pub struct Packet {
     /// When it reaches the downlink there.
     pub arrival: Duration,
+    /// Whether it is a direct client's. Then no link is crossed, and it is due whenever it comes.
+    pub is_direct: bool,
     pub(super) to: EndId,
     pub(super) body: Body,
 }

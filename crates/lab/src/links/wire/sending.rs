@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 
 use super::end::State;
-use super::packet::{Body, EndId, PAYLOAD_BYTES, Packet};
+use super::packet::{Body, Dialer, EndId, PAYLOAD_BYTES, Packet};
 use super::{READ_BYTES, Sockets, Wire};
 use crate::scenario::Node;
 
@@ -113,7 +113,8 @@ impl Wire {
         let Some(end) = self.ends.get_mut(&id) else { return };
         // Jitter delays a connection's packets, but does not reorder them.
         end.last_sent = end.last_sent.max(arrival);
-        let packet = Packet { arrival: end.last_sent, to: id.opposite(), body };
+        let is_direct = end.route.from == Dialer::DirectClient;
+        let packet = Packet { arrival: end.last_sent, is_direct, to: id.opposite(), body };
         if far_wire == self.index {
             self.receive(packet);
         } else {
