@@ -152,6 +152,9 @@ impl Board {
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
         }
+        if let Some((summary, _)) = &notes.summary {
+            status.unrestored_slots = summary.restore_to.0.saturating_sub(status.retrieved);
+        }
         if notes.halted.is_some() {
             status.set_state(State::Halted);
         }
@@ -210,7 +213,6 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.lag_ms = reading.lag.as_millis() as u64;
     status.bytes_read = reading.bytes_read;
     status.invalid_batches = reading.invalid_batches;
-    status.unrestored_slots = reading.restoring.map_or(0, |it| it.total.minus(it.done.0).0);
     status.accused.extend(reading.accused.iter().map(|id| u32::from(id.0)));
     status.accused.sort_unstable();
     status.accused.dedup();

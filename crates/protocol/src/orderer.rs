@@ -272,6 +272,7 @@ impl Ordering for Orderer {
             standing: self.recovery.standing(self.head()),
             block: self.head(),
             ordered: self.ledger.head().block.end_slot(),
+            restore_to: self.recovery.restore_to(&self.ledger),
             cluster_block: self.ledger.cluster_block(&self.cx),
             generation: self.owner.generation(),
             height: self.ledger.head().tips[self.cx.me.index()].height,

@@ -209,6 +209,8 @@ pub struct Summary {
     pub block: BlockNumber,
     /// The length of the log that ends with that block.
     pub ordered: Slot,
+    /// It may have lost chunks below this slot with a disk. Retrieving gives them back (rule S7).
+    pub restore_to: Slot,
     /// The newest block that f + 1 validators say they have.
     pub cluster_block: BlockNumber,
     /// The generation of its own lane.

@@ -17,7 +17,6 @@ use tokio::sync::{mpsc, oneshot};
 use super::Outlet;
 use super::commit::{Committer, Failed};
 use super::outlet::channel_of;
-use crate::reading::Inlet;
 use crate::status::Board;
 
 /// The longest that inputs are taken without a poll, so that a flood cannot hold back the answers.
@@ -47,7 +46,6 @@ pub(crate) fn begin(orderer: Box<dyn Ordering>, surroundings: Surroundings) -> i
     let mut driver = Driver {
         orderer,
         start: Instant::now(),
-        reading: outlet.reading.clone(),
         committer: Committer::start(store.clone(), outlet, board.clone())?,
         store,
         board,
@@ -91,7 +89,6 @@ struct Driver {
     start: Instant,
     store: Arc<Store>,
     board: Arc<Board>,
-    reading: Inlet,
     peers: Inbox,
     clients: mpsc::Receiver<Input>,
     committer: Committer,
@@ -157,14 +154,8 @@ impl Driver {
             return self.next_summary;
         }
         let summary = self.orderer.summary();
-        match (self.standing, summary.standing) {
-            (Standing::Checking | Standing::Voting, Standing::Recovering { .. }) => {
-                self.reading.recovering()
-            }
-            (Standing::Checking | Standing::Recovering { .. }, Standing::Voting) => {
-                tracing::info!(block = summary.block.0, "voting");
-            }
-            _ => {}
+        if summary.standing == Standing::Voting && self.standing != Standing::Voting {
+            tracing::info!(block = summary.block.0, "voting");
         }
         self.standing = summary.standing;
         self.next_summary = now + SUMMARY_AGE;

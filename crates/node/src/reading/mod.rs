@@ -32,7 +32,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use self::driver::Driver;
 use self::reader::Shared;
-pub use self::reader::{Progress, Reader, ReadingStatus, Restoring, Stopped};
+pub use self::reader::{Progress, Reader, ReadingStatus, Stopped};
 pub use self::shelves::Shelves;
 use self::workers::Workers;
 
@@ -87,8 +87,8 @@ pub fn start(
         wishes,
     };
     Ok(Reading {
-        reader: Reader::new(shared.clone()),
-        inlet: Inlet { newest, shared },
+        reader: Reader::new(shared),
+        inlet: Inlet { newest },
         driver: Some((stop, driver.spawn(stopped)?)),
     })
 }
@@ -119,19 +119,11 @@ impl Drop for Reading {
 #[derive(Clone)]
 pub struct Inlet {
     newest: watch::Sender<Option<Arc<FullBlock>>>,
-    shared: Arc<Shared>,
 }
 
 impl Inlet {
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
     pub fn block(&self, full: Arc<FullBlock>) {
-        self.shared.saw_block(full.block.end_slot());
         self.newest.send_replace(Some(full));
-    }
-
-    /// This validator has lost its disk or part of it, and with it perhaps chunks that it voted for,
-    /// up to the next block. [`ReadingStatus::restoring`] shows how far it has got them back.
-    pub fn recovering(&self) {
-        self.shared.restore_to_next_block();
     }
 }

@@ -49,17 +49,6 @@ pub struct ReadingStatus {
     pub invalid_batches: u64,
     /// The validators whose lanes have had an invalid batch, rising. The proof is in the store.
     pub accused: Vec<ValidatorId>,
-    /// How far the chunks are back after a lost disk, until they all are.
-    pub restoring: Option<Restoring>,
-}
-
-/// Retrieving a batch gives this validator its chunk back, so restoring is reading up to a mark.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Restoring {
-    /// This many slots are restored.
-    pub done: Slot,
-    /// Out of this many.
-    pub total: Slot,
 }
 
 /// Reading has stopped, because the validator is shutting down.
@@ -76,8 +65,6 @@ struct State {
     bytes_read: u64,
     invalid_batches: u64,
     accused: Vec<ValidatorId>,
-    restore_to: Slot,
-    restore_to_next_block: bool,
 }
 
 /// What the state machine's thread and the readers share.
@@ -101,8 +88,6 @@ impl Shared {
             bytes_read: 0,
             invalid_batches: 0,
             accused: shelves.store().accused(),
-            restore_to: Slot(0),
-            restore_to_next_block: false,
         };
         let progress = Progress { retrieved: shelves.store().log().len(), certified: Slot(0) };
         let (progress, news) = (watch::Sender::new(progress), watch::Sender::new(()));
@@ -135,17 +120,6 @@ impl Shared {
         let certified = state.certified.as_ref().map_or(Slot(0), |it| it.checkpoint.slots);
         let new = Progress { retrieved, certified: certified.min(retrieved) };
         self.progress.send_if_modified(|progress| std::mem::replace(progress, new) != new);
-    }
-
-    pub fn restore_to_next_block(&self) {
-        self.state.lock().restore_to_next_block = true;
-    }
-
-    pub fn saw_block(&self, end: Slot) {
-        let mut state = self.state.lock();
-        if std::mem::take(&mut state.restore_to_next_block) {
-            state.restore_to = end;
-        }
     }
 }
 
@@ -256,14 +230,12 @@ impl Reader {
     pub fn status(&self) -> ReadingStatus {
         let retrieved = self.0.progress.borrow().retrieved;
         let state = self.0.state.lock();
-        let restoring = Restoring { done: retrieved, total: state.restore_to };
         ReadingStatus {
             retrieved,
             lag: state.behind_since.map_or(Duration::ZERO, |since| since.elapsed()),
             bytes_read: state.bytes_read,
             invalid_batches: state.invalid_batches,
             accused: state.accused.clone(),
-            restoring: (restoring.done < restoring.total).then_some(restoring),
         }
     }
 

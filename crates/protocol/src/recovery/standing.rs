@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{BlockNumber, FullBlock, Generation, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, FullBlock, Generation, Slot, ValidatorId, ValidatorSet};
 
 use super::{Newest, RecoveryMessage, Stamp};
 use crate::context::Context;
 use crate::lane::Lanes;
-use crate::ledger::Decision;
+use crate::ledger::{Decision, Ledger};
 use crate::pace::Backoff;
 use crate::record::Record;
 use crate::{Outgoing, Standing};
@@ -91,6 +91,19 @@ impl Recovery {
                 Standing::Recovering { horizon: Some(horizon) }
             }
             Phase::Beyond(_) => Standing::Voting,
+        }
+    }
+
+    /// The end of the horizon's block, which unlike a count in memory survives a restart. While
+    /// that block is not at hand, the whole log is in doubt.
+    pub fn restore_to(&self, ledger: &Ledger) -> Slot {
+        match &self.phase {
+            Phase::Checking(Inquiry { horizon: BlockNumber(0), .. })
+            | Phase::Beyond(BlockNumber(0)) => Slot(0),
+            _ => {
+                let last = self.horizon().and_then(|horizon| ledger.block(horizon));
+                last.as_ref().unwrap_or(ledger.head()).block.end_slot()
+            }
         }
     }
 
