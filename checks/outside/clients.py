@@ -162,10 +162,10 @@ class Clients:
             self.read(port, random.randint(0, self.retrieved), limit=200, proofs=True)
 
     def watch(self, port: Port):
-        while not self.stop.wait(5 * PAUSE_S):
+        while not self.stop.wait(PAUSE_S):
             status, answer = port.ask("/v1/status")
             if status == 200:
-                wanted = "state", "accused", "chunk_store_bytes"
+                wanted = "state", "accused", "chunk_store_bytes", "retrieved", "unrestored_slots"
                 self.note("status", **{key: answer[key] for key in wanted})
 
     def read_all(self, port: Port):

@@ -156,6 +156,16 @@ def heals(history):
     yield from (unless(it.state == "voting", it, f"it ends {it.state}") for it in statuses.values())
 
 
+def admits_loss(history):
+    """G10 status says "restored" only once the lost prefix is back"""
+    longest = Counter()
+    for it in history["status"]:
+        if it.state == "voting" and not it.unrestored_slots:
+            short = f"it has {it.retrieved} of the {longest[it.node]} slots that it once had"
+            yield unless(it.retrieved >= longest[it.node], it, short)
+        longest[it.node] = max(longest[it.node], it.retrieved)
+
+
 def bounded(history):
     """G11 the chunk store stays within its budget"""
     for it in history["status"]:
@@ -184,6 +194,7 @@ PROMISES = [
     no_repeats,
     nothing_invented,
     heals,
+    admits_loss,
     bounded,
     no_false_charge,
 ]

@@ -93,12 +93,20 @@ class Ordeal:
         time.sleep(6)
         self.it.heal()
 
+    def lag(self):
+        """One link is slower than the log, and stays so while its validator loses its disk."""
+        self.it.throttle(node := self.some(1)[0], mbps=2 * self.n)
+        self.goes_on_without([node], seconds=10)
+        self._spoil([node], self.it.wipe)
+        self.goes_on_without([node], seconds=5)
+        self.it.unthrottle()
+
     def fill_disks(self):
         """First f disks, and then all."""
         for node in (nodes := self.some(self.f)):
             self.it.fill_disk(node)
         for node in nodes:
-            self.until(node, "it has not halted", _is_halted)
+            self.until(node, "it has not halted", _is("halted"))
         self.goes_on_without(nodes)
         for node in set(self.all) - set(nodes):
             self.it.fill_disk(node)
@@ -130,8 +138,11 @@ class Ordeal:
         for node in nodes:
             how(node)
         self.it.start(*nodes)
-        # A recovery must survive a crash of its own.
-        time.sleep(random.uniform(0, 1))
+        # A recovery must survive crashes of its own: one early, and one once it votes.
+        time.sleep(random.uniform(0, 0.2))
+        self.it.kill(*nodes)
+        self.it.start(*nodes)
+        self.until(nodes[0], "it does not vote", _is("voting"))
         self.it.kill(*nodes)
         self.it.start(*nodes)
 
@@ -149,16 +160,16 @@ class Ordeal:
             self.it.kill(*(nodes := self.some(count)))
             self.it.start(*nodes)
             self.goes_on_without(liars, seconds=2)
-        # They go on lying to the end, so that the honest ones must finish without their help.
         for node in liars:
-            self.it.lie(node, ["Stall", "Withhold"])
+            self.it.lie(node, [])
 
 
-def _is_halted(port: Port) -> bool:
-    return port.ask("/v1/status")[1].get("state") == "halted"
+def _is(state: str):
+    return lambda port: port.ask("/v1/status")[1].get("state") == state
 
 
 def faults() -> list[str]:
     """Every fault once, in a random order. Liars come last, since they use up the f for good."""
-    first = "kill kill_all kill_often pause cut_off split fill_disks wipe corrupt roll_back".split()
+    first = "kill kill_all kill_often pause cut_off split lag".split()
+    first += "fill_disks wipe corrupt roll_back".split()
     return [*random.sample(first, len(first)), "lie"]

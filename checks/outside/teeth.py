@@ -26,8 +26,9 @@ def forgeries(history: History) -> dict[str, list[Event]]:
     def logged(*ids):
         return event("log", slot=free, ids=list(ids))
 
-    def status(state="voting", accused=(), chunk_store_bytes=0):
-        return event("status", state=state, accused=accused, chunk_store_bytes=chunk_store_bytes)
+    def status(**wrong):
+        sound = dict(state="voting", accused=[], retrieved=free, unrestored_slots=0)
+        return event("status", **sound | dict(chunk_store_bytes=0) | wrong)
 
     return {
         "saved_stays": [saved(there, slot + 1)],
@@ -42,6 +43,7 @@ def forgeries(history: History) -> dict[str, list[Event]]:
         "no_repeats": [sent("x"), sent("x", 1), logged("x", "x")],
         "nothing_invented": [event("log", slot=slot, ids=["x"])],
         "heals": [status(state="recovering")],
+        "admits_loss": [status(retrieved=0)],
         "bounded": [status(chunk_store_bytes=10**9)],
         "no_false_charge": [status(accused=[99])],
     }

@@ -76,6 +76,17 @@ class Validators:
         while self.cut_pairs:
             quietly("ip", "address", "add", _address(*self.cut_pairs.pop()), "dev", "lo")
 
+    def throttle(self, node: int, mbps: int):
+        """All that a validator and its peers send each other shares one thin link."""
+        quietly(*"tc qdisc add dev lo root handle 1: htb".split())
+        quietly(*f"tc class add dev lo parent 1: classid 1:1 htb rate {mbps}mbit".split())
+        for other in set(range(self.n)) - {node}:
+            match = f"u32 match ip dst {_address(node, other)} flowid 1:1"
+            quietly(*f"tc filter add dev lo parent 1: protocol ip {match}".split())
+
+    def unthrottle(self):
+        quietly(*"tc qdisc delete dev lo root".split())
+
     def fill_disk(self, node: int):
         used = shutil.disk_usage(self.data(node)).used
         self._resize(node, used + (1 << 20))
