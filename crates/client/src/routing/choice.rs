@@ -21,7 +21,7 @@ const HOME: usize = 0;
 const SPARES: usize = 3;
 /// The best delay, until one has been measured.
 const ASSUMED_DELAY: Duration = Duration::from_secs(1);
-/// What a validator may be slower by, on top of half the best delay, and still be quick.
+/// What a validator may be slower by, on top of a quarter of the best delay, and still be quick.
 const SLACK: Duration = Duration::from_millis(250);
 /// How long transactions wait for a stream that is being opened, before another is tried too.
 const OPENING_GRACE: Duration = Duration::from_millis(300);
@@ -159,5 +159,5 @@ impl Router {
 }
 
 fn quick_limit(best: Duration) -> Duration {
-    best + best / 2 + SLACK
+    best + best / 4 + SLACK
 }

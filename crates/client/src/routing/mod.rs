@@ -173,16 +173,17 @@ impl Router {
         numbers: impl IntoIterator<Item = Range<u64>>,
     ) -> Vec<Run> {
         let Some(rank) = self.rank(validator) else { return Vec::new() };
-        let (mut news, mut sent) = (Vec::new(), Vec::new());
+        let (mut news, mut attempts) = (Vec::new(), Vec::new());
         for numbers in numbers {
-            let attempts = self.routes[rank].settle(numbers.clone());
-            sent.extend(attempts.iter().map(|(_, attempt)| attempt.sent));
+            let settled = self.routes[rank].settle(numbers.clone());
+            attempts.extend(settled.into_iter().map(|(_, attempt)| attempt));
             self.waiting.take(numbers.clone());
             news.extend(self.unsaved.take(numbers).into_iter().map(|(run, ())| run));
         }
-        if let (Some(oldest), Some(newest)) = (sent.iter().min(), sent.iter().max()) {
+        attempts.sort_by_key(|attempt| attempt.sent);
+        if let (Some(oldest), Some(newest)) = (attempts.first(), attempts.last()) {
             self.routes[rank].measure(now, *oldest);
-            self.patience.saved(now, *newest);
+            self.patience.saved(now, newest.sent);
         }
         news
     }

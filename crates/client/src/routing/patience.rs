@@ -101,7 +101,7 @@ impl Router {
                 if attempt.abandoned {
                     age > ABANDONED
                 } else {
-                    !attempt.accepted && age > UNANSWERED
+                    attempt.accepted.is_none() && age > UNANSWERED
                 }
             });
             if stuck || (route.owed.is_empty() && now - used > IDLE) {

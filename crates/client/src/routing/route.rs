@@ -30,7 +30,7 @@ pub(super) enum Stream {
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
     pub sent: Instant,
-    pub accepted: bool,
+    pub accepted: Option<Instant>,
     /// Since when it has been clear that much younger transactions are being saved.
     pub overtaken: Option<Instant>,
     /// The run has been sent elsewhere too. It is kept because a late receipt omits its bytes.
@@ -39,8 +39,16 @@ pub(super) struct Attempt {
 
 impl Attempt {
     pub fn new(sent: Instant) -> Self {
-        Self { sent, accepted: false, overtaken: None, abandoned: false }
+        Self { sent, accepted: None, overtaken: None, abandoned: false }
     }
+}
+
+/// How long saving has been taking, smoothed.
+#[derive(Clone, Copy)]
+struct Measure {
+    since_sent: Duration,
+    since_accepted: Duration,
+    at: Instant,
 }
 
 pub(super) struct Route {
@@ -48,10 +56,11 @@ pub(super) struct Route {
     pub owed: Runs<Attempt>,
     /// Counts all of `owed` that is not accepted.
     pub window: Window,
-    /// When the oldest of `owed` was sent. Refreshed by `review`, because that takes a scan.
+    /// When the oldest of `owed` was sent, and the oldest that is not accepted. Refreshed by
+    /// `review`, because that takes a scan.
     oldest: Option<Instant>,
-    /// The smoothed time from sending to saving, and when it was last measured.
-    measured: Option<(Duration, Instant)>,
+    oldest_unaccepted: Option<Instant>,
+    measured: Option<Measure>,
     retry: Duration,
     pub failing: bool,
 }
@@ -64,6 +73,7 @@ impl Route {
             owed: Runs::default(),
             window: Window::new(pause),
             oldest: None,
+            oldest_unaccepted: None,
             measured: None,
             retry: FIRST_RETRY,
             failing: false,
@@ -79,48 +89,58 @@ impl Route {
     }
 
     pub fn review(&mut self) {
-        self.oldest = self.owed.iter().map(|(_, attempt)| attempt.sent).min();
+        let attempts = || self.owed.iter().map(|(_, attempt)| attempt);
+        self.oldest = attempts().map(|attempt| attempt.sent).min();
+        let unaccepted = attempts().filter(|attempt| attempt.accepted.is_none());
+        self.oldest_unaccepted = unaccepted.map(|attempt| attempt.sent).min();
     }
 
     pub fn forget_if_stale(&mut self, now: Instant) {
-        self.measured.take_if(|(_, at)| now - *at > FORGET_AFTER);
+        self.measured.take_if(|measure| now - measure.at > FORGET_AFTER);
     }
 
     pub fn measured_at(&self) -> Option<Instant> {
-        self.measured.map(|(_, at)| at)
+        self.measured.map(|measure| measure.at)
     }
 
     /// How long saving has been taking here.
     pub fn usual_delay(&self) -> Option<Duration> {
-        self.measured.map(|(delay, _)| delay)
-    }
-
-    /// How long the oldest unanswered transaction has been waiting here.
-    pub fn waiting(&self, now: Instant) -> Duration {
-        self.oldest.map_or(Duration::ZERO, |sent| now - sent)
+        self.measured.map(|measure| measure.since_sent)
     }
 
     /// How long saving should be expected to take here, if `assumed` holds where nothing is known.
+    /// A queue shows in late acceptances well before it shows in late receipts.
     pub fn delay(&self, now: Instant, assumed: Duration) -> Duration {
-        self.usual_delay().unwrap_or(assumed).max(self.waiting(now))
+        let age = |sent: Option<Instant>| sent.map_or(Duration::ZERO, |sent| now - sent);
+        let expected = self.measured.map_or(assumed, |measure| {
+            measure.since_sent.max(age(self.oldest_unaccepted) + measure.since_accepted)
+        });
+        expected.max(age(self.oldest))
     }
 
-    /// Notes that something sent at `sent` is saved. The older the last measurement, the less it
-    /// counts, so that one probe can clear a validator that was slow a while ago.
-    pub fn measure(&mut self, now: Instant, sent: Instant) {
-        let sample = now - sent;
-        let delay = self.measured.map_or(sample, |(delay, at)| {
-            let kept = (-(now - at).as_secs_f64()).exp().min(0.8);
-            delay.mul_f64(kept) + sample.mul_f64(1.0 - kept)
-        });
-        self.measured = Some((delay, now));
+    /// Notes that `attempt` is saved. The older the last measurement, the less it counts, so that
+    /// one probe can clear a validator that was slow a while ago.
+    pub fn measure(&mut self, now: Instant, attempt: Attempt) {
+        let mut new = Measure {
+            since_sent: now - attempt.sent,
+            since_accepted: now - attempt.accepted.unwrap_or(now),
+            at: now,
+        };
+        if let Some(old) = self.measured {
+            let kept = (-(now - old.at).as_secs_f64()).exp().min(0.8);
+            let blend = |old: Duration, new: Duration| old.mul_f64(kept) + new.mul_f64(1.0 - kept);
+            new.since_sent = blend(old.since_sent, new.since_sent);
+            new.since_accepted = blend(old.since_accepted, new.since_accepted);
+        }
+        self.measured = Some(new);
         self.retry = FIRST_RETRY;
         self.review();
     }
 
     /// Notes that something was given up on here. Only a new measurement makes up for that.
     pub fn disappoint(&mut self, now: Instant) {
-        self.measured = Some((self.delay(now, Duration::ZERO), now));
+        let since_sent = self.delay(now, Duration::ZERO);
+        self.measured = Some(Measure { since_sent, since_accepted: Duration::ZERO, at: now });
     }
 
     /// Notes that the stream ended or never opened. Returns the pause before the next try.
@@ -155,7 +175,7 @@ impl Route {
         let attempts = self.owed.take(numbers);
         self.window.accepted(now, unaccepted_bytes(&attempts));
         for (run, attempt) in attempts {
-            self.owed.insert(run, Attempt { accepted: true, ..attempt });
+            self.owed.insert(run, Attempt { accepted: attempt.accepted.or(Some(now)), ..attempt });
         }
     }
 
@@ -168,5 +188,9 @@ impl Route {
 }
 
 fn unaccepted_bytes(attempts: &[(Run, Attempt)]) -> usize {
-    attempts.iter().filter(|(_, attempt)| !attempt.accepted).map(|(run, _)| run.bytes()).sum()
+    attempts
+        .iter()
+        .filter(|(_, attempt)| attempt.accepted.is_none())
+        .map(|(run, _)| run.bytes())
+        .sum()
 }

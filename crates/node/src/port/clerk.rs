@@ -1,7 +1,7 @@
 //! Turns an order proof into receipts, of the kind that is quickest and affordable.
 //!
 //! A batch receipt is ready at once, but costs the download of the other clients' transactions.
-//! Where that crosses the validator's uplink it is rationed: for each byte that the lane seals,
+//! Where that crosses the validator's uplink it is rationed: for each byte that the lane gets ordered,
 //! all remote clients together may be sent one byte, beside as many as they submitted themselves.
 //! Dispersal takes about three, so however many they are, they slow it by a quarter at most. A
 //! client that finds the ration used up gets whichever comes first, its turn or a compact receipt.
@@ -16,6 +16,7 @@ use tidelog_api::{ReceiptKind, ReceiptWish};
 use tidelog_core::{Batch, CheckpointProof, Digest, MAX_BATCH_BYTES};
 use tidelog_store::Store;
 use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
 
 use super::desk::{Place, Settled};
 use super::rejection::Rejection;
@@ -27,8 +28,9 @@ const CHECKPOINT_DELAY: Duration = Duration::from_millis(700);
 /// About the size of a compact receipt, so sending this much instead costs nothing.
 const FREE_BYTES: usize = 2048;
 /// How much ration may be saved up.
-const MOST_RATION: usize = MAX_BATCH_BYTES;
-/// After this long in line, a client waits only for its compact receipt.
+const MOST_RATION: usize = 2 * MAX_BATCH_BYTES;
+/// How long a batch is held back for a compact receipt, and how long it then waits for the ration.
+/// Beyond either the client waits only for the compact receipt, since the store may let the batch go.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 
 /// Receipts that can be sent now. None holds a batch, so many may wait for a slow client.
@@ -52,10 +54,14 @@ impl Clerk {
     /// The lane has sealed `batch`.
     pub fn sealed(&self, root: Digest, batch: Batch) {
         if batch.count() > 0 {
-            let room = MOST_RATION.saturating_sub(self.ration.available_permits());
-            self.ration.add_permits(batch.bytes().len().min(room));
             self.shelf.put(root, batch);
         }
+    }
+
+    /// A batch of `bytes` is ordered. Earning the ration only now keeps it in step with spending.
+    pub fn ordered(&self, bytes: usize) {
+        let room = MOST_RATION.saturating_sub(self.ration.available_permits());
+        self.ration.add_permits(bytes.min(room));
     }
 
     /// Does the part that needs the batch, and returns the wait for the rest.
@@ -67,8 +73,10 @@ impl Clerk {
         let own: usize = settled.places.iter().map(|place| place.bytes).sum();
         let others = (settled.order.header.length as usize).saturating_sub(own);
         let cost = if wish.remote { others.saturating_sub(own + FREE_BYTES) as u32 } else { 0 };
-        let wants_batch = self.wants_batch(wish, others);
-        if wants_batch && self.ration.try_acquire_many(cost).map(|turn| turn.forget()).is_ok() {
+        let head_start = self.head_start(wish, others);
+        if head_start == Some(Duration::ZERO)
+            && self.ration.try_acquire_many(cost).map(|turn| turn.forget()).is_ok()
+        {
             return Ok(ready(Ok(Due::Batch(settled))).boxed());
         }
 
@@ -78,14 +86,18 @@ impl Clerk {
         let paths = off_runtime(|| ranges.into_iter().map(path).collect()).await?;
         let clerk = self.clone();
         let wait = async move {
-            let turn = tokio::time::timeout(LONGEST_QUEUE, clerk.ration.acquire_many(cost));
+            let turn = async {
+                sleep(head_start.filter(|wait| *wait <= LONGEST_QUEUE)?).await;
+                timeout(LONGEST_QUEUE, clerk.ration.acquire_many(cost)).await.ok()?.ok()
+            };
             tokio::select! {
-                Ok(Ok(turn)) = turn, if wants_batch => {
-                    turn.forget();
-                    Ok(Due::Batch(settled))
-                }
+                biased;
                 log = clerk.log.prove(settled.order.slot) => {
                     Ok(Due::Compact { places: settled.places, paths, log: log? })
+                }
+                Some(turn) = turn => {
+                    turn.forget();
+                    Ok(Due::Batch(settled))
                 }
             }
         };
@@ -107,14 +119,18 @@ impl Clerk {
         Ok(Batch::of(others.map(|(bytes, _)| bytes)).unwrap_or_default().bytes().clone())
     }
 
-    fn wants_batch(&self, wish: ReceiptWish, bytes: usize) -> bool {
-        match wish.kind() {
-            ReceiptKind::Compact => false,
-            ReceiptKind::Batch => true,
-            ReceiptKind::Quickest => {
-                let wait = CHECKPOINT_DELAY + self.log.status().lag;
-                let affordable = wish.link_bytes_per_s as f64 * wait.as_secs_f64();
-                wish.link_bytes_per_s == 0 || bytes as f64 <= affordable
+    /// How long to wait for a compact receipt before sending a batch of `bytes`, if ever.
+    ///
+    /// Nobody here knows how far the (f + 1)-th reader is, so a compact receipt that was expected
+    /// first may be very late. Waiting for it as long as the batch would take at most doubles that.
+    fn head_start(&self, wish: ReceiptWish, bytes: usize) -> Option<Duration> {
+        match (wish.kind(), wish.link_bytes_per_s) {
+            (ReceiptKind::Compact, _) => None,
+            (ReceiptKind::Batch, _) | (ReceiptKind::Quickest, 0) => Some(Duration::ZERO),
+            (ReceiptKind::Quickest, speed) => {
+                let download = Duration::from_secs_f64(bytes as f64 / speed as f64);
+                let compact_first = CHECKPOINT_DELAY + self.log.status().lag < download;
+                Some(if compact_first { download } else { Duration::ZERO })
             }
         }
     }

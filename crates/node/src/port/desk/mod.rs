@@ -226,7 +226,7 @@ impl Attendant {
                 self.barriers.sealed(header.nonce);
                 self.clerk.sealed(header.root, batch);
             }
-            Event::Ordered { root, slot } => self.register.ordered(root, slot),
+            Event::Ordered { root, slot } => self.clerk.ordered(self.register.ordered(root, slot)),
             Event::Saved(order) => self.register.saved(Arc::new(order)),
             Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
             Event::Block(_) => {}

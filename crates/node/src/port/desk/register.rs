@@ -129,8 +129,9 @@ impl Register {
         }
     }
 
-    pub fn ordered(&mut self, root: Digest, slot: Slot) {
-        self.window.ordered(root, slot);
+    /// Returns the size of the batch.
+    pub fn ordered(&mut self, root: Digest, slot: Slot) -> usize {
+        self.window.ordered(root, slot)
     }
 
     /// Sends each session one notice for all that it has in the batch.

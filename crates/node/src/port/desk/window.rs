@@ -82,10 +82,17 @@ impl Window {
         self.bytes += bytes;
     }
 
-    pub fn ordered(&mut self, root: Digest, slot: Slot) {
-        if let Some(serial) = self.serials.get(&root) {
-            self.batches[serial.wrapping_sub(self.oldest) as usize].slot = Some(slot);
-        }
+    /// Notes a batch's slot, and returns its size.
+    pub fn ordered(&mut self, root: Digest, slot: Slot) -> usize {
+        let Some(serial) = self.serials.get(&root) else { return 0 };
+        let kept = &mut self.batches[serial.wrapping_sub(self.oldest) as usize];
+        kept.slot = Some(slot);
+        let bytes = kept.bytes;
+        self.evict();
+        bytes
+    }
+
+    fn evict(&mut self) {
         while self.bytes > BYTES || self.places.len() > TRANSACTIONS || self.batches.len() > BATCHES
         {
             let Some(kept) = self.batches.pop_front_if(|kept| kept.slot.is_some()) else { break };
