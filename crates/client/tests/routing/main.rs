@@ -146,7 +146,9 @@ fn a_pinned_client_asks_again_when_its_submission_was_dropped() {
 fn a_backlog_is_not_dumped_on_a_validator_that_has_yet_to_answer() {
     let mut world = World::pinned(4);
     world.validators[HOME].per_second = 2000;
-    (0..1000).for_each(|_| drop(world.submit(100)));
+    for _ in 0..1000 {
+        world.submit(100);
+    }
     world.settle();
     assert!(world.validators[HOME].refused < 25_000, "{}", world.validators[HOME].refused);
 }
