@@ -48,8 +48,8 @@ pub fn run(args: Args) -> Result<()> {
     if !inspection.is_clean() {
         bail!(
             "validator {} has lost data\n\
-             remedy: check the hardware and start the validator, which serves nothing damaged; \
-             reading a damaged slot from it makes it fetch that slot from its peers",
+             remedy: check the hardware and start the validator, which repairs it from its peers; \
+             a damaged slot in the archive is repaired once it is read",
             config.id()
         );
     }

@@ -133,15 +133,26 @@ impl Blocks {
         if let Some(full) = self.cache.lock().get(&number) {
             return Some(full.clone());
         }
-        let location = self.row(number.0)?.location;
-        let full = location.read::<Arc<FullBlock>>(&self.files, FOLDER);
-        let Some(full) = full.filter(|full| full.block.number == number) else {
-            location.report_damage(&self.files, FOLDER);
-            self.forget(number.0);
-            return None;
-        };
+        let full = self.read(number, self.row(number.0)?.location)?;
         self.cache.lock().put(number, full.clone());
         Some(full)
+    }
+
+    /// Reads a block only to meet any damage, and says how many bytes that took.
+    pub(crate) fn scrub(&self, number: BlockNumber) -> u64 {
+        let Some(Row { location, .. }) = self.row(number.0) else { return 0 };
+        self.read(number, location);
+        location.size.into()
+    }
+
+    fn read(&self, number: BlockNumber, location: Location) -> Option<Arc<FullBlock>> {
+        let full = location.read::<Arc<FullBlock>>(&self.files, FOLDER);
+        let full = full.filter(|full| full.block.number == number);
+        if full.is_none() {
+            location.report_damage(&self.files, FOLDER);
+            self.forget(number.0);
+        }
+        full
     }
 
     /// The held block of the highest number.
@@ -210,6 +221,7 @@ impl Blocks {
     }
 
     fn forget(&self, number: u64) {
+        self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
     }
 }

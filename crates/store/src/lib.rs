@@ -24,6 +24,7 @@ mod format;
 mod fsck;
 mod log;
 mod safety;
+mod scrub;
 mod settings;
 mod store;
 mod writer;

@@ -14,6 +14,7 @@ use crate::{
     format::note,
     log::Archived,
     safety::Safety,
+    scrub::Scrub,
 };
 
 const EVIDENCE_FOLDER: &str = "evidence";
@@ -27,6 +28,7 @@ pub struct Store {
     blocks: Blocks,
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
+    scrub: Mutex<Scrub>,
     writing_evidence: Mutex<()>,
 }
 
@@ -36,7 +38,8 @@ pub struct Store {
 pub enum Chore {
     /// Keeps the chunk store within its budget.
     Chunks,
-    /// Keeps the whole log within its budget, and the archive free of released chunks.
+    /// Keeps the whole log within its budget, and the archive free of released chunks. After a
+    /// start it also reads the blocks and the log once, slowly, to find damage.
     Archive,
 }
 
@@ -81,9 +84,11 @@ impl Store {
             files,
             settings,
             packs,
+            scrub: Mutex::default(),
             writing_evidence: Mutex::default(),
         };
         let found = store.reopen()?;
+        *store.scrub.lock() = Scrub::new(&store.blocks, &store.log);
         Ok((store, found))
     }
 
@@ -172,6 +177,7 @@ impl Store {
                 unless_archive(self.chunks.evict(&self.blocks, &self.log, &self.packs))
             }
             Chore::Archive => {
+                self.scrub.lock().step(&self.blocks, &self.log);
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 Ok(unless_archive(self.chunks.sweep(&self.packs))?
                     | unless_archive(self.log.thin())?)

@@ -169,8 +169,8 @@ fn fsck_finds_damage_that_the_validator_then_repairs_from_its_peers() {
 
     cluster.start(3);
     cluster.until_voting(3);
-    assert_eq!(cluster.log(3), log);
     until("it has repaired the slot", || cluster.logged(3).contains("repaired the whole log"));
+    assert_eq!(cluster.log(3), log);
     cluster.terminate(3);
     assert!(cluster.ok(&fsck).ends_with("repaired file   log/0000000000\n"));
 }

@@ -216,6 +216,14 @@ impl WholeLog {
         self.extent.lock().thinned_below
     }
 
+    /// Reads a slot only to meet any damage, and says how many bytes that took.
+    pub(crate) fn scrub(&self, slot: Slot) -> u64 {
+        match self.read(slot) {
+            Some(Held::Whole(entry)) => entry.bytes.len() as u64,
+            _ => 0,
+        }
+    }
+
     /// Reports damage anywhere in the tree.
     pub(crate) fn verify_tree(&self) {
         self.tree.verify(self.len());

@@ -1,7 +1,7 @@
 //! The whole log: its tree, its budget, and repair.
 
-use tidelog_core::{Leaf, Slot};
-use tidelog_store::{Disk, Error, Held, LogEntry, Retention, Settings, Store};
+use tidelog_core::{BlockNumber, Leaf, Slot};
+use tidelog_store::{Chore, Disk, Error, Held, LogEntry, Retention, Settings, Store};
 
 use crate::{
     history::{History, settings},
@@ -104,6 +104,21 @@ fn a_damaged_slot_is_withheld_and_listed_until_it_is_repaired() {
 }
 
 #[test]
+fn after_a_start_housekeeping_finds_damage_that_nobody_reads() {
+    let (machine, store, history) = retrieved(600);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    machine.corrupt("log/0", &history.slots[0].bytes);
+    machine.corrupt("blocks/0", &history.blocks[1].block.slots_root.0);
+
+    let store = machine.open();
+    let found = || (store.log().first_damaged(), store.blocks().first_gap());
+    store.housekeep(Chore::Archive).unwrap();
+    assert_eq!(found(), (None, None), "one step is bounded");
+    (0..2).for_each(|_| tidy(&store).unwrap());
+    assert_eq!(found(), (Some(Slot(0)..Slot(1)), Some(BlockNumber(1)..BlockNumber(2))));
+}
+
+#[test]
 fn a_thinned_slot_keeps_its_leaf_its_path_and_the_own_chunk() {
     let (machine, history) = thinned(Retention::Thin);
     let store = machine.open();
@@ -129,10 +144,12 @@ fn a_slot_that_is_archived_whole_reads_as_before() {
 #[test]
 fn thinning_lists_a_slot_that_it_finds_damaged_and_later_thins_its_repair() {
     let (machine, history) = thinned(Retention::Thin);
-    machine.corrupt("log/0", &history.slots[90].bytes);
     let machine =
         Machine { settings: Settings { log_budget: Some(0), ..machine.settings }, ..machine };
     let store = machine.open();
+    // Once the pass that follows a start has been by.
+    store.housekeep(Chore::Archive).unwrap();
+    machine.corrupt("log/0", &history.slots[90].bytes);
     tidy(&store).unwrap();
     assert_eq!(store.log().first_damaged(), Some(Slot(90)..Slot(91)));
 
