@@ -43,6 +43,10 @@ since a chunk has a path and at least 64 bytes.
 | read a batch, cached / a path among 100,000 slots | 73 / 41 µs |
 | create and open a store in memory, for the simulator | 21 µs |
 
+**Do the tests have teeth?** We took out fourteen rules of the stores, one at a time. Twelve failed a
+test at once. Two did not: sweeping a pack that is only partly released, and counting a slot that awaits
+repair as held whole. Each has its test now.
+
 **Wrong guesses.**
 
 - A test expected a validator with a dead archive to fill its chunk store, and waited six minutes for
