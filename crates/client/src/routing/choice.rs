@@ -1,9 +1,10 @@
 //! Where waiting transactions go.
 //!
-//! A validator is *quick* if its delay is not far above the best one known. Home comes first while
-//! it is quick and takes what it is sent. Then come a few other quick ones in turn, then one that
-//! has not been tried. A slow one is used only by transactions that have already waited as long
-//! as it would cost them.
+//! Home gets all that it takes while its delay is near the best one known. Its share falls as its
+//! delay rises, down to nothing once it is *slow*. All or nothing would oscillate: a validator is
+//! often slow only because of this very load. The rest is shared by the few quickest, or goes to
+//! one that has not been tried. A slow one is used only by transactions that have already waited
+//! as long as it would cost them.
 //!
 //! Delays are measured on real transactions. One in [`PROBE_ONE_IN`] is sent where the
 //! knowledge is stalest, which keeps spare validators ready and shows when home is quick again,
@@ -21,8 +22,9 @@ const HOME: usize = 0;
 const SPARES: usize = 3;
 /// The best delay, until one has been measured.
 const ASSUMED_DELAY: Duration = Duration::from_secs(1);
-/// What a validator may be slower by, on top of a quarter of the best delay, and still be quick.
-const SLACK: Duration = Duration::from_millis(250);
+/// Differences that do not count, however short the best delay is.
+const QUICK_SLACK: Duration = Duration::from_millis(100);
+const SLOW_SLACK: Duration = Duration::from_millis(250);
 /// How long transactions wait for a stream that is being opened, before another is tried too.
 const OPENING_GRACE: Duration = Duration::from_millis(300);
 /// Keeps a stall of the whole cluster from opening streams to all of it at once.
@@ -34,7 +36,8 @@ const PROBE_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 const QUIET_PROBE_ONE_IN: usize = 16;
 
 pub(super) struct Choice {
-    turn: usize,
+    dice: Dice,
+    spare_dice: Dice,
     next_trial: Instant,
     /// Where the search for an untried validator goes on.
     cursor: usize,
@@ -45,7 +48,8 @@ pub(super) struct Choice {
 impl Choice {
     pub fn new(now: Instant, phase: u8) -> Self {
         let next_probe = now + PROBE_EVERY * u32::from(phase) / 256;
-        Self { turn: 0, next_trial: now, cursor: HOME, next_probe, sent_since_probe: 0 }
+        let (dice, spare_dice) = Default::default();
+        Self { dice, spare_dice, next_trial: now, cursor: HOME, next_probe, sent_since_probe: 0 }
     }
 }
 
@@ -87,23 +91,28 @@ impl Router {
         if self.routes.len() == 1 {
             return self.takes(now, HOME, run).then_some(HOME);
         }
-        if self.is_quick(now, best, HOME) && self.takes(now, HOME, run) {
+        let delay = |rank: usize| self.routes[rank].delay(now, best);
+        let dice = self.choice.dice.next();
+        if dice < favour(best, delay(HOME)) && self.takes(now, HOME, run) {
             return Some(HOME);
         }
-        let mut ready: Vec<_> =
-            (0..self.routes.len()).filter(|rank| self.takes(now, *rank, run)).collect();
-        let quick = ready.iter().copied().filter(|rank| self.is_quick(now, best, *rank));
-        let mut spares: Vec<_> = quick.collect();
-        if !spares.is_empty() {
-            // The untried go last: they may be silent.
-            spares.sort_by_key(|rank| self.routes[*rank].usual_delay().unwrap_or(Duration::MAX));
-            let tried = spares.iter().filter(|rank| self.routes[**rank].usual_delay().is_some());
-            self.choice.turn += 1;
-            return Some(spares[self.choice.turn % tried.count().clamp(1, SPARES)]);
+        let mut ready: Vec<_> = (0..self.routes.len())
+            .filter(|rank| self.takes(now, *rank, run))
+            .map(|rank| (delay(rank), rank))
+            .collect();
+        ready.sort_unstable();
+        // The untried come last: they may be silent.
+        let quick = ready.iter().take_while(|(delay, _)| favour(best, *delay) > 0.0);
+        let (mut spares, untried): (Vec<_>, Vec<_>) =
+            quick.partition(|(_, rank)| self.routes[*rank].usual_delay().is_some());
+        spares.truncate(SPARES);
+        let favours = spares.iter().map(|(delay, rank)| (*rank, favour(best, *delay)));
+        let spare = self.choice.spare_dice.pick(favours);
+        if let Some(rank) = spare.or(untried.first().map(|(_, rank)| *rank)) {
+            return Some(rank);
         }
         self.try_another(now);
-        ready.retain(|rank| self.routes[*rank].delay(now, best) <= quick_limit(best) + waited);
-        ready.into_iter().min_by_key(|rank| self.routes[*rank].delay(now, best))
+        ready.first().filter(|(delay, _)| *delay <= slow(best) + waited).map(|(_, rank)| *rank)
     }
 
     /// The validator to which the first transaction of `run` should go as a probe, if one is due.
@@ -147,7 +156,7 @@ impl Router {
     }
 
     fn is_quick(&self, now: Instant, best: Duration, rank: usize) -> bool {
-        self.routes[rank].delay(now, best) <= quick_limit(best)
+        self.routes[rank].delay(now, best) < slow(best)
     }
 
     fn takes(&self, now: Instant, rank: usize, run: &Run) -> bool {
@@ -158,6 +167,33 @@ impl Router {
     }
 }
 
-fn quick_limit(best: Duration) -> Duration {
-    best + best / 4 + SLACK
+/// The delay from which a validator is slow.
+fn slow(best: Duration) -> Duration {
+    best + best / 4 + SLOW_SLACK
+}
+
+/// 1 for a validator that is about as quick as the best, falling to 0 for a slow one.
+fn favour(best: Duration, delay: Duration) -> f64 {
+    let as_quick = best + best / 16 + QUICK_SLACK;
+    slow(best).saturating_sub(delay).div_duration_f64(slow(best) - as_quick).min(1.0)
+}
+
+/// Numbers below 1 that spread evenly however few are drawn, and need no seed.
+#[derive(Default)]
+struct Dice(f64);
+
+impl Dice {
+    fn next(&mut self) -> f64 {
+        self.0 = (self.0 + std::f64::consts::GOLDEN_RATIO).fract();
+        self.0
+    }
+
+    /// One of `ranks`, each as often as its weight says.
+    fn pick(&mut self, mut ranks: impl Iterator<Item = (usize, f64)> + Clone) -> Option<usize> {
+        let mut left = self.next() * ranks.clone().map(|(_, weight)| weight).sum::<f64>();
+        ranks.find_map(|(rank, weight)| {
+            left -= weight;
+            (left <= 0.0).then_some(rank)
+        })
+    }
 }

@@ -181,8 +181,8 @@ impl Router {
             news.extend(self.unsaved.take(numbers).into_iter().map(|(run, ())| run));
         }
         attempts.sort_by_key(|attempt| attempt.sent);
-        if let (Some(oldest), Some(newest)) = (attempts.first(), attempts.last()) {
-            self.routes[rank].measure(now, *oldest);
+        if let Some(newest) = attempts.last() {
+            self.routes[rank].measure(now, attempts[attempts.len() / 2]);
             self.patience.saved(now, newest.sent);
         }
         news

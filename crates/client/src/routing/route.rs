@@ -113,9 +113,10 @@ impl Route {
     pub fn delay(&self, now: Instant, assumed: Duration) -> Duration {
         let age = |sent: Option<Instant>| sent.map_or(Duration::ZERO, |sent| now - sent);
         let expected = self.measured.map_or(assumed, |measure| {
-            measure.since_sent.max(age(self.oldest_unaccepted) + measure.since_accepted)
+            measure.since_sent.max(age(self.oldest_unaccepted) / 2 + measure.since_accepted)
         });
-        expected.max(age(self.oldest))
+        // The oldest of a batch always waits longer than the average, which is what is compared.
+        expected.max(age(self.oldest) * 4 / 5)
     }
 
     /// Notes that `attempt` is saved. The older the last measurement, the less it counts, so that
