@@ -44,14 +44,14 @@ impl Window {
     }
 
     pub fn accepted(&mut self, now: Instant, bytes: usize) {
-        if !self.refused_within(now, MEMORY) {
-            let unused = self.size.saturating_sub(bytes / 8);
-            self.size = unused.max(4 * self.used).clamp(FIRST, MOST);
-        } else if self.size < SMALL {
-            self.size += bytes;
+        // It grows only by what was accepted. What was merely sent proves nothing.
+        self.size = if self.size > FIRST.max(4 * self.used) {
+            self.size.saturating_sub(bytes / 8).max(FIRST)
+        } else if !self.refused_within(now, MEMORY) {
+            MOST.min(self.size + 2 * bytes)
         } else {
-            self.size += bytes / 4;
-        }
+            MOST.min(self.size + if self.size < SMALL { bytes } else { bytes / 4 })
+        };
         self.forget(bytes);
     }
 

@@ -152,3 +152,19 @@ fn a_backlog_is_not_dumped_on_a_validator_that_has_yet_to_answer() {
     world.settle();
     assert!(world.validators[HOME].refused < 25_000, "{}", world.validators[HOME].refused);
 }
+
+#[test]
+fn a_few_small_acceptances_do_not_open_the_gates() {
+    let (mut world, home) = (World::pinned(4), ValidatorId(0));
+    world.validators[HOME].drops = true;
+    for _ in 0..1000 {
+        world.submit(100);
+    }
+    world.step();
+    for number in 0..20 {
+        world.step();
+        world.router.accepted(world.now(), home, number..number + 1);
+    }
+    assert!(world.router.owed(home, 0..1000).is_some(), "the first window is on its way");
+    assert!(world.router.owed(home, 2000..2001).is_none(), "and little more");
+}
