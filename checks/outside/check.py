@@ -32,7 +32,7 @@ def local(args) -> bool:
         recording = Recording(cluster, args.record)
         try:
             ordeal.Ordeal(validators, pen).run(args.faults or ordeal.faults())
-            recording.finish()
+            recording.finish(gone=validators.liars)
         finally:
             validators.kill(*validators.processes)
             quietly("umount", "--lazy", folder)

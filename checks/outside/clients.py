@@ -27,6 +27,8 @@ SETTLE_S = 120
 REFUSALS = (429, 503)
 # Of the same length as the customer's transactions.
 TRANSACTION_BYTES = 250
+# How many of each length are sent over HTTP.
+LENGTHS = {16: 100, TRANSACTION_BYTES: 3000, 20_000: 50, 1_000_000: 1}
 
 
 class Recording:
@@ -36,15 +38,18 @@ class Recording:
         n = len(Cluster.load(folder / "cluster.toml").addresses)
         spawn = multiprocessing.get_context("spawn")
         self._stop, self._settled = spawn.Event(), spawn.Barrier(n)
-        shared = folder, record, self._stop, self._settled
+        self._patience = spawn.Array("i", [SETTLE_S] * n)
+        shared = folder, record, self._stop, self._settled, self._patience
         self._processes = [
             spawn.Process(target=_serve, args=(node, *shared), daemon=True) for node in range(n)
         ]
         for process in self._processes:
             process.start()
 
-    def finish(self):
-        """Ends the load, lets it settle, and reads the whole log from every validator."""
+    def finish(self, gone=()):
+        """Ends the load, lets it settle, and reads the whole log from all that are not gone."""
+        for node in gone:
+            self._patience[node] = 0
         self._stop.set()
         for process in self._processes:
             process.join()
@@ -52,18 +57,19 @@ class Recording:
             raise RuntimeError("a client failed, so the record is not whole")
 
 
-def _serve(node, folder, record, stop, settled):
+def _serve(node, folder, record, stop, settled, patience):
     clients = Clients(node, Pen(record, f"clients-{node}"), stop)
     jobs = [clients.submit] * SUBMITTERS
     jobs += [clients.stream, clients.follow, clients.read_current, clients.reread, clients.watch]
     with ThreadPoolExecutor(len(jobs)) as threads:
         running = [threads.submit(job, Port(folder, node)) for job in jobs]
         stop.wait()
-        clients.deadline = time.time() + SETTLE_S
+        clients.deadline = time.time() + patience[node]
     settled.wait()
     for job in running:
         job.result()
-    clients.read_all(Port(folder, node))
+    if patience[node]:
+        clients.read_all(Port(folder, node))
 
 
 class Clients:
@@ -83,7 +89,7 @@ class Clients:
             if saved and random.random() < 0.2:
                 self.insist(port, random.choice(saved))
             else:
-                length = random.choice([16, 20_000] + [TRANSACTION_BYTES] * 30)
+                [length] = random.choices(list(LENGTHS), weights=LENGTHS.values())
                 saved.append(os.urandom(length))
                 self.insist(port, saved[-1])
 
@@ -143,7 +149,9 @@ class Clients:
             case "batch" | "compact" as kind:
                 slot = answer.batch.order.slot if kind == "batch" else answer.compact.log.slot
                 for it in getattr(answer, kind).placements:
-                    self.note("saved", ids=named(it.numbers), slot=slot, index=it.index, proven=False)
+                    self.note(
+                        "saved", ids=named(it.numbers), slot=slot, index=it.index, proven=False
+                    )
 
     def follow(self, port: Port):
         """Plain reads of each slot, as soon as the validator serves it."""
@@ -195,7 +203,9 @@ class Clients:
             return self.note("unproven", why=str(error))
         contents = {slot: fingerprint(ids) for slot, ids in slots.items()}
         told = {key: page[key] for key in ("next", "retrieved", "current")}
-        self.note("read", asked=asked, first=first, slots=contents, proven=proofs, last=last, **told)
+        self.note(
+            "read", asked=asked, first=first, slots=contents, proven=proofs, last=last, **told
+        )
         if last and self.node == 0:
             for slot, ids in slots.items():
                 self.note("log", slot=slot, ids=ids)

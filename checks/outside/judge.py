@@ -130,7 +130,9 @@ def no_repeats(history):
         sendings = history.sendings.get(id)
         if sendings and (first := sendings[0]).node not in history.liars:
             allowed = 1 + history.forgot(first.node, first.t, sendings[-1].t + 1)
-            yield unless(copies <= min(allowed, len(sendings)), first, f"{id} is there {copies} times")
+            yield unless(
+                copies <= min(allowed, len(sendings)), first, f"{id} is there {copies} times"
+            )
 
 
 def nothing_invented(history):

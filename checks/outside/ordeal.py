@@ -120,18 +120,30 @@ class Ordeal:
     def corrupt(self):
         self._spoil(self.some(self.f), self.it.corrupt)
 
-    def roll_back(self, count: int | None = None):
-        self.it.signal(SIGSTOP, *(nodes := self.some(count or self.f)))
+    def roll_back(self):
+        self._spoil(self._back_up(self.some(self.f)), self.it.roll_back)
+
+    def blackout(self):
+        """All stop at once, and f come back with spoilt disks."""
+        how = random.choice([self.it.wipe, self.it.corrupt, self.it.roll_back])
+        nodes = self._back_up(self.some(self.f))
+        self.it.kill(*self.all)
+        for node in nodes:
+            how(node)
+        self.it.start(*self.all)
+
+    def roll_back_all(self):
+        """Beyond what the log can bear: the judge must find saved transactions gone."""
+        self._spoil(self._back_up(self.all), self.it.roll_back)
+
+    def _back_up(self, nodes: list[int]) -> list[int]:
+        self.it.signal(SIGSTOP, *nodes)
         time.sleep(0.2)
         for node in nodes:
             self.it.back_up(node)
         self.it.signal(SIGCONT, *nodes)
         self.goes_on_without([], seconds=3)
-        self._spoil(nodes, self.it.roll_back)
-
-    def roll_back_all(self):
-        """Beyond what the log can bear: the judge must find saved transactions gone."""
-        self.roll_back(self.n)
+        return nodes
 
     def _spoil(self, nodes: list[int], how):
         self.it.kill(*nodes)
@@ -147,11 +159,16 @@ class Ordeal:
         self.it.start(*nodes)
 
     def lie(self):
-        """The last f validators tell each lie alone, and then all while honest ones crash."""
+        """Up to f validators tell each lie alone, and all while others crash or lose disks."""
         lies = ["Equivocate", "Withhold", "BadChunks", "Stall", "Flood", "CheatClients"]
         lies += [{"Censor": {"victims": [0]}}]
         lies += [{"BadEncoding": {"batches_per_s": 10, "batch_bytes": 20_000}}]
         liars = self.all[-self.f :]
+        if self.f > 1:
+            self.it.lie(liars[0], lies)
+            for how in self.it.wipe, self.it.roll_back:
+                self._spoil(self._back_up(self.some(self.f - 1)), how)
+                self.until_whole()
         for told in [[lie] for lie in lies] + [lies]:
             for node in liars:
                 self.it.lie(node, told)
@@ -160,8 +177,8 @@ class Ordeal:
             self.it.kill(*(nodes := self.some(count)))
             self.it.start(*nodes)
             self.goes_on_without(liars, seconds=2)
-        for node in liars:
-            self.it.lie(node, [])
+        # They stay silent for good, so the honest ones must finish without them.
+        self.it.kill(*liars)
 
 
 def _is(state: str):
@@ -171,5 +188,5 @@ def _is(state: str):
 def faults() -> list[str]:
     """Every fault once, in a random order. Liars come last, since they use up the f for good."""
     first = "kill kill_all kill_often pause cut_off split lag".split()
-    first += "fill_disks wipe corrupt roll_back".split()
+    first += "fill_disks wipe corrupt roll_back blackout".split()
     return [*random.sample(first, len(first)), "lie"]

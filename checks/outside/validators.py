@@ -99,6 +99,7 @@ class Validators:
 
     def back_up(self, node: int):
         """Copies the disk of a validator that is stopped or paused."""
+        shutil.rmtree(self.folder / f"backup-{node}", ignore_errors=True)
         shutil.copytree(self.data(node), self.folder / f"backup-{node}")
 
     def wipe(self, node: int):
@@ -109,7 +110,6 @@ class Validators:
     def roll_back(self, node: int):
         self.wipe(node)
         shutil.copytree(self.folder / f"backup-{node}", self.data(node), dirs_exist_ok=True)
-        shutil.rmtree(self.folder / f"backup-{node}")
 
     def corrupt(self, node: int):
         """Flips a bit in about every other file of a validator that is stopped."""
