@@ -132,6 +132,11 @@ impl Cluster {
         self.host(of).retrieved()
     }
 
+    /// How many slots a validator can give compact receipts for.
+    pub fn certified(&self, of: u16) -> Slot {
+        self.host(of).certified()
+    }
+
     /// A running validator's stores.
     pub fn shelves(&self, of: u16) -> &Shelves {
         self.host(of).shelves().expect("the validator is running")

@@ -58,6 +58,8 @@ pub(super) struct Process {
     pub retriever_alarm: Alarm,
     /// The slot that readers must be given next.
     pub next_slot: Slot,
+    /// The length of its newest checkpoint with f + 1 acks.
+    pub certified: Slot,
     /// The slots that readers were given again, rebuilt from peers.
     pub recalled: BTreeSet<Slot>,
 }
@@ -92,6 +94,10 @@ impl Host {
 
     pub fn retrieved(&self) -> Slot {
         self.process.as_ref().map_or(Slot(0), |process| process.next_slot)
+    }
+
+    pub fn certified(&self) -> Slot {
+        self.process.as_ref().map_or(Slot(0), |process| process.certified)
     }
 
     pub(super) fn recalled(&self, slot: Slot) -> bool {
@@ -130,6 +136,7 @@ impl World {
             unsynced: Vec::new(),
             retriever_alarm: Alarm::default(),
             next_slot,
+            certified: Slot(0),
             recalled: BTreeSet::new(),
             store,
         });

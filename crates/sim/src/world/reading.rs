@@ -73,7 +73,10 @@ impl World {
                     self.audit.on_entry(&entry);
                 }
             }
-            Event::Certified(certified) => self.check_compact_proof(host, &certified),
+            Event::Certified(certified) => {
+                process.certified = certified.checkpoint.slots;
+                self.check_compact_proof(host, &certified);
+            }
             Event::Proved(proof) => {
                 assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
                 self.audit.on_leaf(proof.leaf);

@@ -2,7 +2,7 @@
 
 use tidelog_core::{BlockNumber, View};
 use tidelog_protocol::ledger::LedgerMessage;
-use tidelog_sim::{Cluster, Foresight, Shape};
+use tidelog_sim::{Cluster, Foresight, Packet, Shape};
 
 use crate::listening::Listen;
 use crate::{MOMENT, SECOND, asynchronous};
@@ -37,6 +37,25 @@ fn a_validator_that_missed_a_decision_is_given_its_proof() {
     });
     cluster.run_for_blocks(0, 3).run_until_quiet();
     assert_eq!(cluster.summary(3).block, cluster.newest_block());
+}
+
+#[test]
+fn headers_that_a_validator_was_never_sent_are_fetched_from_the_voters() {
+    let mut cluster = Cluster::of(asynchronous(4));
+    let is_shortcut =
+        |it: &_| matches!(it, &LedgerMessage::Landing(_) | &LedgerMessage::Decided(..));
+    let keeps_3_in_the_dark = move |it: &Packet| {
+        it.to.0 == 3 && (it.lane().is_some() || it.ledger().is_some_and(is_shortcut))
+    };
+    cluster.lose(keeps_3_in_the_dark).hold(|packet| packet.agreement().is_some());
+
+    // One cut takes five batches, and its certificate shows only the last.
+    for _ in 0..5 {
+        cluster.submit_any(0, 100);
+        cluster.run_for(MOMENT);
+    }
+    cluster.release().lose(keeps_3_in_the_dark).run_until_quiet();
+    assert_eq!(cluster.summary(3).ordered, cluster.ordered());
 }
 
 #[test]

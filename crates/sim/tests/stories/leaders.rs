@@ -73,8 +73,10 @@ fn validators_that_decide_one_cut_in_different_views_agree_on_the_next_leader() 
     };
     assert_eq!([won_by(0), won_by(2)], [Some(0), Some(1)]);
 
-    cluster.release().run_for_blocks(2, 10).run_until_quiet();
+    cluster.release().submit(2, "pay bob 10");
+    cluster.run_for(SECOND);
     assert!((0..4).all(|id| cluster.summary(id).ignored.is_empty()));
+    assert!((0..4).all(|id| cluster.summary(id).block > FIRST));
 }
 
 #[test]

@@ -59,6 +59,17 @@ fn a_batch_that_a_rolled_back_validator_makes_again_is_no_barrier_either() {
 }
 
 #[test]
+fn validators_that_never_catch_up_with_each_other_still_sign_the_same_checkpoints() {
+    let mut cluster = Cluster::new(4);
+    (0..4).for_each(|id| _ = cluster.slow_disk(id, MOMENT * (1 + u32::from(id))));
+    for at in (0..4).cycle().take(1500) {
+        cluster.submit_any(at, 100);
+        cluster.ask_for_proofs(0, cluster.retrieved(0)).run_for(MOMENT / 5);
+    }
+    assert!(cluster.certified(0).plus(30) > cluster.retrieved(0));
+}
+
+#[test]
 fn a_reader_does_not_wait_for_a_row_of_dead_holders_one_by_one() {
     let mut cluster = Cluster::new(64);
     (10..31).for_each(|id| _ = cluster.kill(id));
