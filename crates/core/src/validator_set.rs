@@ -50,12 +50,17 @@ impl ValidatorSet {
 
     /// The members, in rising order.
     pub fn iter(&self) -> impl Iterator<Item = ValidatorId> + '_ {
-        (0..=u16::MAX).take(self.0.len() * 8).map(ValidatorId).filter(|id| self.contains(*id))
+        let bytes = (0..=u16::MAX).step_by(8).zip(&self.0).filter(|(_, byte)| **byte != 0);
+        bytes.flat_map(|(first, byte)| {
+            (0..8)
+                .filter(move |bit| byte & (1 << bit) != 0)
+                .map(move |bit| ValidatorId(first + bit))
+        })
     }
 
     /// Whether it names only members of a committee of `n`.
     pub fn fits(&self, n: usize) -> bool {
-        self.0.len() <= n.div_ceil(8) && self.iter().all(|id| id.index() < n)
+        self.0.len() <= n.div_ceil(8) && self.0.get(n / 8).is_none_or(|last| last >> (n % 8) == 0)
     }
 }
 
