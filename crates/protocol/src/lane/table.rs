@@ -183,7 +183,7 @@ impl Lanes {
     /// The header of an unordered tip. Its digest proves it, whoever sent it.
     pub fn header(&self, tip: &Tip) -> Option<Header> {
         if tip.height == Height(1) {
-            return Some(Header::opening(tip.lane, tip.generation));
+            return Some(Header::opening(tip.lane, tip.generation)).filter(|it| it.tip() == *tip);
         }
         let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
         let certified = certificates.get(tip.id()).map(|it| (&it.tip, &it.certificate.header));

@@ -143,7 +143,7 @@ impl Ledger {
             }
             LedgerMessage::Headers(number, headers) => {
                 if let Some(pending) = self.pending.get_mut(&number) {
-                    pending.offer_headers(&head, lanes, &headers);
+                    pending.offer_headers(cx, &head, lanes, &headers);
                 }
             }
             LedgerMessage::Landing(block) => {
@@ -178,7 +178,7 @@ impl Ledger {
         }
         if let Some(pending) = self.pending.get_mut(&instance) {
             pending.offer_cut(&decision.cut);
-            pending.offer_headers(&head, lanes, headers);
+            pending.offer_headers(cx, &head, lanes, headers);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{Digest, FullBlock, Header, Tip, codec};
+use tidelog_core::{FullBlock, Header, Tip, codec};
 
 use super::{Decision, LedgerMessage};
 use crate::agreement::{Cut, Elected};
@@ -16,8 +16,10 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 pub(super) struct Pending {
     pub proof: Elected,
     pub cut: Option<Cut>,
-    /// Only headers that the cut's tips lead to, so no peer can make it grow.
-    headers: BTreeMap<Digest, Header>,
+    /// The headers that the cut's tips lead to, each under its own tip. Until the block before is
+    /// at hand, a tip that looks new may be a stale one that no voter checked (rule A2), with any
+    /// digest in it and any chain behind it.
+    headers: BTreeMap<Tip, Header>,
     asked: Option<Backoff>,
 }
 
@@ -33,12 +35,18 @@ impl Pending {
         }
     }
 
-    pub fn offer_headers(&mut self, head: &FullBlock, lanes: &Lanes, headers: &[Header]) {
-        let offered: BTreeMap<_, _> =
-            headers.iter().map(|header| (header.digest(), header)).collect();
-        self.gather(head, |tip| {
-            offered.get(&tip.digest).map(|it| **it).or_else(|| lanes.header(tip))
-        });
+    pub fn offer_headers(
+        &mut self,
+        cx: &Context,
+        head: &FullBlock,
+        lanes: &Lanes,
+        headers: &[Header],
+    ) {
+        let is_next = self.proof.ballot().instance == head.block.number.next();
+        if is_next || self.headers.len() < cx.thresholds.n * cx.rules.quota.unordered_batches() {
+            let offered: BTreeMap<_, _> = headers.iter().map(|it| (it.tip(), *it)).collect();
+            self.gather(head, |tip| offered.get(tip).copied().or_else(|| lanes.header(tip)));
+        }
     }
 
     /// Follows parent digests from each tip down to what `head` has ordered. Returns, for each
@@ -47,12 +55,11 @@ impl Pending {
         let mut missing = Vec::new();
         for mut tip in self.cut.iter().flat_map(|cut| cut.tips.iter().copied()) {
             while is_new(&tip, head) {
-                let Some(header) = self.headers.get(&tip.digest).copied().or_else(|| find(&tip))
-                else {
+                let Some(header) = self.headers.get(&tip).copied().or_else(|| find(&tip)) else {
                     missing.push(tip);
                     break;
                 };
-                self.headers.insert(tip.digest, header);
+                self.headers.insert(tip, header);
                 tip = header.parent_tip();
             }
         }
@@ -94,8 +101,7 @@ impl Pending {
         let (mut headers, mut tips) = (Vec::new(), head.tips.clone());
         for tip in first_lanes.iter().chain(last_lanes).filter(|tip| is_new(tip, head)) {
             let (start, mut next) = (headers.len(), *tip);
-            while let Some(header) = self.headers.get(&next.digest).filter(|_| is_new(&next, head))
-            {
+            while let Some(header) = self.headers.get(&next).filter(|_| is_new(&next, head)) {
                 headers.push(*header);
                 next = header.parent_tip();
             }
