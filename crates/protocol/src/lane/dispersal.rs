@@ -44,6 +44,8 @@ struct Flight {
     votes: Tally,
     plan: Plan,
     offered: ValidatorSet,
+    /// The peers whose offer has been repeated for a new connection.
+    reconnected: ValidatorSet,
     passages: Vec<Passage>,
     launched_at: Duration,
     /// When a quorum had been sent its offers.
@@ -93,6 +95,7 @@ impl Dispersal {
             votes: Tally::new(Statement::Batch(signed.header.tip())),
             plan: self.audience.plan(cx),
             offered: ValidatorSet::default(),
+            reconnected: ValidatorSet::default(),
             passages: Vec::new(),
             launched_at: cx.now,
             sent_at: cx.now,
@@ -144,8 +147,11 @@ impl Dispersal {
         for flight in
             self.flights.iter_mut().filter(|it| it.offered.contains(peer) && !it.votes.has(peer))
         {
-            flight.offered.remove(peer);
-            flight.plan.needed.push_back(peer);
+            // Only once, or a peer could keep the circle from widening by asking again and again.
+            if flight.reconnected.insert(peer) {
+                flight.offered.remove(peer);
+                flight.plan.needed.push_back(peer);
+            }
         }
     }
 
