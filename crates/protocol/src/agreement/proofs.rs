@@ -100,7 +100,9 @@ impl Fits for Elected {
 
 impl Fits for Justification {
     fn fits(&self, thresholds: Thresholds) -> bool {
+        // Each sum costs a pairing to verify, so there is at most one for each view.
         self.statuses.len() <= thresholds.n
+            && self.statuses.is_sorted_by(|a, b| a.0 < b.0)
             && self.statuses.iter().all(|(_, votes)| votes.fits(thresholds))
             && self.lock.fits(thresholds)
     }
