@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidelog_core::{BlockNumber, Signer, ValidatorId, View};
-use tidelog_protocol::Message;
+use tidelog_protocol::{Message, retrieval};
 
 use super::Cluster;
 use crate::Packet;
@@ -23,6 +23,13 @@ impl Cluster {
     pub fn send(&mut self, from: u16, to: u16, message: impl Into<Message>) -> &mut Self {
         let to = [ValidatorId(to)].into_iter().collect();
         self.world.send_order(from.into(), &to, message.into());
+        self
+    }
+
+    /// Hands a validator's retrieval a message in another's name, at once and past all obstacles.
+    pub fn whisper(&mut self, from: u16, to: u16, envelope: retrieval::Envelope) -> &mut Self {
+        let from = ValidatorId(from);
+        self.world.tell_retriever(to.into(), retrieval::Input::Message { from, envelope });
         self
     }
 

@@ -3,6 +3,7 @@
 //! `docs/testing.md` says which story fails when which rule is taken out.
 
 mod agreement;
+mod attacks;
 mod lanes;
 mod leaders;
 mod liars;
