@@ -11,7 +11,7 @@ use crate::context::Context;
 
 pub(super) const LARGEST_BATCH: usize = 4_000_000;
 /// Chunks of this size are small on any member's link, so the limit need not fall below them.
-const SMALL_CHUNK: usize = 24_000;
+const SMALL_CHUNK: usize = 28_000;
 /// How much longer than a round trip the votes may take, once the offers have left.
 const LATE: Duration = Duration::from_millis(300);
 

@@ -1,13 +1,14 @@
 //! Whom to offer a batch to, and in which order (rules D2 and D3).
 //!
-//! A batch needs only a quorum. The peers that answer soonest are its *core*, and get every batch.
-//! Any other peer gets a share of the batches, which falls while its chunks stand in a queue.
+//! A batch needs only a quorum. The peers that answer soonest are the *core*, and get every batch.
+//! Any other peer gets a share of the batches, which falls as soon as its chunks stand in a queue.
 //!
 //! If the core must hold some slow peers, an owner keeps to the same ones, so that its batches can
 //! follow each other without waiting for certificates. It leaves one whose queue grows, after a
 //! random while and for a random other. So the owners spread out over the slow peers.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -16,41 +17,49 @@ use tidelog_core::{BatchId, ValidatorId, ValidatorSet};
 use super::uplink::{Departure, Passage};
 use crate::context::Context;
 
-/// Above this queue a peer's share falls, and below half of it the share rises. It is above
-/// what retrieval causes, so that retrieval gives way first.
-const QUEUE: Duration = Duration::from_millis(90);
+/// Above this queue a peer's share falls. It is well below what a link holds before it drops,
+/// because what is sent outside the core must never cost another owner its quorum.
+const QUEUE: Duration = Duration::from_millis(60);
+const LEAST_SHARE: f64 = 0.02;
+/// A share grows by this much a second, and by this much of itself: from the least to all in 12 s.
+const SHARE_GROWTH: (f64, f64) = (0.01, 0.25);
+/// A peer's queue is half forgotten after this long without an offer.
+const HALF_LIFE_S: f64 = 8.0;
 /// A peer is behind when an offer is this much later than its round trip.
-const OVERDUE: Duration = Duration::from_millis(500);
+const OVERDUE: Duration = Duration::from_millis(600);
 /// An offer that is unanswered for this long is taken as lost.
 const LOST: Duration = Duration::from_secs(5);
-const LEAST_SHARE: f32 = 0.02;
-/// A peer of the core is taken again unless another is this much better, at least and at most.
-const LOYALTY_MS: std::ops::Range<u64> = 40..400;
-/// A peer with no share counts as this much farther away.
-const RELUCTANCE: Duration = Duration::from_millis(400);
+/// How often a core whose peers all keep up is chosen anew.
+const REVIEW_MS: Range<u64> = 700..2500;
+/// How much better than a peer of the core another must be to replace it then.
+const LOYALTY_MS: Range<u64> = 50..150;
 
 pub(super) struct Audience {
     peers: Vec<Peer>,
     /// The delays of the latest offers. The low ones show this validator's own queue.
     delays: VecDeque<Duration>,
-    /// The cores of the last two batches, the later first.
-    cores: [ValidatorSet; 2],
+    core: ValidatorSet,
+    planned_at: Duration,
+    review_at: Duration,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Peer {
     unanswered: VecDeque<(BatchId, Departure)>,
     /// The fraction of batches that it is offered outside the core.
-    share: f32,
+    share: f64,
+    cut_at: Duration,
     /// How long its last offers stood in queues beyond this validator's own.
     queue: Duration,
-    cut_at: Duration,
+    /// After it leaves the core, it is still needed until then. Its replacement can vote only once
+    /// the batches that were in flight are certified.
+    stays_until: Duration,
 }
 
 /// The peers, in the order in which one batch is offered to them.
 #[derive(Default)]
 pub(super) struct Plan {
-    /// Enough for a quorum, and a few more.
+    /// Enough for a quorum, and a few more if they can afford it.
     pub needed: VecDeque<ValidatorId>,
     /// Those that get their chunk if the uplink has time for it.
     pub extra: VecDeque<ValidatorId>,
@@ -59,75 +68,87 @@ pub(super) struct Plan {
 }
 
 impl Peer {
-    fn cut_share(&mut self, now: Duration, offered_at: Duration) {
+    fn cut_share(&mut self, now: Duration, offered_at: Duration, queue: Duration) {
         if offered_at >= self.cut_at {
-            self.share = (self.share * 0.6).max(LEAST_SHARE);
+            let severity = QUEUE.div_duration_f64(queue).min(0.6);
+            self.share = (self.share * severity).max(LEAST_SHARE);
             self.cut_at = now;
         }
+    }
+
+    /// Lets `passed` seconds go by, and says whether the peer is behind.
+    fn age(&mut self, now: Duration, passed: f64, round_trip: Duration) -> bool {
+        self.unanswered.retain(|(_, departure)| now < departure.at + LOST);
+        let oldest = self.unanswered.front().map(|(_, departure)| departure.at);
+        let overdue = oldest.filter(|offered_at| now > *offered_at + round_trip + OVERDUE);
+        if let Some(offered_at) = overdue {
+            self.cut_share(now, offered_at, OVERDUE);
+        } else {
+            self.share =
+                (self.share + passed * (SHARE_GROWTH.0 + SHARE_GROWTH.1 * self.share)).min(1.0);
+            self.queue = self.queue.div_f64(1.0 + passed / HALF_LIFE_S);
+        }
+        overdue.is_some()
     }
 }
 
 impl Audience {
     pub fn new(cx: &Context) -> Self {
-        let peer = Peer {
-            unanswered: VecDeque::new(),
-            share: 1.0,
-            queue: Duration::ZERO,
-            cut_at: Duration::ZERO,
-        };
         Self {
-            peers: vec![peer; cx.thresholds.n],
+            peers: vec![Peer { share: 1.0, ..Peer::default() }; cx.thresholds.n],
             delays: VecDeque::new(),
-            cores: Default::default(),
+            core: ValidatorSet::default(),
+            planned_at: cx.now,
+            review_at: cx.now,
         }
     }
 
     pub fn plan(&mut self, cx: &mut Context) -> Plan {
-        let me = cx.me;
-        let peers = cx.thresholds.validators().filter(|id| *id != me);
-        let mut ranked: Vec<_> = peers.map(|id| (self.rank(cx, id), id)).collect();
-        ranked.sort_unstable();
         let (least, spare) = (cx.thresholds.q - 1, 1 + cx.thresholds.n / 32);
+        let ranked = self.rank(cx);
         let mut plan = Plan::default();
-        for (place, &((behind, _), id)) in ranked.iter().enumerate() {
-            let share = self.peers[id.index()].share;
-            // A newcomer can vote only once the batches in flight are certified, and until then
-            // the peer that it replaces stays.
-            let leaving = self.cores.iter().any(|core| core.contains(id));
-            let queue = if place < least
-                || (!behind && (leaving || (place < least + spare && share == 1.0)))
-            {
+        for (place, &(behind, id)) in ranked.iter().enumerate() {
+            let peer = &mut self.peers[id.index()];
+            if place >= least && self.core.contains(id) {
+                peer.stays_until = cx.now + cx.links.reach();
+            }
+            let spared = place < least + spare && peer.share > 0.5;
+            let queue = if place < least || (!behind && (spared || cx.now < peer.stays_until)) {
                 &mut plan.needed
-            } else if !behind && cx.rng.random_bool(share.into()) {
+            } else if !behind && cx.rng.random_bool(peer.share) {
                 &mut plan.extra
             } else {
                 &mut plan.reserve
             };
             queue.push_back(id);
         }
-        self.cores =
-            [ranked[..least].iter().map(|it| it.1).collect(), std::mem::take(&mut self.cores[0])];
+        self.core = ranked[..least].iter().map(|(_, id)| *id).collect();
         // The farthest go first, so that all the votes come in together.
         plan.needed.make_contiguous().sort_by_key(|id| std::cmp::Reverse(cx.links.round_trip(*id)));
         plan
     }
 
-    /// Whether the peer is behind, and otherwise how dear its vote is. Lower is better.
-    fn rank(&mut self, cx: &mut Context, id: ValidatorId) -> (bool, Duration) {
-        let (peer, round_trip) = (&mut self.peers[id.index()], cx.links.round_trip(id));
-        peer.unanswered.retain(|(_, departure)| cx.now < departure.at + LOST);
-        let overdue = peer
-            .unanswered
-            .front()
-            .map(|it| it.1.at)
-            .filter(|at| cx.now > *at + round_trip + OVERDUE);
-        match overdue {
-            Some(offered_at) => peer.cut_share(cx.now, offered_at),
-            None => peer.share = (peer.share + 0.005).min(1.0),
+    /// The peers, best first, each with whether it is behind.
+    fn rank(&mut self, cx: &mut Context) -> Vec<(bool, ValidatorId)> {
+        let passed = (cx.now - std::mem::replace(&mut self.planned_at, cx.now)).as_secs_f64();
+        let review = cx.now >= self.review_at;
+        if review {
+            self.review_at = cx.now + Duration::from_millis(cx.rng.random_range(REVIEW_MS));
         }
-        let loyalty = if self.cores[0].contains(id) { 0 } else { cx.rng.random_range(LOYALTY_MS) };
-        let behind = overdue.is_some() || !cx.links.answers(id, cx.now) || !cx.listens_to(id);
-        (behind, round_trip + RELUCTANCE.mul_f32(1.0 - peer.share) + Duration::from_millis(loyalty))
+        let mut ranked = Vec::new();
+        for (id, peer) in cx.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != cx.me)
+        {
+            let round_trip = cx.links.round_trip(id);
+            let behind = peer.age(cx.now, passed, round_trip)
+                || !cx.links.answers(id, cx.now)
+                || !cx.listens_to(id);
+            let outsider = !self.core.contains(id);
+            let loyalty = if outsider { cx.rng.random_range(LOYALTY_MS) } else { 0 };
+            let cost = round_trip + 2 * peer.queue + Duration::from_millis(loyalty);
+            ranked.push((behind, outsider && !review, cost, id));
+        }
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(behind, .., id)| (behind, id)).collect()
     }
 
     /// How long the peer's vote may take before it is late.
@@ -164,14 +185,11 @@ impl Audience {
         self.delays.push_front(delay);
         self.delays.truncate((cx.thresholds.n / 2).max(3));
         let mut latest = Vec::from(self.delays.clone());
-        let own_queue = *latest.select_nth_unstable(self.delays.len() / 4).1;
-        let was_calm = peer.share == 1.0;
-        let queue = delay.saturating_sub(own_queue);
-        peer.queue = (peer.queue + queue) / 2;
-        match queue {
-            queue if queue > QUEUE => peer.cut_share(cx.now, departure.at),
-            queue if queue < QUEUE / 2 => peer.share = (peer.share + 0.02).min(1.0),
-            _ => {}
+        let queue = delay.saturating_sub(*latest.select_nth_unstable(self.delays.len() / 4).1);
+        let was_calm = peer.queue < QUEUE;
+        peer.queue = (peer.queue * 3 + queue) / 4;
+        if queue > QUEUE {
+            peer.cut_share(cx.now, departure.at, queue);
         }
         was_calm.then_some((departure, delay))
     }

@@ -17,8 +17,8 @@ use crate::context::Context;
 use crate::pace::Backoff;
 use crate::tally::Tally;
 
-/// The most batches without a certificate. Voters keep room for one more than this.
-const MOST_IN_FLIGHT: usize = 3;
+/// The most batches without a certificate. Voters keep room for two more than this.
+const MOST_IN_FLIGHT: usize = 4;
 /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
 const OFFER_AGAIN: Duration = Duration::from_secs(2);
 /// How much later than their round trips the votes may be before the circle widens.

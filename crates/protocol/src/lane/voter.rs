@@ -17,7 +17,7 @@ use crate::pace::Allowance;
 use crate::record::{Key, Record};
 
 /// The most offers that wait in one lane. An honest owner has fewer than this in flight.
-const MOST_WAITING: usize = 4;
+const MOST_WAITING: usize = 6;
 const QUOTA_BURST: Duration = Duration::from_secs(2);
 
 pub(super) struct Voter {
