@@ -126,14 +126,14 @@ impl Context {
         }
     }
 
-    /// Whom to ask on an `attempt`: two of `candidates` at first, and twice as many each time.
+    /// Whom to ask on an `attempt`: one of `candidates` at first, and twice as many each time.
     pub fn pick(
         &mut self,
         candidates: impl IntoIterator<Item = ValidatorId>,
         attempt: usize,
     ) -> Vec<ValidatorId> {
         let others = candidates.into_iter().filter(|peer| *peer != self.me);
-        rand::seq::IteratorRandom::sample(others, &mut self.rng, 2 << attempt.min(9))
+        rand::seq::IteratorRandom::sample(others, &mut self.rng, 1 << attempt.min(10))
     }
 
     pub fn remember(&mut self, record: &Record) {

@@ -97,26 +97,20 @@ impl Ballots {
         lanes: &mut Lanes,
         papers: &mut Papers,
         runner: ValidatorId,
-        (cut, mut certificates): (Cut, Vec<Certificate>),
+        (cut, certificates): (Cut, Vec<Certificate>),
     ) {
         let Some(proposal) = self.undecided.get_mut(&runner) else { return };
         let ballot = proposal.ballot;
         if cut.digest() != ballot.cut {
             return;
         }
-        let mut lacking = lanes.unvouched(cx, &cut.tips);
-        certificates.retain(|certificate| lacking.contains(&certificate.header.tip()));
-        if !Certificate::verify_all(&*cx.verifier, &certificates) {
+        let Some(lacking) = lanes.unvouched(cx, &cut.tips, &certificates) else {
             return cx.distrust(runner, "a false certificate");
-        }
-        for certificate in certificates {
-            lacking.retain(|tip| *tip != certificate.header.tip());
-            lanes.add_verified(cx, certificate);
-        }
+        };
         if lacking.is_empty() {
             self.vote(cx, papers, ballot, Some(cut));
         } else if proposal.cut.replace(cut).is_none() {
-            tell_runner(cx, &ballot, Says::WantCut(lacking.iter().map(|tip| tip.lane).collect()));
+            tell_runner(cx, &ballot, Says::WantCut(lacking));
         }
     }
 
@@ -140,7 +134,7 @@ impl Ballots {
         let Undecided { ballot, outline, cut } = &mut proposal;
         *cut = cut.take().or_else(|| outline.fill(lanes, &ballot.cut));
         let lacking: ValidatorSet = match cut {
-            Some(cut) => lanes.unvouched(cx, &cut.tips).iter().map(|tip| tip.lane).collect(),
+            Some(cut) => lanes.unvouched(cx, &cut.tips, &[])?,
             None => {
                 let unknown = outline.tips.iter().filter(|it| lanes.guess(it.0, it.1).is_none());
                 unknown.map(|(lane, _)| *lane).collect()

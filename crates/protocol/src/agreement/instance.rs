@@ -251,9 +251,8 @@ impl Instance {
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
-                let certificates = lanes.certified(cx, |_| true);
-                let cut =
-                    Cut { tips: certificates.iter().map(|it| it.header.tip()).collect(), leaders };
+                let (tips, certificates) = lanes.certified(cx, &cx.everyone.clone());
+                let cut = Cut { tips, leaders };
                 (cut.digest(), Some((cut, certificates)))
             }
         };

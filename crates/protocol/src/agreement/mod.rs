@@ -91,7 +91,6 @@ impl Fits for AgreementMessage {
             Says::WantCut(lanes) => lanes.fits(thresholds.n),
             Says::Cut(cut, certificates) => {
                 cut.fits(thresholds)
-                    && certificates.len() <= cut.tips.len()
                     && certificates.iter().all(|certificate| certificate.fits(thresholds))
             }
             Says::Lock(endorsed) | Says::Finish(endorsed) => endorsed.fits(thresholds),

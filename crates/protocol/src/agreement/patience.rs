@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rand::RngExt;
 use tidelog_core::{BlockNumber, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::leaders::SLACK;
@@ -14,6 +15,10 @@ use crate::lane::{LaneMessage, Lanes};
 const MOST_DOUBLINGS: u32 = 2;
 /// It halves again after this many blocks.
 const BLOCKS_TO_RECOVER: u32 = 8;
+
+/// About this many validators forward a certificate each time. In a stall every certificate is late
+/// everywhere, and all forwarding all of them would bury the leaders.
+const FORWARDERS: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Patience {
@@ -84,11 +89,13 @@ impl Patience {
             let (first, last) = it.forwarded.unwrap_or((cx.now, it.since));
             if cx.reached(last + length) {
                 it.forwarded = Some((first, cx.now));
-                due.insert(*lane);
+                if *lane == cx.me || cx.rng.random_range(0..cx.thresholds.n) < FORWARDERS {
+                    due.insert(*lane);
+                }
             }
         }
         if !due.is_empty() {
-            for certificate in lanes.certified(cx, |tip| due.contains(tip.lane)) {
+            for certificate in lanes.certified(cx, &due).1 {
                 cx.send_to(leaders.clone(), LaneMessage::Certified(certificate));
             }
         }

@@ -60,7 +60,7 @@ impl Run {
 
     pub fn on_want_cut(&self, cx: &mut Context, voter: ValidatorId, lanes: &ValidatorSet) {
         let Some((cut, certificates)) = &self.proposal.fresh else { return };
-        if cx.serves(voter, 2) {
+        if cx.serves(voter, 2 + lanes.len() / 16) {
             let asked = certificates.iter().filter(|it| lanes.contains(it.header.lane));
             cx.send(voter, self.say(Says::Cut(cut.clone(), asked.cloned().collect())));
         }

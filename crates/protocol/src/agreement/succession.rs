@@ -69,6 +69,8 @@ impl Agreement {
             Some((number, view, leader?))
         };
         let next = undecided.first().copied().filter(wanted).and_then(led);
+        // An instance that f + 1 have finished is late here only, and that is no fault of its leader.
+        let next = next.filter(|(number, ..)| *number > ledger.cluster_block(cx));
         let censored = self.patience.sees_censorship(cx);
         let shunned =
             |leader| censored || (leader != cx.me && self.reputation.is_barred(cx, leader));

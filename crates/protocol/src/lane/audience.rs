@@ -1,24 +1,23 @@
 //! Whom to offer a batch to, and in which order (rules D2 and D3).
 //!
-//! A batch needs only a quorum. The peers that answer soonest are the *core*, and get every batch.
-//! Any other peer gets a share of the batches, which falls as soon as its chunks stand in a queue.
+//! A batch needs only a quorum, and takes the peers that should answer soonest. Any other peer gets
+//! a share of the batches, which falls as soon as its chunks stand in a queue.
 //!
-//! If the core must hold some slow peers, an owner keeps to the same ones, so that its batches can
-//! follow each other without waiting for certificates. It leaves one whose queue grows, after a
-//! random while and for a random other. So the owners spread out over the slow peers.
+//! If a quorum must hold some slow peers, each batch takes those that owe this owner the fewest
+//! answers. So the batches spread over the slow peers, each of which gets them as fast as it answers.
 
 use std::collections::VecDeque;
-use std::ops::Range;
+
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{BatchId, ValidatorId, ValidatorSet};
+use tidelog_core::{BatchId, ValidatorId};
 
 use super::uplink::{Departure, Passage};
 use crate::context::Context;
 
 /// Above this queue a peer's share falls. It is well below what a link holds before it drops,
-/// because what is sent outside the core must never cost another owner its quorum.
+/// because what no quorum needs must never cost another owner its quorum.
 const QUEUE: Duration = Duration::from_millis(60);
 const LEAST_SHARE: f64 = 0.02;
 /// A share grows by this much a second, and by this much of itself: from the least to all in 12 s.
@@ -29,31 +28,27 @@ const HALF_LIFE_S: f64 = 8.0;
 const OVERDUE: Duration = Duration::from_millis(600);
 /// An offer that is unanswered for this long is taken as lost.
 const LOST: Duration = Duration::from_secs(5);
-/// How often a core whose peers all keep up is chosen anew.
-const REVIEW_MS: Range<u64> = 700..2500;
-/// How much better than a peer of the core another must be to replace it then.
-const LOYALTY_MS: Range<u64> = 50..150;
+/// A peer with less than this share is slow.
+const SLOW: f64 = 0.5;
+/// A slow peer counts as this much later for being slow, and again for each answer that it owes.
+const RELUCTANCE: Duration = Duration::from_millis(200);
 
 pub(super) struct Audience {
     peers: Vec<Peer>,
     /// The delays of the latest offers. The low ones show this validator's own queue.
     delays: VecDeque<Duration>,
-    core: ValidatorSet,
+
     planned_at: Duration,
-    review_at: Duration,
 }
 
 #[derive(Clone, Default)]
 struct Peer {
     unanswered: VecDeque<(BatchId, Departure)>,
-    /// The fraction of batches that it is offered outside the core.
+    /// The fraction of batches that it is offered when no quorum needs it.
     share: f64,
     cut_at: Duration,
     /// How long its last offers stood in queues beyond this validator's own.
     queue: Duration,
-    /// After it leaves the core, it is still needed until then. Its replacement can vote only once
-    /// the batches that were in flight are certified.
-    stays_until: Duration,
 }
 
 /// The peers, in the order in which one batch is offered to them.
@@ -65,6 +60,12 @@ pub(super) struct Plan {
     pub extra: VecDeque<ValidatorId>,
     /// Those that get it only if the votes do not come.
     pub reserve: VecDeque<ValidatorId>,
+}
+
+impl Plan {
+    pub fn queue(&mut self, needed: bool) -> &mut VecDeque<ValidatorId> {
+        if needed { &mut self.needed } else { &mut self.extra }
+    }
 }
 
 impl Peer {
@@ -97,9 +98,8 @@ impl Audience {
         Self {
             peers: vec![Peer { share: 1.0, ..Peer::default() }; cx.thresholds.n],
             delays: VecDeque::new(),
-            core: ValidatorSet::default(),
+
             planned_at: cx.now,
-            review_at: cx.now,
         }
     }
 
@@ -108,21 +108,17 @@ impl Audience {
         let ranked = self.rank(cx);
         let mut plan = Plan::default();
         for (place, &(behind, id)) in ranked.iter().enumerate() {
-            let peer = &mut self.peers[id.index()];
-            if place >= least && self.core.contains(id) {
-                peer.stays_until = cx.now + cx.links.reach();
-            }
-            let spared = place < least + spare && peer.share > 0.5;
-            let queue = if place < least || (!behind && (spared || cx.now < peer.stays_until)) {
+            let share = self.peers[id.index()].share;
+            let queue = if place < least || (!behind && place < least + spare && share >= SLOW) {
                 &mut plan.needed
-            } else if !behind && cx.rng.random_bool(peer.share) {
+            } else if !behind && cx.rng.random_bool(share) {
                 &mut plan.extra
             } else {
                 &mut plan.reserve
             };
             queue.push_back(id);
         }
-        self.core = ranked[..least].iter().map(|(_, id)| *id).collect();
+
         // The farthest go first, so that all the votes come in together.
         plan.needed.make_contiguous().sort_by_key(|id| std::cmp::Reverse(cx.links.round_trip(*id)));
         plan
@@ -131,10 +127,6 @@ impl Audience {
     /// The peers, best first, each with whether it is behind.
     fn rank(&mut self, cx: &mut Context) -> Vec<(bool, ValidatorId)> {
         let passed = (cx.now - std::mem::replace(&mut self.planned_at, cx.now)).as_secs_f64();
-        let review = cx.now >= self.review_at;
-        if review {
-            self.review_at = cx.now + Duration::from_millis(cx.rng.random_range(REVIEW_MS));
-        }
         let mut ranked = Vec::new();
         for (id, peer) in cx.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != cx.me)
         {
@@ -142,13 +134,16 @@ impl Audience {
             let behind = peer.age(cx.now, passed, round_trip)
                 || !cx.links.answers(id, cx.now)
                 || !cx.listens_to(id);
-            let outsider = !self.core.contains(id);
-            let loyalty = if outsider { cx.rng.random_range(LOYALTY_MS) } else { 0 };
-            let cost = round_trip + 2 * peer.queue + Duration::from_millis(loyalty);
-            ranked.push((behind, outsider && !review, cost, id));
+            let mut cost = round_trip + peer.queue;
+            if peer.share < SLOW {
+                // The jitter keeps owners from all turning to the same slow peer at once.
+                cost += RELUCTANCE
+                    .mul_f64(peer.unanswered.len() as f64 + cx.rng.random_range(0.5..1.5));
+            }
+            ranked.push((behind, cost, id));
         }
         ranked.sort_unstable();
-        ranked.into_iter().map(|(behind, .., id)| (behind, id)).collect()
+        ranked.into_iter().map(|(behind, _, id)| (behind, id)).collect()
     }
 
     /// How long the peer's vote may take before it is late.
@@ -186,7 +181,7 @@ impl Audience {
         self.delays.truncate((cx.thresholds.n / 2).max(3));
         let mut latest = Vec::from(self.delays.clone());
         let queue = delay.saturating_sub(*latest.select_nth_unstable(self.delays.len() / 4).1);
-        let was_calm = peer.queue < QUEUE;
+        let was_calm = peer.queue < 2 * QUEUE;
         peer.queue = (peer.queue * 3 + queue) / 4;
         if queue > QUEUE {
             peer.cut_share(cx.now, departure.at, queue);

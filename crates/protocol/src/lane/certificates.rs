@@ -5,13 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{BatchId, Tip};
+use tidelog_core::{BatchId, Header, Tip};
 
 use super::Certificate;
 use crate::context::Context;
 
-#[derive(Default)]
-pub(super) struct Certificates(BTreeMap<BatchId, Held>);
+pub(super) struct Certificates {
+    held: BTreeMap<BatchId, Held>,
+    ordered: BatchId,
+    /// The highest tip that has a certificate for itself and for all that is unordered before it.
+    end: Option<Tip>,
+}
 
 pub(super) struct Held {
     pub certificate: Certificate,
@@ -19,50 +23,89 @@ pub(super) struct Held {
     pub verified: bool,
 }
 
+/// The batch before `header`, if a block that takes `header` may have to take that too. An opening
+/// batch has nothing in it that anybody need hold.
+pub(super) fn unordered_parent(header: &Header, ordered: BatchId) -> Option<Tip> {
+    let parent = header.parent_tip();
+    let is_opening =
+        || parent.height.0 == 1 && parent == Header::opening(parent.lane, parent.generation).tip();
+    (parent.height.0 > 0 && parent.id() > ordered && !is_opening()).then_some(parent)
+}
+
 impl Certificates {
-    /// Keeps the highest ones, as many as the lane's allowance. Returns whether this one is news.
+    pub fn new(ordered: BatchId) -> Self {
+        Self { held: BTreeMap::new(), ordered, end: None }
+    }
+
+    /// Keeps as many as the lane's allowance. Returns whether this one is news.
     pub fn add(&mut self, cx: &Context, certificate: Certificate, verified: bool) -> bool {
         let tip = certificate.header.tip();
-        if self.0.get(&tip.id()).is_some_and(|held| held.verified || !verified) {
+        if tip.id() <= self.ordered
+            || self.held.get(&tip.id()).is_some_and(|it| it.verified || !verified)
+        {
             return false;
         }
-        self.0.insert(tip.id(), Held { certificate, tip, verified });
-        if self.0.len() > cx.rules.quota.unordered_batches() + 1 {
-            self.0.pop_first();
+        self.held.insert(tip.id(), Held { certificate, tip, verified });
+        if self.held.len() > cx.rules.quota.unordered_batches() + 1 {
+            // Of one generation the lowest stay, since the others are of no use without them.
+            let generation = |entry: Option<(&BatchId, _)>| entry.map(|(id, _)| id.generation);
+            match generation(self.held.first_key_value()) == generation(self.held.last_key_value())
+            {
+                true => self.held.pop_last(),
+                false => self.held.pop_first(),
+            };
         }
+        self.find_end();
         true
     }
 
-    pub fn get(&self, id: BatchId) -> Option<&Held> {
-        self.0.get(&id)
-    }
-
-    pub fn highest(&self) -> Option<&Held> {
-        self.0.values().next_back()
-    }
-
-    /// Whether it holds a true certificate for `tip`.
-    pub fn proves(&mut self, cx: &mut Context, tip: &Tip) -> bool {
-        let Some(held) = self.0.get(&tip.id()).filter(|held| held.tip == *tip) else {
-            return false;
-        };
-        let holds = held.verified || Certificate::verify_all(&*cx.verifier, [&held.certificate]);
-        self.settle(cx, tip, holds);
-        holds
-    }
-
-    /// Records whether the claim for `tip` was true. After a false one, the owner's other claims
-    /// are not worth verifying.
-    pub fn settle(&mut self, cx: &mut Context, tip: &Tip, holds: bool) {
-        if !holds {
-            self.0.retain(|_, held| held.verified);
-            cx.distrust(tip.lane, "a false certificate");
-        } else if let Some(held) = self.0.get_mut(&tip.id()) {
-            held.verified = true;
+    fn find_end(&mut self) {
+        self.end = None;
+        for Held { certificate, tip, .. } in self.held.values() {
+            if unordered_parent(&certificate.header, self.ordered)
+                .is_none_or(|it| Some(it) == self.end)
+            {
+                self.end = Some(*tip);
+            }
         }
     }
 
+    pub fn end(&self) -> Option<&Tip> {
+        self.end.as_ref()
+    }
+
+    /// The certificates that a cut with the end as its tip rests on, highest first.
+    pub fn chain(&self) -> impl Iterator<Item = &Held> {
+        let parent =
+            |held: &&Held| self.of(&unordered_parent(&held.certificate.header, self.ordered)?);
+        std::iter::successors(self.end.and_then(|end| self.of(&end)), parent)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Held> {
+        self.held.values()
+    }
+
+    pub fn at(&self, id: BatchId) -> Option<&Held> {
+        self.held.get(&id)
+    }
+
+    pub fn of(&self, tip: &Tip) -> Option<&Held> {
+        self.at(tip.id()).filter(|held| held.tip == *tip)
+    }
+
+    pub fn confirm(&mut self, id: BatchId) {
+        self.held.entry(id).and_modify(|held| held.verified = true);
+    }
+
+    /// After a false claim, the owner's other claims are not worth verifying.
+    pub fn drop_claims(&mut self) {
+        self.held.retain(|_, held| held.verified);
+        self.find_end();
+    }
+
     pub fn on_ordered(&mut self, ordered: BatchId) {
-        self.0.retain(|id, _| *id > ordered);
+        self.ordered = ordered;
+        self.held.retain(|id, _| *id > ordered);
+        self.find_end();
     }
 }

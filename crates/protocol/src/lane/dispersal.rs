@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, Encoding, Height, Statement, ValidatorId, ValidatorSet, Vote};
+use tidelog_core::{BatchId, Encoding, Statement, ValidatorId, ValidatorSet, Vote};
 
 use super::appetite::{Appetite, LARGEST_BATCH};
 use super::audience::{Audience, Plan};
@@ -18,13 +18,14 @@ use crate::pace::Backoff;
 use crate::tally::Tally;
 
 /// The most batches without a certificate. Voters keep room for two more than this.
-const MOST_IN_FLIGHT: usize = 4;
+const MOST_IN_FLIGHT: usize = 6;
 /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
 const OFFER_AGAIN: Duration = Duration::from_secs(2);
 /// How much later than their round trips the votes may be before the circle widens.
 const WIDEN_AFTER: Duration = Duration::from_millis(200);
 /// A batch takes the uplink at most this long, and what waits for one at most twice as long.
 const BATCH_TIME: Duration = Duration::from_millis(220);
+const COLLAPSE: Duration = Duration::from_millis(250);
 const SMALLEST_LIMIT: usize = 32_000;
 /// An offer beside its chunk and path: header, signature, and the packet around them.
 const OFFER_OVERHEAD: usize = 300;
@@ -32,7 +33,7 @@ const OFFER_OVERHEAD: usize = 300;
 pub(super) struct Dispersal {
     /// Batches without a certificate, lowest first.
     flights: VecDeque<Flight>,
-    newest: Option<Certificate>,
+
     audience: Audience,
     uplink: Uplink,
     appetite: Appetite,
@@ -60,7 +61,7 @@ impl Dispersal {
     pub fn new(cx: &Context) -> Self {
         Self {
             flights: VecDeque::new(),
-            newest: None,
+
             audience: Audience::new(cx),
             uplink: Uplink::default(),
             appetite: Appetite::default(),
@@ -70,7 +71,7 @@ impl Dispersal {
     /// Whether another batch could leave at once.
     pub fn has_room(&self) -> bool {
         self.flights.len() < MOST_IN_FLIGHT
-            && self.next_offer().is_none_or(|(_, needed, _)| !needed)
+            && self.flights.iter().all(|it| it.plan.needed.is_empty())
     }
 
     /// How large the next batch should be at most: what the uplink and the quorum both take in time.
@@ -103,20 +104,25 @@ impl Dispersal {
             due: cx.now,
             again: Backoff::new(cx.now, OFFER_AGAIN),
         };
-        flight.offer(cx, cx.me, self.newest.as_ref());
+        flight.offer(cx, cx.me);
         self.flights.push_back(flight);
     }
 
     /// Gives up the batches up to `last`, which need no certificate any more.
     pub fn abandon(&mut self, last: BatchId) {
         self.flights.retain(|flight| flight.id() > last);
-        self.newest.take_if(|certificate| certificate.header.id() < last);
     }
 
     pub fn on_arrived(&mut self, cx: &mut Context, peer: ValidatorId, id: BatchId, clock: u64) {
         let passage = self.audience.on_arrived(cx, peer, id, clock);
         if let Some(flight) = self.flights.iter_mut().find(|flight| flight.id() == id) {
             flight.passages.extend(passage.filter(|_| flight.passages.len() < cx.thresholds.n));
+            // A link that has collapsed shows long before the certificate.
+            if passage.is_some_and(|(_, delay)| delay > COLLAPSE)
+                && flight.passages.len() >= cx.thresholds.k
+            {
+                self.uplink.learn(cx.now, &mut flight.passages);
+            }
         }
     }
 
@@ -137,8 +143,7 @@ impl Dispersal {
                 reach_ms = cx.links.reach().as_millis(),
                 "certified"
             );
-            self.abandon(id);
-            self.newest = Some(certificate);
+            self.flights.retain(|flight| flight.id() != id);
         }
     }
 
@@ -156,42 +161,24 @@ impl Dispersal {
     }
 
     pub fn drive(&mut self, cx: &mut Context) {
-        // Only the lowest batch can be short of votes for any reason but waiting its turn.
-        if let Some(flight) = self.flights.front_mut().filter(|it| it.plan.needed.is_empty()) {
-            flight.widen(cx, &self.audience, self.newest.as_ref());
+        for flight in self.flights.iter_mut().filter(|it| it.plan.needed.is_empty()) {
+            flight.widen(cx, &self.audience);
         }
-        while let Some((place, needed, turn)) = self.next_offer() {
-            if !self.uplink.is_free(cx) {
-                return;
-            }
-            let flight = &mut self.flights[place];
-            let queue = if needed { &mut flight.plan.needed } else { &mut flight.plan.extra };
-            let Some(peer) = queue.remove(turn) else { return };
-            let bytes = flight.offer(cx, peer, self.newest.as_ref());
-            self.audience.on_offered(peer, flight.id(), self.uplink.send(cx.now, bytes));
-            if flight.offered.len() == cx.thresholds.q {
-                flight.sent_at = cx.now;
-            }
-            if needed {
-                flight.due = flight.due.max(cx.now + self.audience.expects(cx, peer) + WIDEN_AFTER);
-                cx.wake_at(flight.due);
+        for needed in [true, false] {
+            for flight in &mut self.flights {
+                while let Some(peer) =
+                    flight.plan.queue(needed).pop_front_if(|_| self.uplink.is_free(cx))
+                {
+                    let bytes = flight.offer(cx, peer);
+                    self.audience.on_offered(peer, flight.id(), self.uplink.send(cx.now, bytes));
+                    if needed {
+                        flight.due =
+                            flight.due.max(cx.now + self.audience.expects(cx, peer) + WIDEN_AFTER);
+                        cx.wake_at(flight.due);
+                    }
+                }
             }
         }
-    }
-
-    /// The flight, the queue and the place in it of the most urgent offer that can be voted for:
-    /// its receiver has been offered the parent, or the parent needs no vote any more.
-    fn next_offer(&self) -> Option<(usize, bool, usize)> {
-        let places = |needed| (0..self.flights.len()).map(move |place| (place, needed));
-        places(true).chain(places(false)).find_map(|(place, needed)| {
-            let plan = &self.flights[place].plan;
-            let parent = place.checked_sub(1).map(|lower| &self.flights[lower]);
-            let ready = |peer: &ValidatorId| {
-                parent.is_none_or(|it| it.id().height == Height(1) || it.offered.contains(*peer))
-            };
-            let turn = if needed { &plan.needed } else { &plan.extra }.iter().position(ready)?;
-            Some((place, needed, turn))
-        })
     }
 }
 
@@ -201,29 +188,26 @@ impl Flight {
     }
 
     /// Sends `peer` its chunk, and returns the bytes that this takes.
-    fn offer(
-        &mut self,
-        cx: &mut Context,
-        peer: ValidatorId,
-        newest: Option<&Certificate>,
-    ) -> usize {
-        let parent = newest.filter(|it| it.header.id() == self.signed.header.parent_tip().id());
-        let parent =
-            parent.filter(|it| !it.votes.signers.contains(peer)).map(|it| it.votes.clone());
+    fn offer(&mut self, cx: &mut Context, peer: ValidatorId) -> usize {
         let chunk = self.encoding.chunk(peer);
         let bytes = chunk.data.len() + size_of_val(&chunk.path[..]) + OFFER_OVERHEAD;
-        cx.send(peer, LaneMessage::Offer(Box::new(Offer { signed: self.signed, chunk, parent })));
-        self.offered.insert(peer);
+        cx.send(peer, LaneMessage::Offer(Box::new(Offer { signed: self.signed, chunk })));
+        if self.offered.insert(peer) && self.offered.len() == cx.thresholds.q {
+            self.sent_at = cx.now;
+        }
         bytes
     }
 
     /// When the votes are late, turns to as many new peers as are missing, and twice as many each
     /// further time: a hasty hedge would add to the very queues that made the votes late. When there are
     /// none left, offers again to all that have not voted.
-    fn widen(&mut self, cx: &mut Context, audience: &Audience, newest: Option<&Certificate>) {
+    fn widen(&mut self, cx: &mut Context, audience: &Audience) {
         let Plan { needed, extra, reserve, .. } = &mut self.plan;
         if !extra.is_empty() || !reserve.is_empty() {
-            if cx.reached(self.due) {
+            // With hardly any votes in, the trouble is on this side, and more offers would add to it.
+            let patience =
+                if self.votes.len() > cx.thresholds.f { Duration::ZERO } else { OFFER_AGAIN };
+            if cx.reached(self.due + patience) {
                 let missing = cx.thresholds.q.saturating_sub(self.votes.len()).max(1);
                 let others =
                     std::iter::from_fn(|| extra.pop_front().or_else(|| reserve.pop_front()));
@@ -237,7 +221,7 @@ impl Flight {
                 silent.iter().filter(|it| *it != cx.me && !audience.is_in_transit(cx.now, *it, id)),
             );
             if silent.contains(cx.me) {
-                self.offer(cx, cx.me, newest);
+                self.offer(cx, cx.me);
             }
         }
     }

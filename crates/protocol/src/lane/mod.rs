@@ -47,8 +47,6 @@ pub struct Offer {
     pub signed: SignedHeader,
     /// The receiver's chunk of it.
     pub chunk: Chunk,
-    /// The votes on its parent, for a receiver that may not have voted for that itself.
-    pub parent: Option<Aggregate>,
 }
 
 /// A header with its owner's signature.
@@ -72,7 +70,7 @@ impl SignedHeader {
     }
 }
 
-/// Proof that a batch, and all before it in its generation, can be rebuilt (rule L4).
+/// Proof that a batch can be rebuilt (rule L4).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     /// The batch.
@@ -103,8 +101,7 @@ impl Fits for Certificate {
 impl Fits for LaneMessage {
     fn fits(&self, thresholds: Thresholds) -> bool {
         match self {
-            Self::Offer(offer) => offer.parent.fits(thresholds),
-            Self::Vote(..) | Self::Arrived(..) | Self::Conflict(_) => true,
+            Self::Offer(_) | Self::Vote(..) | Self::Arrived(..) | Self::Conflict(_) => true,
             Self::Certified(certificate) => certificate.fits(thresholds),
         }
     }

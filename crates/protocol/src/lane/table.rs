@@ -1,11 +1,11 @@
 //! What a validator knows about the unordered end of every lane. Agreement and the ledger ask
 //! here which tips they may rely on, and for the headers behind them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{BatchId, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet};
 
-use super::certificates::Certificates;
+use super::certificates::{Certificates, unordered_parent};
 use super::voter::Voter;
 use super::{Certificate, LaneMessage, Offer, SignedHeader};
 use crate::context::Context;
@@ -32,7 +32,7 @@ impl Lanes {
     pub fn new(cx: &mut Context, records: &[Record], head: &FullBlock) -> Self {
         let lane = |tip: &Tip| Lane {
             voter: Voter::new(cx, *tip),
-            certificates: Certificates::default(),
+            certificates: Certificates::new(tip.id()),
             past: VecDeque::new(),
         };
         let mut lanes: Vec<_> = head.tips.iter().map(lane).collect();
@@ -67,26 +67,21 @@ impl Lanes {
         from: ValidatorId,
         certificate: Certificate,
     ) {
-        let (lane, id) =
-            (&mut self.lanes[certificate.header.lane.index()], certificate.header.id());
-        if id <= lane.voter.ordered.id() {
-            return;
-        }
-        if from == certificate.header.lane {
-            self.version += u64::from(lane.certificates.add(cx, certificate, from == cx.me));
-        } else if lane.certificates.highest().is_none_or(|held| held.tip.id() < id) {
-            match Certificate::verify_all(&*cx.verifier, [&certificate]) {
-                true => self.add_verified(cx, certificate),
-                false => cx.distrust(from, "a false certificate"),
+        let (owner, tip) = (certificate.header.lane, certificate.header.tip());
+        let Lane { voter, certificates, .. } = &mut self.lanes[owner.index()];
+        let relayed = from != owner;
+        if relayed {
+            if tip.id() <= voter.ordered.id()
+                || certificates.of(&tip).is_some()
+                || !cx.serves(from, 2)
+            {
+                return;
+            }
+            if !Certificate::verify_all(&*cx.verifier, [&certificate]) {
+                return cx.distrust(from, "a false certificate");
             }
         }
-    }
-
-    pub fn add_verified(&mut self, cx: &Context, certificate: Certificate) {
-        let lane = &mut self.lanes[certificate.header.lane.index()];
-        if certificate.header.id() > lane.voter.ordered.id() {
-            self.version += u64::from(lane.certificates.add(cx, certificate, true));
-        }
+        self.version += u64::from(certificates.add(cx, certificate, relayed || from == cx.me));
     }
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
@@ -104,70 +99,124 @@ impl Lanes {
     /// Votes on the offers that are ready.
     pub fn drive(&mut self, cx: &mut Context) {
         for owner in std::mem::take(&mut self.waiting).iter() {
-            let Lane { voter, certificates, .. } = &mut self.lanes[owner.index()];
-            self.version += u64::from(voter.drive(cx, |cx, tip| certificates.proves(cx, tip)));
+            let voter = &mut self.lanes[owner.index()].voter;
+            self.version += u64::from(voter.drive(cx));
             if voter.is_waiting() {
                 self.waiting.insert(owner);
             }
         }
     }
 
-    /// Sends `to` this validator's own newest certificate, while no block has reached it (rule L6).
+    /// Sends `to` this validator's own certificates that no block has reached (rule L6).
     pub fn resend(&self, cx: &mut Context, mut to: ValidatorSet) {
         to.remove(cx.me);
-        if let Some(held) = self.lanes[cx.me.index()].certificates.highest() {
-            cx.send_to(to, LaneMessage::Certified(held.certificate.clone()));
+        for held in self.lanes[cx.me.index()].certificates.all() {
+            cx.send_to(to.clone(), LaneMessage::Certified(held.certificate.clone()));
         }
     }
 
-    /// Each lane's highest tip that has, or is claimed to have, a certificate and is unordered.
+    /// For each lane, how far its unordered batches all have, or are claimed to have, certificates.
     pub fn claimed(&self) -> impl Iterator<Item = &Tip> {
-        self.lanes.iter().filter_map(|lane| lane.certificates.highest()).map(|held| &held.tip)
+        self.lanes.iter().filter_map(|lane| lane.certificates.end())
     }
 
     /// The same, for one lane.
     pub fn claim(&self, lane: ValidatorId) -> Option<&Tip> {
-        self.lanes[lane.index()].certificates.highest().map(|held| &held.tip)
+        self.lanes[lane.index()].certificates.end()
     }
 
-    /// Each lane's highest true certificate, where it is unordered and `wanted`.
+    /// How far each of `lanes` is truly certified, and the certificates that prove it.
     pub fn certified(
         &mut self,
         cx: &mut Context,
-        wanted: impl Fn(&Tip) -> bool,
-    ) -> Vec<Certificate> {
-        let tips: Vec<_> = self.claimed().filter(|tip| wanted(tip)).copied().collect();
-        self.verify_claims(cx, &tips);
-        let highest =
-            tips.iter().filter_map(|tip| self.lanes[tip.lane.index()].certificates.highest());
-        highest.filter(|held| wanted(&held.tip)).map(|held| held.certificate.clone()).collect()
+        lanes: &ValidatorSet,
+    ) -> (Vec<Tip>, Vec<Certificate>) {
+        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
+        self.verify_claims(cx, chains.map(|held| held.tip).collect());
+        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
+        let tips = lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect();
+        (tips, chains.map(|held| held.certificate.clone()).collect())
     }
 
-    /// Those of `tips` that it cannot vouch for. It vouches for a tip that it voted for or holds a
-    /// true certificate of, and for one that is too low to change any later block (rule A2).
-    pub fn unvouched(&mut self, cx: &mut Context, tips: &[Tip]) -> Vec<Tip> {
-        let at_hand = |tip: &Tip| {
-            let voter = &self.lanes[tip.lane.index()].voter;
-            tip.id() <= voter.ordered.id() || voter.voted(tip.id()).is_some_and(|it| it.0 == tip)
+    /// The lanes in which it cannot vouch for every batch between its ordered tip and the one in
+    /// `tips` (rule A2), even with the `shown` certificates. `None` if one of those is false.
+    pub fn unvouched(
+        &mut self,
+        cx: &mut Context,
+        tips: &[Tip],
+        shown: &[Certificate],
+    ) -> Option<ValidatorSet> {
+        let claimed =
+            |tip: &Tip| Some(self.lanes[tip.lane.index()].certificates.of(tip)?.certificate.header);
+        let relied_on = tips.iter().flat_map(|tip| self.not_voted_for(tip, claimed).0).collect();
+        self.verify_claims(cx, relied_on);
+
+        let shown: BTreeMap<_, _> = shown.iter().map(|it| (it.header.tip(), it)).collect();
+        let verified =
+            |tip: &Tip| self.lanes[tip.lane.index()].certificates.of(tip).filter(|it| it.verified);
+        let certified = |tip: &Tip| {
+            Some(verified(tip).map(|it| &it.certificate).or(shown.get(tip).copied())?.header)
         };
-        let mut others: Vec<_> = tips.iter().filter(|tip| !at_hand(tip)).copied().collect();
-        self.verify_claims(cx, &others);
-        others.retain(|tip| !self.lanes[tip.lane.index()].certificates.proves(cx, tip));
-        others
+        let (mut unvouched, mut used) = (ValidatorSet::default(), Vec::new());
+        for tip in tips {
+            let (links, complete) = self.not_voted_for(tip, certified);
+            used.extend(
+                links.iter().filter(|link| verified(link).is_none()).map(|link| shown[link]),
+            );
+            if !complete {
+                unvouched.insert(tip.lane);
+            }
+        }
+        Certificate::verify_all(&*cx.verifier, used.iter().copied()).then_some(())?;
+        for certificate in used {
+            let certificates = &mut self.lanes[certificate.header.lane.index()].certificates;
+            self.version += u64::from(certificates.add(cx, certificate.clone(), true));
+        }
+        Some(unvouched)
     }
 
-    fn verify_claims(&mut self, cx: &mut Context, tips: &[Tip]) {
-        let held =
-            tips.iter().filter_map(|tip| self.lanes[tip.lane.index()].certificates.get(tip.id()));
-        let claims: Vec<_> = held.filter(|held| !held.verified).collect();
-        let all_true =
-            Certificate::verify_all(&*cx.verifier, claims.iter().map(|it| &it.certificate));
-        for tip in claims.iter().map(|held| held.tip).collect::<Vec<_>>() {
-            let certificates = &mut self.lanes[tip.lane.index()].certificates;
-            if all_true {
-                certificates.settle(cx, &tip, true);
+    /// Follows parents from `tip` down to what is ordered. Returns the batches on the way that it
+    /// did not vote for and `certified` knows, and whether the way has no gap.
+    fn not_voted_for(
+        &self,
+        tip: &Tip,
+        certified: impl Fn(&Tip) -> Option<Header>,
+    ) -> (Vec<Tip>, bool) {
+        let voter = &self.lanes[tip.lane.index()].voter;
+        let (ordered, mut links) = (voter.ordered.id(), Vec::new());
+        let mut next = Some(*tip).filter(|tip| tip.id() > ordered);
+        while let Some(tip) = next {
+            let voted = voter.voted(tip.id()).filter(|it| *it.0 == tip).map(|it| *it.1);
+            let Some(header) = voted.or_else(|| certified(&tip).inspect(|_| links.push(tip)))
+            else {
+                return (links, false);
+            };
+            next = unordered_parent(&header, ordered);
+        }
+        (links, true)
+    }
+
+    /// Verifies the claims for `tips` all together, or if that fails, lane by lane.
+    fn verify_claims(&mut self, cx: &mut Context, mut tips: Vec<Tip>) {
+        let held = |tip: &Tip| self.lanes[tip.lane.index()].certificates.of(tip);
+        tips.retain(|tip| held(tip).is_some_and(|held| !held.verified));
+        let hold = |tips: &[Tip]| {
+            Certificate::verify_all(
+                &*cx.verifier,
+                tips.iter().filter_map(held).map(|it| &it.certificate),
+            )
+        };
+        let all_hold = hold(&tips);
+        let lanes = tips.chunk_by(|a, b| a.lane == b.lane);
+        for (claims, holds) in
+            lanes.map(|claims| (claims, all_hold || hold(claims))).collect::<Vec<_>>()
+        {
+            let certificates = &mut self.lanes[claims[0].lane.index()].certificates;
+            if holds {
+                claims.iter().for_each(|claim| certificates.confirm(claim.id()));
             } else {
-                certificates.proves(cx, &tip);
+                certificates.drop_claims();
+                cx.distrust(claims[0].lane, "a false certificate");
             }
         }
     }
@@ -175,7 +224,7 @@ impl Lanes {
     /// Its best guess at the tip that an outline means.
     pub fn guess(&self, lane: ValidatorId, id: BatchId) -> Option<Tip> {
         let Lane { voter, certificates, past } = &self.lanes[lane.index()];
-        let certified = certificates.get(id).map(|held| held.tip);
+        let certified = certificates.at(id).map(|held| held.tip);
         let ordered = || past.iter().find(|tip| tip.id() == id).copied();
         certified.or_else(|| voter.voted(id).map(|it| *it.0)).or_else(ordered)
     }
@@ -186,7 +235,7 @@ impl Lanes {
             return Some(Header::opening(tip.lane, tip.generation)).filter(|it| it.tip() == *tip);
         }
         let Lane { voter, certificates, .. } = &self.lanes[tip.lane.index()];
-        let certified = certificates.get(tip.id()).map(|it| (&it.tip, &it.certificate.header));
+        let certified = certificates.at(tip.id()).map(|it| (&it.tip, &it.certificate.header));
         voter.voted(tip.id()).into_iter().chain(certified).find(|it| it.0 == tip).map(|it| *it.1)
     }
 

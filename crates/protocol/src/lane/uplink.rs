@@ -88,7 +88,10 @@ impl Uplink {
             0.9 * self.measured
         } else if late > QUEUE {
             // A standing queue may be somebody else's, so giving way to it has a limit.
-            (0.85 * self.rate).max(0.7 * self.measured).min(self.rate)
+            let way = QUEUE.div_duration_f64(late);
+            (way.clamp(0.5, 0.85) * self.rate)
+                .max(way.clamp(0.2, 0.7) * self.measured)
+                .min(self.rate)
         } else if 2 * spread > HARMLESS {
             self.rate * if late < QUEUE / 4 { 1.4 } else { 1.1 }
         } else {

@@ -1,14 +1,12 @@
 //! Voting on one lane (rules L3 and L7).
 //!
-//! An offer that is sound but early waits in a short queue: for its parent's certificate, for
-//! the lane's quota, or for a block that frees some allowance.
+//! A vote says only that this validator holds its chunk of that one batch, so it may skip any others.
+//! An offer beyond the lane's quota waits in a short queue, for time or for a block to free some.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{
-    Aggregate, BatchId, Header, Height, Statement, Tip, VerifiedChunk, Vote, chunk_size,
-};
+use tidelog_core::{BatchId, Header, Height, Statement, Tip, VerifiedChunk, Vote, chunk_size};
 
 use super::{LaneMessage, Offer, SignedHeader};
 use crate::Write;
@@ -17,7 +15,7 @@ use crate::pace::Allowance;
 use crate::record::{Key, Record};
 
 /// The most offers that wait in one lane. An honest owner has fewer than this in flight.
-const MOST_WAITING: usize = 6;
+const MOST_WAITING: usize = 8;
 const QUOTA_BURST: Duration = Duration::from_secs(2);
 
 pub(super) struct Voter {
@@ -41,7 +39,6 @@ struct Voted {
 struct Waiting {
     signed: SignedHeader,
     chunk: VerifiedChunk,
-    parent: Option<Aggregate>,
 }
 
 impl Voter {
@@ -89,7 +86,7 @@ impl Voter {
 
     /// Checks an offer from this lane's owner, and queues it.
     pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) {
-        let Offer { signed, chunk, parent } = offer;
+        let Offer { signed, chunk } = offer;
         let (lane, header) = (self.ordered.lane, signed.header);
         if self.waiting.len() >= MOST_WAITING && !cx.serves(lane, 4) {
             return;
@@ -111,36 +108,23 @@ impl Voter {
                 LaneMessage::Arrived(header.id(), cx.clock()),
             );
         }
-        // The lowest offers stay, since the others cannot be voted for before them, unless the
-        // owner has moved on: to a new generation, or past them with the votes of others.
         self.waiting
             .retain(|it| it.signed != signed && it.signed.header.generation >= header.generation);
         if self.waiting.len() >= MOST_WAITING {
-            if parent.is_some() {
-                self.waiting.pop_front()
-            } else {
-                self.waiting.pop_back()
-            };
+            self.waiting.pop_front();
         }
         let place = self.waiting.partition_point(|it| it.signed.header.id() < header.id());
-        self.waiting.insert(place, Waiting { signed, chunk, parent });
+        self.waiting.insert(place, Waiting { signed, chunk });
     }
 
-    /// Answers the offers that need wait no longer. `certified` says whether a tip is known to
-    /// have q votes. Returns whether it cast a new vote.
-    pub fn drive(
-        &mut self,
-        cx: &mut Context,
-        mut certified: impl FnMut(&mut Context, &Tip) -> bool,
-    ) -> bool {
+    /// Answers the offers that need wait no longer. Returns whether it cast a new vote.
+    pub fn drive(&mut self, cx: &mut Context) -> bool {
         let mut voted = false;
-        for mut offer in std::mem::take(&mut self.waiting) {
+        for offer in std::mem::take(&mut self.waiting) {
             if self.answer_without_new_vote(cx, &offer.signed) {
                 continue;
             }
-            let header = offer.signed.header;
-            if self.within_quota(cx, &header) && self.trusts_parent(cx, &mut offer, &mut certified)
-            {
+            if self.within_quota(cx, &offer.signed.header) {
                 self.vote(cx, offer);
                 voted = true;
             } else {
@@ -183,33 +167,6 @@ impl Voter {
             && lengths.sum::<u64>() + u64::from(header.length) <= quota.unordered_bytes;
         (header.height == Height(1) || has_allowance)
             && cx.reached(self.batch_quota.open_at().max(self.byte_quota.open_at()))
-    }
-
-    /// Its own vote for the parent is as good as a certificate (rule L5), and far cheaper.
-    fn trusts_parent(
-        &self,
-        cx: &mut Context,
-        offer: &mut Waiting,
-        certified: &mut impl FnMut(&mut Context, &Tip) -> bool,
-    ) -> bool {
-        let parent = offer.signed.header.parent_tip();
-        let at_hand = match parent.height.0 {
-            0 => true,
-            1 => parent == Header::opening(parent.lane, parent.generation).tip(),
-            _ => {
-                parent.id() <= self.ordered.id()
-                    || self.voted(parent.id()).is_some_and(|it| *it.0 == parent)
-            }
-        };
-        at_hand
-            || offer.parent.take().is_some_and(|votes| {
-                let true_votes = cx.verifier.verify_quorum(Statement::Batch(parent), &votes);
-                if !true_votes {
-                    cx.distrust(parent.lane, "a false certificate");
-                }
-                true_votes
-            })
-            || certified(cx, &parent)
     }
 
     fn vote(&mut self, cx: &mut Context, offer: Waiting) {

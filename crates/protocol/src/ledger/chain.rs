@@ -22,7 +22,7 @@ use crate::{Event, Shelf, Write};
 const RECENT: usize = 32;
 /// One request brings this many decisions. A validator that is further behind jumps.
 const STRIDE: u64 = 16;
-/// A peer's ack usually overtakes the finish by less than this, and then nothing is missing.
+/// A peer's ack usually overtakes the finish by less than this and a round trip.
 const GRACE: Duration = Duration::from_millis(200);
 /// After this many requests for decisions go unanswered, it jumps however short the way.
 const ATTEMPTS_BEFORE_JUMP: usize = 3;
@@ -284,8 +284,8 @@ impl Ledger {
         if self.acks.reached_by(1) <= head {
             return;
         }
-        let behind = self.behind.get_or_insert(Backoff::new(cx.now, GRACE));
-        if behind.due(cx) {
+        let behind = self.behind.get_or_insert(Backoff::new(cx.now, GRACE + cx.links.reach()));
+        if behind.due(cx) && !self.pending.contains_key(&next) {
             let holders = cx.pick(self.acks.holders(next), behind.attempts - 1);
             cx.ask(holders, LedgerMessage::WantDecisions(next));
         }

@@ -41,7 +41,7 @@ pub(super) fn landing(
 
 impl Jump {
     pub fn start(cx: &mut Context, acks: &Acks, target: BlockNumber, attempt: u32) -> Self {
-        let sources = cx.pick(acks.holders(target), attempt.min(2) as usize);
+        let sources = cx.pick(acks.holders(target), 1 + attempt.min(2) as usize);
         cx.ask(sources.iter().copied(), LedgerMessage::WantLanding(target));
         cx.ask(cx.thresholds.validators(), LedgerMessage::WantAck(target));
         Self {

@@ -84,7 +84,7 @@ impl Pending {
             None => (None, LedgerMessage::WantCut(ballot.instance, ballot.cut)),
         };
         let first = self.asked.is_none();
-        let asked = self.asked.get_or_insert(Backoff::new(cx.now, ASK_AGAIN));
+        let asked = self.asked.get_or_insert(Backoff::new(cx.now, ASK_AGAIN + cx.links.reach()));
         if asked.due(cx) || first {
             let others = cx.pick(cx.thresholds.validators(), asked.attempts);
             cx.ask(others.into_iter().chain(owners).chain([ballot.runner]), request);

@@ -69,7 +69,7 @@ pub(super) struct BadEncoding {
     generation: Generation,
     tip: Option<Tip>,
     flights: VecDeque<Flight>,
-    newest: Option<Certificate>,
+
     turn: usize,
 }
 
@@ -88,7 +88,7 @@ impl BadEncoding {
             generation,
             tip: None,
             flights: VecDeque::new(),
-            newest: None,
+
             turn: 0,
         }
     }
@@ -114,11 +114,8 @@ impl BadEncoding {
     }
 
     fn offer(&self, scene: &mut Scene, flight: &Flight) {
-        let parent = flight.signed.header.parent_tip();
-        let parent = self.newest.as_ref().filter(|it| it.header.tip() == parent);
         for peer in scene.peers().filter(|peer| !flight.votes.contains_key(peer)) {
-            let (chunk, parent) = (flight.coding.chunk(peer), parent.map(|it| it.votes.clone()));
-            let offer = Offer { signed: flight.signed, chunk, parent };
+            let offer = Offer { signed: flight.signed, chunk: flight.coding.chunk(peer) };
             scene.send([peer], LaneMessage::Offer(Box::new(offer)));
         }
         scene.tell();
@@ -140,11 +137,10 @@ impl BadEncoding {
             return self.start_over(self.generation);
         };
         let certificate = Certificate { header, votes };
-        let message = Message::from(LaneMessage::Certified(certificate.clone()));
+        let message = Message::from(LaneMessage::Certified(certificate));
         scene.send(scene.peers(), message.clone());
         scene.whispers.push(Input::Message { from: voter, message });
-        self.flights.retain(|flight| flight.signed.header.id() > id);
-        self.newest = Some(certificate);
+        self.flights.retain(|flight| flight.signed.header.id() != id);
     }
 
     fn start_over(&mut self, beyond: Generation) {

@@ -106,7 +106,7 @@ fn offer_rival(scene: &mut Scene, told: &Offer, to: &mut ValidatorSet) {
         if to.contains(peer) {
             to.remove(peer);
             let signed = SignedHeader::new(header, &*scene.setup.signer);
-            let offer = Offer { signed, chunk: encoding.chunk(peer), parent: told.parent.clone() };
+            let offer = Offer { signed, chunk: encoding.chunk(peer) };
             scene.send([peer], LaneMessage::Offer(Box::new(offer)));
             scene.tell();
         }

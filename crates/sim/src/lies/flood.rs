@@ -78,7 +78,7 @@ fn far_future(scene: &mut Scene) -> Message {
         }
         2 => {
             let signed = SignedHeader::new(far_header(scene, scene.me), &*signer);
-            let offer = Offer { signed, chunk: Chunk::default(), parent: None };
+            let offer = Offer { signed, chunk: Chunk::default() };
             LaneMessage::Offer(Box::new(offer)).into()
         }
         3 => RecoveryMessage::Counter(Stamp { counter: far(scene), seal: Seal([0; 16]) }).into(),

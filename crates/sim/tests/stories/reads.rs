@@ -90,7 +90,7 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
 
     cluster.overhear();
     for voter in 0..3 {
-        let offer = Offer { signed, chunk: coding.chunk(ValidatorId(voter)), parent: None };
+        let offer = Offer { signed, chunk: coding.chunk(ValidatorId(voter)) };
         cluster.send(3, voter, LaneMessage::Offer(Box::new(offer)));
     }
     let vote = |packet: &tidelog_sim::Packet| match packet.lane()? {

@@ -186,7 +186,7 @@ impl Solo {
 
     pub fn offer_header(&mut self, header: Header, encoding: &Encoding) -> Answers {
         let signed = SignedHeader::new(header, &*self.cluster.signer(header.lane.0));
-        let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(0)), parent: None };
+        let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(0)) };
         self.tell(header.lane.0, LaneMessage::Offer(Box::new(offer)))
     }
 
