@@ -1,0 +1,31 @@
+//! A bent cluster file is refused, or else loads as something that can be written and read again.
+#![no_main]
+
+#[allow(dead_code)]
+#[path = "../../crates/core/tests/core/fixture.rs"]
+mod fixture;
+
+use std::sync::LazyLock;
+
+use tempfile::NamedTempFile;
+use tidelog_core::{Addresses, Cluster, Verifier};
+use tidelog_fuzz::{Edit, bend};
+use tidelog_protocol::Channel;
+
+static TEXT: LazyLock<String> = LazyLock::new(|| {
+    let addresses = Addresses { peer: "host:1".into(), client: "http://host:2".into() };
+    Cluster { committee: fixture::cluster(4, 1).0, addresses: vec![addresses; 4] }.to_toml()
+});
+
+fn load(text: &[u8]) -> Option<Cluster> {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, text).unwrap();
+    Cluster::load(file.path()).ok()
+}
+
+libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+    let Some(cluster) = load(&bend(TEXT.as_bytes(), &edits)) else { return };
+    let committee = &cluster.committee;
+    Channel::Chunks.largest_message(committee.thresholds(), committee.rules().quota);
+    assert_eq!(load(cluster.to_toml().as_bytes()).unwrap().committee.id(), committee.id());
+});
