@@ -89,6 +89,11 @@ impl Audit {
         self.blocks.last_key_value().map_or((BlockNumber(0), Digest::ZERO), |it| (*it.0, *it.1))
     }
 
+    /// How many slots readers have been given.
+    pub fn read(&self) -> Slot {
+        Slot(self.leaves.len() as u64)
+    }
+
     pub fn invalid_slots(&self) -> Vec<Slot> {
         self.leaves.values().filter(|leaf| leaf.contents.is_none()).map(|leaf| leaf.slot).collect()
     }

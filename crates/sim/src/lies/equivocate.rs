@@ -12,7 +12,7 @@ use tidelog_core::{
     ValidatorSet, View, Vote,
 };
 use tidelog_protocol::agreement::{AgreementMessage, Cut, Endorsed, Proposal, Says};
-use tidelog_protocol::lane::{LaneMessage, Offer, SignedHeader};
+use tidelog_protocol::lane::{Certificate, LaneMessage, Offer, SignedHeader};
 use tidelog_protocol::{Input, Message, Outgoing};
 
 use super::liar::{Scene, Trick};
@@ -23,11 +23,15 @@ const RIVALS: usize = 16;
 #[derive(Default)]
 pub(super) struct Equivocate {
     rivals: BTreeMap<(BlockNumber, View), Rival>,
+    /// The newest certificate of its own lane. Rival batches leave gaps below it.
+    newest: Option<Certificate>,
 }
 
-/// A second run of the liar in one view, for the empty cut.
+/// A second run of the liar in one view, for a cut that has only its own lane and names it as leader.
 struct Rival {
     ballot: Ballot,
+    cut: Cut,
+    certificates: Vec<Certificate>,
     audience: ValidatorSet,
     lock_votes: BTreeMap<ValidatorId, Vote>,
     commit_votes: BTreeMap<ValidatorId, Vote>,
@@ -46,15 +50,18 @@ fn say_in(ballot: &Ballot, says: Says) -> AgreementMessage {
 }
 
 impl Rival {
-    /// Counts a vote for the rival, and shows everybody the lock or finish that it completes.
-    fn count(&mut self, scene: &mut Scene, voter: ValidatorId, says: &Says) {
+    /// Shows the cut to one who asks, or counts a vote and shows the lock or finish that it completes.
+    fn hear(&mut self, scene: &mut Scene, voter: ValidatorId, says: &Says) {
         let ballot = self.ballot;
         let (votes, vote, statement, shown): (_, _, _, fn(Endorsed) -> Says) = match *says {
             Says::LockVote(it) => (&mut self.lock_votes, it, Statement::Lock(ballot), Says::Lock),
             Says::CommitVote(it) => {
                 (&mut self.commit_votes, it, Statement::Commit(ballot), Says::Finish)
             }
-            _ => return,
+            _ => {
+                let shown = Says::Cut(self.cut.clone(), self.certificates.clone());
+                return scene.send([voter], say_in(&ballot, shown));
+            }
         };
         votes.entry(scene.me).or_insert_with(|| scene.setup.signer.vote(&statement));
         if votes.insert(voter, vote).is_none() && votes.len() == scene.thresholds.q {
@@ -75,9 +82,13 @@ impl Equivocate {
         told: &Proposal,
         to: &mut ValidatorSet,
     ) {
-        let (cut, subject) = (Cut::default(), Digest(scene.rng.random()));
+        let certificates = Vec::from_iter(self.newest.clone());
+        let tips = certificates.iter().map(|certificate| certificate.header.tip()).collect();
+        let (cut, subject) = (Cut { tips, leaders: [scene.me; 2] }, Digest(scene.rng.random()));
         let rival = self.rivals.entry((ballot.instance, ballot.view)).or_insert_with(|| Rival {
             ballot: Ballot { cut: cut.digest(), ..ballot },
+            cut,
+            certificates,
             audience: audience(scene, &subject),
             lock_votes: BTreeMap::new(),
             commit_votes: BTreeMap::new(),
@@ -86,7 +97,8 @@ impl Equivocate {
         if let Some(justification) = justification.as_mut().filter(|_| scene.rng.random()) {
             justification.lock = None;
         }
-        let proposal = Proposal { cut: cut.digest(), outline: Some(cut.outline()), justification };
+        let proposal =
+            Proposal { cut: rival.ballot.cut, outline: Some(rival.cut.outline()), justification };
         scene.send(rival.audience.iter(), say_in(&ballot, Says::Propose(Box::new(proposal))));
         scene.tell();
         // Some hear both, in case they will vote twice.
@@ -133,10 +145,10 @@ impl Trick for Equivocate {
                     let vote = signer.vote(&Statement::Commit(*ballot));
                     scene.send([from], say_in(ballot, Says::CommitVote(vote)));
                 }
-                Says::LockVote(_) | Says::CommitVote(_) => {
+                Says::LockVote(_) | Says::CommitVote(_) | Says::WantCut(_) => {
                     let rival = self.rivals.get_mut(&(instance, view));
                     if let Some(rival) = rival.filter(|rival| rival.audience.contains(from)) {
-                        rival.count(scene, from, says);
+                        rival.hear(scene, from, says);
                         return None;
                     }
                 }
@@ -168,6 +180,9 @@ impl Trick for Equivocate {
                     }
                     _ => {}
                 }
+            }
+            Message::Lane(LaneMessage::Certified(it)) if it.header.lane == scene.me => {
+                self.newest = Some(it.clone());
             }
             _ => {}
         }

@@ -144,6 +144,10 @@ impl World {
         if let Some(newest) = newest {
             self.tell_retriever(host, retrieval::Input::Block(newest));
         }
+        if self.hosts[host].mischief.is_none() {
+            // The last life may have made slots durable that it never gave to a reader.
+            self.read_back(host, self.audit.read());
+        }
         self.give_turn(self.now, host, Turn::PollRetriever);
         self.give_turn(self.now, host, Turn::Chores);
         (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));

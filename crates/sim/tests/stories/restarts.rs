@@ -34,8 +34,7 @@ fn what_was_accepted_is_saved_though_everybody_loses_power_at_any_write() {
             assert!(!standings.iter().any(|it| matches!(it, Standing::Recovering { .. })));
             standings == [Standing::Voting; 4]
         });
-        // Everybody may have lost power between writing a slot and announcing it to readers.
-        cluster.read_everything().run_until_quiet().read_everything();
+        cluster.run_until_quiet().read_everything();
         for payment in payments.into_iter().filter(|it| cluster.outcome(*it).accepted.is_some()) {
             assert_eq!(cluster.positions_of(payment).len(), 1);
         }

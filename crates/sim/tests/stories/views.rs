@@ -1,6 +1,6 @@
 //! What one validator may say in a view, whatever it is shown and however often it restarts.
 
-use tidelog_core::{Statement, View};
+use tidelog_core::{Header, Height, Statement, View};
 use tidelog_protocol::agreement::{Cut, Justification, Proposal, Says};
 use tidelog_protocol::lane::LaneMessage;
 use tidelog_protocol::ledger::LedgerMessage;
@@ -17,6 +17,19 @@ fn a_vote_for_one_side_of_a_forked_lane_does_not_vouch_for_the_other() {
     let with = |tip| Cut { tips: vec![tip], ..cut(0) };
     assert!(!solo.propose(2, 0, &with(fork.tip()), None).has_lock_vote());
     assert!(solo.propose(3, 0, &with(held.tip()), None).has_lock_vote());
+}
+
+#[test]
+fn a_tip_is_vouched_for_only_with_every_unordered_batch_below_it() {
+    let mut solo = Solo::new();
+    let gap = Header { height: Height(2), parent: opening(1, 1).digest(), ..opening(1, 1) };
+    let (top, answers) = solo.offer(&gap.tip(), b"on top of a batch that nobody holds");
+    assert!(answers.has_lane_vote());
+    assert_eq!(solo.tell(1, LaneMessage::Certified(solo.certificate(top))).proposed(), None);
+
+    let with_gap = Cut { tips: vec![top.tip()], ..cut(0) };
+    assert!(!solo.propose(1, 0, &with_gap, None).has_lock_vote());
+    assert!(solo.say(1, 0, Says::Cut(with_gap, vec![solo.certificate(gap)])).has_lock_vote());
 }
 
 #[test]
