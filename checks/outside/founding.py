@@ -19,7 +19,12 @@ limits = {{ chunk_store_mb = {budget}, whole_log_mb = {budget} }}
 [port]
 certificate = "../port.pem"
 key = "../port.key"
-clients = [{{ name = "check", token_sha256 = "{token}", rights = ["submit", "read"], nearby = true }}]
+
+[[port.clients]]
+name = "check"
+token_sha256 = "{token}"
+rights = ["submit", "read"]
+nearby = true
 """
 
 
