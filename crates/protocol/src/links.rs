@@ -16,7 +16,7 @@ const SILENT: Duration = Duration::from_secs(2);
 /// Pings stop this long after the last work, so that an idle cluster is quiet.
 const LINGER: Duration = Duration::from_secs(10);
 /// The least delay on a path is remembered for one to two of these, since routes and clocks change.
-const PERIOD_S: u64 = 20;
+const PERIOD_S: u64 = 8;
 /// No round trip is believed to be longer.
 const LONGEST: Duration = Duration::from_secs(5);
 

@@ -164,8 +164,7 @@ impl Audience {
         self.peers[peer.index()].unanswered.clear();
     }
 
-    /// An offer arrived when the peer's clock showed `clock`. Returns its passage if that says
-    /// something about the uplink, which it does not for a peer that is slow itself.
+    /// An offer arrived when the peer's clock showed `clock`.
     pub fn on_arrived(
         &mut self,
         cx: &mut Context,
@@ -181,11 +180,11 @@ impl Audience {
         self.delays.truncate((cx.thresholds.n / 2).max(3));
         let mut latest = Vec::from(self.delays.clone());
         let queue = delay.saturating_sub(*latest.select_nth_unstable(self.delays.len() / 4).1);
-        let was_calm = peer.queue < 2 * QUEUE;
+
         peer.queue = (peer.queue * 3 + queue) / 4;
         if queue > QUEUE {
             peer.cut_share(cx.now, departure.at, queue);
         }
-        was_calm.then_some((departure, delay))
+        Some((departure, delay))
     }
 }

@@ -114,14 +114,18 @@ impl Dispersal {
     }
 
     pub fn on_arrived(&mut self, cx: &mut Context, peer: ValidatorId, id: BatchId, clock: u64) {
-        let passage = self.audience.on_arrived(cx, peer, id, clock);
-        if let Some(flight) = self.flights.iter_mut().find(|flight| flight.id() == id) {
-            flight.passages.extend(passage.filter(|_| flight.passages.len() < cx.thresholds.n));
+        let Some((departure, delay)) = self.audience.on_arrived(cx, peer, id, clock) else {
+            return;
+        };
+        self.uplink.on_arrived(&departure);
+        let flight = self.flights.iter_mut().find(|flight| flight.id() == id);
+        if let Some(Flight { passages, .. }) =
+            flight.filter(|it| it.passages.len() < cx.thresholds.n)
+        {
+            passages.push((departure, delay));
             // A link that has collapsed shows long before the certificate.
-            if passage.is_some_and(|(_, delay)| delay > COLLAPSE)
-                && flight.passages.len() >= cx.thresholds.k
-            {
-                self.uplink.learn(cx.now, &mut flight.passages);
+            if delay > COLLAPSE && passages.len() == cx.thresholds.k {
+                self.uplink.learn(cx.now, passages);
             }
         }
     }
