@@ -127,13 +127,17 @@ impl Context {
     }
 
     /// Whom to ask on an `attempt`: one of `candidates` at first, and twice as many each time.
+    /// The first attempts spare the peers whose own word is that their link is slow.
     pub fn pick(
         &mut self,
         candidates: impl IntoIterator<Item = ValidatorId>,
         attempt: usize,
     ) -> Vec<ValidatorId> {
-        let others = candidates.into_iter().filter(|peer| *peer != self.me);
-        rand::seq::IteratorRandom::sample(others, &mut self.rng, 1 << attempt.min(10))
+        let mut others: Vec<_> = candidates.into_iter().filter(|peer| *peer != self.me).collect();
+        let count = 1 << attempt.min(10);
+        others.sort_by_key(|peer| self.links.reach_of(*peer, self.now).unwrap_or(Duration::MAX));
+        others.truncate(others.len() / 2 + count);
+        rand::seq::IteratorRandom::sample(others.into_iter(), &mut self.rng, count)
     }
 
     pub fn remember(&mut self, record: &Record) {

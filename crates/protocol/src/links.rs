@@ -17,6 +17,8 @@ const SILENT: Duration = Duration::from_secs(2);
 const LINGER: Duration = Duration::from_secs(10);
 /// The least delay on a path is remembered for one to two of these, since routes and clocks change.
 const PERIOD_S: u64 = 8;
+/// About what a leader sends each peer in the time of one block, with the certificates asked of it.
+const LEADER_BYTES: f64 = 4000.0;
 /// No round trip is believed to be longer.
 const LONGEST: Duration = Duration::from_secs(5);
 
@@ -40,6 +42,8 @@ pub(crate) struct Links {
     links: Vec<Link>,
     /// This validator's round trip to a quorum.
     reach: Duration,
+    /// How long its uplink takes for what a leader sends about one block.
+    burden: Duration,
     next_ping: Duration,
     busy_until: Duration,
 }
@@ -64,12 +68,28 @@ impl Link {
 impl Links {
     pub fn new(thresholds: Thresholds, now: Duration) -> Self {
         let links = vec![Link::default(); thresholds.n];
-        Self { links, reach: Duration::ZERO, next_ping: now, busy_until: now + LINGER }
+        Self {
+            links,
+            reach: Duration::ZERO,
+            burden: Duration::ZERO,
+            next_ping: now,
+            busy_until: now + LINGER,
+        }
     }
 
     /// How long it takes this validator to hear back from a quorum, queues included.
     pub fn reach(&self) -> Duration {
         self.reach
+    }
+
+    /// Its reach as a leader. A thin link has short round trips for as long as it is empty, and
+    /// leading would fill it.
+    pub fn reach_as_leader(&self) -> Duration {
+        (self.reach + self.burden).min(LONGEST)
+    }
+
+    pub fn on_uplink_rate(&mut self, bytes_per_s: f64) {
+        self.burden = Duration::from_secs_f64(LEADER_BYTES * self.links.len() as f64 / bytes_per_s);
     }
 
     /// The smoothed round trip to `peer`, or nothing before the first answer.
@@ -113,7 +133,7 @@ impl Links {
         match message {
             LinkMessage::Ping(ping) if cx.serves(from, 1) => {
                 let measured = fit_to_lead && !cx.links.reach.is_zero();
-                let reach = measured.then_some(cx.links.reach.as_micros() as u32);
+                let reach = measured.then_some(cx.links.reach_as_leader().as_micros() as u32);
                 cx.ask([from], LinkMessage::Pong { ping, clock: cx.clock(), reach });
             }
             LinkMessage::Ping(_) => {}

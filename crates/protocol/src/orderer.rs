@@ -210,7 +210,7 @@ impl Orderer {
             for block in &blocks {
                 owner.on_block(cx, ledger, block);
                 lanes.on_block(cx, block);
-                agreement.on_block(cx, block);
+                agreement.on_block(cx, ledger, block);
             }
             self.say_again = Backoff::new(cx.now, SAY_AGAIN);
             self.unstalled_at = cx.now;

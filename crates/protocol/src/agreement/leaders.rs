@@ -57,7 +57,7 @@ impl Reputation {
     pub fn on_ordered(&mut self, cx: &Context, leader: ValidatorId, delay: Duration) {
         let own = cx.links.reach();
         let reach = cx.links.reach_of(leader, cx.now).unwrap_or(own).min(own * 2);
-        let promised = SLACK + cx.block_interval() + 3 * reach + cx.links.round_trip(leader);
+        let promised = 2 * SLACK + cx.block_interval() + 3 * reach + cx.links.round_trip(leader);
         match self.late {
             _ if delay <= promised => self.late = None,
             Some((late, since)) if late == leader => {
@@ -74,8 +74,11 @@ impl Reputation {
     /// another is clearly better.
     pub fn nominate(&self, cx: &Context, incumbent: ValidatorId) -> Leaders {
         let rank = |id: &ValidatorId| {
-            let reach =
-                if *id == cx.me { Some(cx.links.reach()) } else { cx.links.reach_of(*id, cx.now) };
+            let reach = if *id == cx.me {
+                Some(cx.links.reach_as_leader())
+            } else {
+                cx.links.reach_of(*id, cx.now)
+            };
             let handicap = |reach: Duration| match *id == incumbent {
                 true => reach,
                 false => reach * 5 / 4 + Duration::from_millis(10),

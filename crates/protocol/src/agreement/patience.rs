@@ -40,9 +40,9 @@ struct Unordered {
 }
 
 impl Patience {
-    /// A block takes a well-placed leader three round trips to a quorum.
+    /// A block takes a well-placed leader three round trips to a quorum, and the fourth is grace.
     fn length(&self, cx: &Context) -> Duration {
-        let usual = SLACK + cx.block_interval() + 3 * cx.links.reach();
+        let usual = SLACK + cx.block_interval() + 4 * cx.links.reach();
         let usual = cx.tuning.patience_ms.map_or(usual, |ms| Duration::from_millis(ms.into()));
         usual * 2u32.pow(self.strain.div_ceil(BLOCKS_TO_RECOVER))
     }
@@ -58,17 +58,18 @@ impl Patience {
         self.strain = (self.strain + BLOCKS_TO_RECOVER).min(MOST_DOUBLINGS * BLOCKS_TO_RECOVER);
     }
 
-    /// Returns the longest that a certificate which `block` orders had been waiting.
-    pub fn on_block(&mut self, cx: &Context, block: &FullBlock) -> Option<Duration> {
+    /// Returns the longest that a certificate which `block` orders had been waiting. A block that
+    /// the cluster has long passed is not news, and says nothing about its leader.
+    pub fn on_block(&mut self, cx: &Context, block: &FullBlock, is_news: bool) -> Option<Duration> {
         let length = self.length(cx).max(SLACK);
-        for it in self.unordered.values_mut() {
+        for it in self.unordered.values_mut().filter(|_| is_news) {
             it.left_out +=
                 u64::from(it.forwarded.is_some_and(|(first, _)| cx.now >= first + length / 2));
         }
         self.strain = self.strain.saturating_sub(1);
         let ordered =
             self.unordered.extract_if(.., |lane, it| it.tip.id() <= block.tips[lane.index()].id());
-        ordered.map(|(_, it)| cx.now.saturating_sub(it.since)).max()
+        ordered.map(|(_, it)| cx.now.saturating_sub(it.since)).max().filter(|_| is_news)
     }
 
     /// Forwards the certificates that stay unordered to `leaders`, who may simply lack them.

@@ -16,11 +16,12 @@ pub(super) fn nominated(block: &FullBlock) -> Leaders {
 
 impl Agreement {
     /// Notes whom a new head names, and how well its own leader did.
-    pub(super) fn follow_leaders(&mut self, cx: &mut Context, block: &FullBlock) {
+    pub(super) fn follow_leaders(&mut self, cx: &mut Context, ledger: &Ledger, block: &FullBlock) {
         let head = block.block.number;
         self.leaders.retain(|number, _| *number > head);
         self.leaders.insert(head.plus(cx.window()), nominated(block));
-        let delay = self.patience.on_block(cx, block);
+        let delay =
+            self.patience.on_block(cx, block, ledger.cluster_block(cx) <= head.plus(cx.window()));
         let decision = Decision::of(block);
         if let Some(Ballot { view, runner, .. }) = decision.as_ref().map(|it| it.proof.ballot()) {
             let ms = delay.map(|delay| delay.as_millis());

@@ -77,12 +77,12 @@ impl Agreement {
     }
 
     /// Drops the instances up to a new head, with their records.
-    pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
+    pub fn on_block(&mut self, cx: &mut Context, ledger: &Ledger, block: &FullBlock) {
         let head = block.block.number;
         self.instances
             .extract_if(..=head, |_, _| true)
             .for_each(|(_, instance)| instance.close(cx));
-        self.follow_leaders(cx, block);
+        self.follow_leaders(cx, ledger, block);
     }
 
     /// An open instance, which begins here if it has not yet.

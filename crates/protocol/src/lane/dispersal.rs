@@ -125,7 +125,7 @@ impl Dispersal {
             passages.push((departure, delay));
             // A link that has collapsed shows long before the certificate.
             if delay > COLLAPSE && passages.len() == cx.thresholds.k {
-                self.uplink.learn(cx.now, passages);
+                self.uplink.learn(cx, passages);
             }
         }
     }
@@ -136,7 +136,7 @@ impl Dispersal {
         if let Some(votes) = flight.votes.quorum(cx) {
             let certificate = Certificate { header: flight.signed.header, votes };
             announce(cx, &certificate, &flight.offered);
-            self.uplink.learn(cx.now, &mut flight.passages);
+            self.uplink.learn(cx, &mut flight.passages);
             self.appetite.learn(cx, &certificate.header, flight.launched_at, flight.sent_at);
             tracing::debug!(
                 bytes = certificate.header.length,

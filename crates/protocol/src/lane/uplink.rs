@@ -66,7 +66,7 @@ impl Uplink {
     }
 
     /// Learns from the offers of one batch.
-    pub fn learn(&mut self, now: Duration, passages: &mut [Passage]) {
+    pub fn learn(&mut self, cx: &mut Context, passages: &mut [Passage]) {
         passages.sort_unstable();
         let (Some(&(first, _)), Some(&(last, _))) = (passages.first(), passages.last()) else {
             return;
@@ -76,7 +76,7 @@ impl Uplink {
         let queue = later.select_nth_unstable_by_key(later.len() / 3, |it| it.1).1.1;
         let is_stale = first.at < self.changed_at;
         let rate = if queue > QUEUE {
-            let time = (now - first.at).max(queue).as_secs_f64();
+            let time = (cx.now - first.at).max(queue).as_secs_f64();
             let delivery = (self.delivered - first.delivered_before) as f64 / time;
             // A lane that has little to send delivers little on any link, so only a long queue is
             // believed in full. One that formed before the last change has been answered already.
@@ -90,7 +90,8 @@ impl Uplink {
         if rate != self.rate {
             self.rate = rate.clamp(RATES.0, RATES.1);
             self.allowance.set_rate(self.rate);
-            self.changed_at = now;
+            self.changed_at = cx.now;
+            cx.links.on_uplink_rate(self.rate);
         }
     }
 }

@@ -75,19 +75,16 @@ impl Pending {
     ) -> Option<FullBlock> {
         let ballot = *self.proof.ballot();
         let missing = self.gather(head, |tip| lanes.header(tip));
-        let (owners, request) = match &self.cut {
+        let request = match &self.cut {
             Some(cut) if missing.is_empty() => return Some(self.block(head, cut)),
-            Some(_) => (
-                missing.first().map(|it| it.lane),
-                LedgerMessage::WantHeaders(ballot.instance, missing),
-            ),
-            None => (None, LedgerMessage::WantCut(ballot.instance, ballot.cut)),
+            Some(_) => LedgerMessage::WantHeaders(ballot.instance, missing),
+            None => LedgerMessage::WantCut(ballot.instance, ballot.cut),
         };
         let first = self.asked.is_none();
         let asked = self.asked.get_or_insert(Backoff::new(cx.now, ASK_AGAIN + cx.links.reach()));
         if asked.due(cx) || first {
             let others = cx.pick(cx.thresholds.validators(), asked.attempts);
-            cx.ask(others.into_iter().chain(owners).chain([ballot.runner]), request);
+            cx.ask(others.into_iter().chain([ballot.runner]), request);
         }
         None
     }
