@@ -26,12 +26,14 @@ fn config(node: usize) -> String {
     format!(".tidelog/node-{node}/node.toml")
 }
 
-/// Saves `megabytes` of transactions through `node`, a megabyte at a time.
-fn load(cluster: &Cluster, node: usize, megabytes: usize) {
+/// Saves `megabytes` of transactions through validator 0, ten of them at a time. Failing over could
+/// put one in the log a second time, and at any later moment.
+fn load(cluster: &Cluster, megabytes: usize) {
     for _ in 0..megabytes {
         let line = |_| format!("{:032x}", rand::random::<u128>()).repeat(3125) + "\n";
         let lines: String = (0..10).map(line).collect();
-        cluster.piped(&["submit", "--lines", "-", "--node", &node.to_string()], lines.as_bytes());
+        let submit = ["submit", "--lines", "-", "--no-failover", "--timeout", "120"];
+        cluster.piped(&submit, lines.as_bytes());
     }
 }
 
@@ -64,7 +66,7 @@ fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone()
     cluster.start_all();
     // Longer than a chunk, so that no single validator's disk has all of it.
     let first = cluster.submit(3, &format!("{}.", "pay alice 10, ".repeat(20)));
-    load(&cluster, 0, 40);
+    load(&cluster, 40);
     for node in 0..4 {
         until("the oldest segment is thinned", || {
             !cluster.data(node).join("log/0000000000").exists()
@@ -88,7 +90,7 @@ fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone()
     // The lost one gets the whole log back from nothing but thinned copies.
     cluster.start(3);
     cluster.until_voting(3);
-    assert!(caught_up_log(&cluster, 3).len() > 400);
+    assert_eq!(caught_up_log(&cluster, 3).len(), 401);
 }
 
 #[test]
@@ -128,7 +130,7 @@ fn a_dead_archive_raises_the_alarm_and_costs_only_time() {
     let first = cluster.submit(0, "pay alice 10");
 
     // Its whole log fills and its reading pauses, but the others' checkpoints release its chunks.
-    load(&cluster, 0, 30);
+    load(&cluster, 30);
     until_detail(&cluster, 3, "the archive cannot", true);
     assert!(cluster.logged(3).contains("ERROR the archive cannot"));
     assert_eq!(first_entry(&cluster, 3), first);
@@ -136,14 +138,16 @@ fn a_dead_archive_raises_the_alarm_and_costs_only_time() {
     // Now neither a checkpoint nor a batch has a quorum without it.
     cluster.kill(2);
     thread::scope(|scope| {
-        scope.spawn(|| load(&cluster, 0, 30));
+        scope.spawn(|| load(&cluster, 30));
         until_detail(&cluster, 3, "too full to vote", true);
         let held = chunks_fit(&cluster, 3);
         fs::remove_file(archive).unwrap();
         assert!(held);
     });
     until_detail(&cluster, 3, "the archive cannot", false);
-    assert!(caught_up_log(&cluster, 3) == caught_up_log(&cluster, 1));
+    let logs = [3, 1].map(|node| caught_up_log(&cluster, node));
+    assert_eq!([logs[0].len(), logs[1].len()], [601; 2]);
+    assert!(logs[0] == logs[1], "the logs differ");
 }
 
 #[test]
