@@ -40,9 +40,10 @@ struct Unordered {
 }
 
 impl Patience {
-    /// A block takes a well-placed leader three round trips to a quorum, and the fourth is grace.
+    /// A block takes a well-placed leader three round trips to a quorum. The block interval grows with n,
+    /// as does the cost of giving up for nothing.
     fn length(&self, cx: &Context) -> Duration {
-        let usual = SLACK + cx.block_interval() + 4 * cx.links.reach();
+        let usual = SLACK + 3 * cx.block_interval() + 3 * cx.links.reach();
         let usual = cx.tuning.patience_ms.map_or(usual, |ms| Duration::from_millis(ms.into()));
         usual * 2u32.pow(self.strain.div_ceil(BLOCKS_TO_RECOVER))
     }

@@ -247,7 +247,7 @@ impl Owner {
         {
             self.dispersal.drive(cx);
         }
-        let patience = LONGEST_WAIT + self.cadence.interval(cx);
+        let patience = LONGEST_WAIT + self.cadence.interval(cx, self.intake.bytes());
         let room = 2 * self.dispersal.queue_bytes(cx);
         while let Some(ticket) = self.intake.shed(cx.now.saturating_sub(patience), room) {
             cx.announce(Event::Refused { ticket, why: Refusal::Overloaded });
@@ -317,10 +317,12 @@ impl Owner {
             }
             None => self.intake.take(room.min(self.dispersal.batch_bytes(cx))),
         };
-        self.cadence.on_sealed(cx, load.batch.bytes().len());
+
         let nonce = load.barrier.map_or_else(|| Digest(cx.rng.random()), |barrier| barrier.nonce);
         let encoding = Encoding::of(cx.thresholds, load.batch.bytes());
-        self.seal(cx, head, Header::after(&parent, &load.batch, &encoding, nonce), encoding, load);
+        let header = Header::after(&parent, &load.batch, &encoding, nonce);
+        self.cadence.on_sealed(cx, &header);
+        self.seal(cx, head, header, encoding, load);
         true
     }
 
