@@ -25,6 +25,9 @@ const ASSUMED_DELAY: Duration = Duration::from_secs(1);
 /// Differences that do not count, however short the best delay is.
 const QUICK_SLACK: Duration = Duration::from_millis(100);
 const SLOW_SLACK: Duration = Duration::from_millis(250);
+/// How long a validator that was slow takes to get its whole share back. Several receipts long,
+/// because one that is quick with a probe may not be with the load.
+const COMEBACK: Duration = Duration::from_secs(10);
 /// How long transactions wait for a stream that is being opened, before another is tried too.
 const OPENING_GRACE: Duration = Duration::from_millis(300);
 /// Keeps a stall of the whole cluster from opening streams to all of it at once.
@@ -38,6 +41,7 @@ const QUIET_PROBE_ONE_IN: usize = 16;
 pub(super) struct Choice {
     dice: Dice,
     spare_dice: Dice,
+    credited: Instant,
     next_trial: Instant,
     /// Where the search for an untried validator goes on.
     cursor: usize,
@@ -49,7 +53,15 @@ impl Choice {
     pub fn new(now: Instant, phase: u8) -> Self {
         let next_probe = now + PROBE_EVERY * u32::from(phase) / 256;
         let (dice, spare_dice) = Default::default();
-        Self { dice, spare_dice, next_trial: now, cursor: HOME, next_probe, sent_since_probe: 0 }
+        Self {
+            dice,
+            spare_dice,
+            credited: now,
+            next_trial: now,
+            cursor: HOME,
+            next_probe,
+            sent_since_probe: 0,
+        }
     }
 }
 
@@ -60,6 +72,24 @@ impl Router {
         open.filter_map(|route| route.usual_delay()).min().unwrap_or(ASSUMED_DELAY)
     }
 
+    /// The delay that validators are held against. When several are late together, it is probably
+    /// the cluster that is, and holding transactions back or moving them would gain nothing.
+    fn yardstick(&self, now: Instant) -> Duration {
+        let best = self.best_delay();
+        let known = || self.routes.iter().filter(|it| it.is_open() && it.usual_delay().is_some());
+        let least = known().map(|route| route.delay(now, best)).min();
+        least.filter(|_| known().count() > 1).map_or(best, |least| least.min(2 * best))
+    }
+
+    /// Lets each validator's credit follow its favour: down at once, and up by degrees.
+    pub(super) fn update_credits(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.choice.credited, now);
+        let (best, gain) = (self.yardstick(now), elapsed.div_duration_f64(COMEBACK));
+        for route in &mut self.routes {
+            route.credit = favour(best, route.delay(now, best)).min(route.credit + gain);
+        }
+    }
+
     pub(super) fn dispatch(&mut self, now: Instant) {
         if self.waiting.is_empty() {
             return;
@@ -67,7 +97,7 @@ impl Router {
         if self.routes[HOME].may_open(now) {
             self.open(now, HOME);
         }
-        let best = self.best_delay();
+        let best = self.yardstick(now);
         loop {
             let Some((run, since)) = self.waiting.iter().next().cloned() else { return };
             if let Some(rank) = self.probe(now, best, &run) {
@@ -92,8 +122,9 @@ impl Router {
             return self.takes(now, HOME, run).then_some(HOME);
         }
         let delay = |rank: usize| self.routes[rank].delay(now, best);
+        let weight = |rank: usize, delay| favour(best, delay).min(self.routes[rank].credit);
         let dice = self.choice.dice.next();
-        if dice < favour(best, delay(HOME)) && self.takes(now, HOME, run) {
+        if dice < weight(HOME, delay(HOME)) && self.takes(now, HOME, run) {
             return Some(HOME);
         }
         let mut ready: Vec<_> = (0..self.routes.len())
@@ -106,7 +137,7 @@ impl Router {
         let (mut spares, untried): (Vec<_>, Vec<_>) =
             quick.partition(|(_, rank)| self.routes[*rank].usual_delay().is_some());
         spares.truncate(SPARES);
-        let favours = spares.iter().map(|(delay, rank)| (*rank, favour(best, *delay)));
+        let favours = spares.iter().map(|(delay, rank)| (*rank, weight(*rank, *delay)));
         let spare = self.choice.spare_dice.pick(favours);
         if let Some(rank) = spare.or(untried.first().map(|(_, rank)| *rank)) {
             return Some(rank);

@@ -195,6 +195,7 @@ impl Router {
             self.routes.iter_mut().for_each(Route::review);
             // Home is probed instead: forgetting that it was bad would send it the whole load.
             self.routes[1..].iter_mut().for_each(|route| route.forget_if_stale(now));
+            self.update_credits(now);
             self.give_up_on_overdue(now);
             self.tend_streams(now);
         }

@@ -63,6 +63,8 @@ pub(super) struct Route {
     measured: Option<Measure>,
     retry: Duration,
     pub failing: bool,
+    /// From 0 to 1: the most favour that it gets, however quick it is now.
+    pub credit: f64,
 }
 
 impl Route {
@@ -77,6 +79,7 @@ impl Route {
             measured: None,
             retry: FIRST_RETRY,
             failing: false,
+            credit: 1.0,
         }
     }
 

@@ -35,7 +35,7 @@ fn load_leaves_a_slow_home_and_comes_back_when_it_recovers() {
     world.offer(2000, 3);
     let while_slow = world.offer(2000, 40);
     world.validators[HOME].delay_ms = 800;
-    world.offer(2000, 8);
+    world.offer(2000, 18);
     let afterwards = world.offer(2000, 10);
     world.settle();
     assert!(world.share_within(&while_slow, 1000) > 0.995);
