@@ -3,7 +3,7 @@
 //! Verifying one takes a millisecond, and most are never needed: a voter vouches for the batches
 //! that it voted for (rule L5). So the owner's word is kept as a claim until somebody relies on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{BatchId, Header, Tip};
 
@@ -13,6 +13,8 @@ use crate::context::Context;
 pub(super) struct Certificates {
     held: BTreeMap<BatchId, Held>,
     ordered: BatchId,
+    /// How many unordered batches of the lane one validator votes for.
+    allowance: usize,
     /// The highest tip that has a certificate for itself and for all that is unordered before it.
     end: Option<Tip>,
 }
@@ -33,12 +35,14 @@ pub(super) fn unordered_parent(header: &Header, ordered: BatchId) -> Option<Tip>
 }
 
 impl Certificates {
-    pub fn new(ordered: BatchId) -> Self {
-        Self { held: BTreeMap::new(), ordered, end: None }
+    pub fn new(cx: &Context, ordered: BatchId) -> Self {
+        let allowance = cx.rules.quota.unordered_batches() + 1;
+        Self { held: BTreeMap::new(), ordered, allowance, end: None }
     }
 
-    /// Keeps as many as the lane's allowance. Returns whether this one is news.
-    pub fn add(&mut self, cx: &Context, certificate: Certificate, verified: bool) -> bool {
+    /// Returns whether this one is news. Claims never displace a verified certificate, and there is
+    /// room for all that a liar can get by asking different voters: twice its allowance.
+    pub fn add(&mut self, certificate: Certificate, verified: bool) -> bool {
         let tip = certificate.header.tip();
         if tip.id() <= self.ordered
             || self.held.get(&tip.id()).is_some_and(|it| it.verified || !verified)
@@ -46,28 +50,37 @@ impl Certificates {
             return false;
         }
         self.held.insert(tip.id(), Held { certificate, tip, verified });
-        if self.held.len() > cx.rules.quota.unordered_batches() + 1 {
-            // Of one generation the lowest stay, since the others are of no use without them.
-            let generation = |entry: Option<(&BatchId, _)>| entry.map(|(id, _)| id.generation);
-            match generation(self.held.first_key_value()) == generation(self.held.last_key_value())
-            {
-                true => self.held.pop_last(),
-                false => self.held.pop_first(),
-            };
-        }
+        self.trim(false, self.allowance);
+        self.trim(true, 2 * self.allowance);
         self.find_end();
         true
     }
 
+    /// Keeps `most` of the claims, or of the `verified`. Of one generation the lowest stay, since
+    /// the others are of no use without them.
+    fn trim(&mut self, verified: bool, most: usize) {
+        let alike = self.held.iter().filter(|(_, held)| held.verified == verified);
+        let mut ids: VecDeque<_> = alike.map(|(id, _)| *id).collect();
+        while ids.len() > most {
+            let one_generation = ids[0].generation == ids[ids.len() - 1].generation;
+            let spare = if one_generation { ids.pop_back() } else { ids.pop_front() };
+            self.held.retain(|id, _| Some(*id) != spare);
+        }
+    }
+
+    /// The chain is no longer than the allowance, so that a cut's certificates fit one message.
     fn find_end(&mut self) {
-        self.end = None;
+        let (mut end, mut length) = (None, 0);
         for Held { certificate, tip, .. } in self.held.values() {
-            if unordered_parent(&certificate.header, self.ordered)
-                .is_none_or(|it| Some(it) == self.end)
-            {
-                self.end = Some(*tip);
+            match unordered_parent(&certificate.header, self.ordered) {
+                None => (end, length) = (Some(*tip), 1),
+                parent if parent == end && length < self.allowance => {
+                    (end, length) = (Some(*tip), length + 1);
+                }
+                Some(_) => {}
             }
         }
+        self.end = end;
     }
 
     pub fn end(&self) -> Option<&Tip> {

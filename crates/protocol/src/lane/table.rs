@@ -32,7 +32,7 @@ impl Lanes {
     pub fn new(cx: &mut Context, records: &[Record], head: &FullBlock) -> Self {
         let lane = |tip: &Tip| Lane {
             voter: Voter::new(cx, *tip),
-            certificates: Certificates::new(tip.id()),
+            certificates: Certificates::new(cx, tip.id()),
             past: VecDeque::new(),
         };
         let mut lanes: Vec<_> = head.tips.iter().map(lane).collect();
@@ -81,7 +81,7 @@ impl Lanes {
                 return cx.distrust(from, "a false certificate");
             }
         }
-        self.version += u64::from(certificates.add(cx, certificate, relayed || from == cx.me));
+        self.version += u64::from(certificates.add(certificate, relayed || from == cx.me));
     }
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
@@ -170,7 +170,7 @@ impl Lanes {
         Certificate::verify_all(&*cx.verifier, used.iter().copied()).then_some(())?;
         for certificate in used {
             let certificates = &mut self.lanes[certificate.header.lane.index()].certificates;
-            self.version += u64::from(certificates.add(cx, certificate.clone(), true));
+            self.version += u64::from(certificates.add(certificate.clone(), true));
         }
         Some(unvouched)
     }
