@@ -33,8 +33,10 @@ pub(super) struct Patience {
 struct Unordered {
     tip: Tip,
     since: Duration,
-    /// When it was first and last forwarded to the leaders.
+    /// When it was first and last due to be forwarded to the leaders.
     forwarded: Option<(Duration, Duration)>,
+    /// Whether this validator has done that itself. Its owner may have shown it to nobody else.
+    sent: bool,
     /// How many blocks have left it out although the leaders must have had it.
     left_out: u64,
 }
@@ -82,6 +84,7 @@ impl Patience {
                 tip: *tip,
                 since: cx.now,
                 forwarded: None,
+                sent: false,
                 left_out: 0,
             });
         }
@@ -91,8 +94,12 @@ impl Patience {
             let (first, last) = it.forwarded.unwrap_or((cx.now, it.since));
             if cx.reached(last + length) {
                 it.forwarded = Some((first, cx.now));
-                if *lane == cx.me || cx.rng.random_range(0..cx.thresholds.n) < FORWARDERS {
+                let drawn = cx.rng.random_range(0..cx.thresholds.n) < FORWARDERS;
+                if drawn || *lane == cx.me || it.left_out > cx.window() {
                     due.insert(*lane);
+                    if !std::mem::replace(&mut it.sent, true) {
+                        (it.forwarded, it.left_out) = (Some((cx.now, cx.now)), 0);
+                    }
                 }
             }
         }
@@ -105,6 +112,6 @@ impl Patience {
 
     /// Whether a forwarded certificate is left out of more blocks than were under way before.
     pub fn sees_censorship(&self, cx: &Context) -> bool {
-        self.unordered.values().any(|it| it.left_out > cx.window())
+        self.unordered.values().any(|it| it.sent && it.left_out > cx.window())
     }
 }

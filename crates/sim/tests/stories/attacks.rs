@@ -1,7 +1,8 @@
 //! Attacks that once worked. Each needs only what one liar can really say.
 
 use tidelog_core::{Ballot, BlockNumber, Digest, Header, Height, Tip};
-use tidelog_protocol::agreement::{Cut, Elected};
+use tidelog_protocol::agreement::{Cut, Elected, Says};
+use tidelog_protocol::lane::{Certificate, LaneMessage};
 use tidelog_protocol::ledger::{Decision, LedgerMessage};
 use tidelog_protocol::recovery::RecoveryMessage;
 use tidelog_sim::{Cluster, Packet, Shape};
@@ -71,4 +72,38 @@ fn a_justification_that_is_padded_with_repeats_opens_no_view() {
     padded.statuses = vec![padded.statuses[0].clone(); 4];
     assert_eq!(solo.enter(1, 1, padded).proposed(), None);
     assert!(solo.enter(2, 1, solo.way_into(1, None)).proposed().is_some());
+}
+
+/// Or the leader would seem to censor, and would verify the certificate each time that it came.
+#[test]
+fn an_owner_cannot_crowd_its_true_certificate_out_of_the_leaders_memory() {
+    let mut solo = Solo::of(Cluster::new(4));
+    let allowance = solo.cluster.verifier().rules().quota.unordered_batches() as u64;
+    let true_one = solo.certificate(opening(1, 1));
+    for height in (0..3 * allowance).map(|above| Height(3 + above)) {
+        // These have no parents, so nobody ever looks at their votes.
+        let claim = Certificate { header: Header { height, ..opening(1, 9) }, ..true_one.clone() };
+        solo.cluster.send(1, 0, LaneMessage::Certified(claim));
+    }
+    assert_eq!(solo.answers().proposed(), None);
+    assert!(solo.tell(2, LaneMessage::Certified(true_one)).proposed().is_some());
+}
+
+#[test]
+fn a_certificate_that_is_shown_to_one_validator_does_not_turn_it_against_the_leader() {
+    let (liar, victim) = (39, 20);
+    let mut cluster = Cluster::of(Shape::of(40).with_liar(liar));
+    cluster.lose(move |it| {
+        let wanted = it.offer().is_some() || (it.is_certificate() && it.to.0 == victim);
+        it.from.0 == liar && !wanted
+    });
+    cluster.overhear();
+    for _ in 0..6 {
+        cluster.submit_any(liar, 100);
+        cluster.run_for_blocks(30, 20);
+    }
+    let gives_up =
+        |it: &Packet| it.agreement().is_some_and(|it| matches!(it.says, Says::Status(_)));
+    assert!(!cluster.overhear().iter().any(|it| it.from.0 == victim && gives_up(it)));
+    assert!(cluster.shelves(victim).store().blocks().newest().unwrap().tips[39].height > Height(1));
 }
