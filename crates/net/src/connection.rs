@@ -30,8 +30,8 @@ enum End {
     Oversized(usize),
     #[error("the peer has gone silent")]
     Silent,
-    #[error("the peer does not keep up with what is sent to it")]
-    Overflow,
+    #[error("the connection does not keep up with what is sent on it")]
+    Abandoned,
 }
 
 /// Closes the send queue however the connection ends, also when it is cancelled.
@@ -59,7 +59,7 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
         Err(end) = connection.read(reader) => end,
         Err(end) = connection.write(writer) => end,
         end = connection.watch() => end,
-        () = link.queue.overflowed() => End::Overflow,
+        () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
 }

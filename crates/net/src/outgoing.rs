@@ -29,7 +29,7 @@ pub(crate) struct SendQueue {
     limit: usize,
     state: Mutex<State>,
     writer: Notify,
-    overflow: Notify,
+    abandoned: Notify,
 }
 
 #[derive(Default)]
@@ -48,7 +48,7 @@ fn weight(message: &Bytes) -> usize {
 
 impl SendQueue {
     pub fn new(limit: usize) -> Self {
-        Self { limit, state: Mutex::default(), writer: Notify::new(), overflow: Notify::new() }
+        Self { limit, state: Mutex::default(), writer: Notify::new(), abandoned: Notify::new() }
     }
 
     pub fn open(&self) {
@@ -57,6 +57,12 @@ impl SendQueue {
 
     pub fn close(&self) {
         *self.state.lock() = State::default();
+    }
+
+    /// Closes the queue, and ends its connection.
+    pub fn abandon(&self) {
+        self.close();
+        self.abandoned.notify_one();
     }
 
     pub fn is_open(&self) -> bool {
@@ -76,7 +82,7 @@ impl SendQueue {
         }
         if state.bytes + weight(&message) > self.limit {
             *state = State::default();
-            self.overflow.notify_one();
+            self.abandoned.notify_one();
             return false;
         }
         state.bytes += weight(&message);
@@ -105,10 +111,10 @@ impl SendQueue {
         state.bytes = state.bytes.saturating_sub(weight(message));
     }
 
-    /// Returns once a message has not fitted.
-    pub async fn overflowed(&self) {
+    /// Returns once a message has not fitted, or the queue was abandoned on purpose.
+    pub async fn abandoned(&self) {
         while self.is_open() {
-            self.overflow.notified().await;
+            self.abandoned.notified().await;
         }
     }
 

@@ -72,6 +72,7 @@ impl Driver {
             outbox.send(*peer, Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
         }
         drop(outbox);
+        step.hang_ups.iter().for_each(|peer| self.mesh.hang_up(*peer, Channel::Bulk));
         step.tasks.into_iter().for_each(|task| self.workers.give(task));
         for event in step.events {
             self.shelves.note(&event);

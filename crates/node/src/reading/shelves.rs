@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use tidelog_core::{
     Batch, BlockNumber, CheckpointProof, Digest, Encoding, FullBlock, Header, Slot, Thresholds,
     ValidatorId, codec,
 };
 use tidelog_protocol::retrieval::{
-    ANSWER_BYTES, Answer, Certified, Entry, Event, Holding, Input, Outcome, Question, Shelf, Task,
-    weight,
+    ANSWER_BYTES, Answer, Certified, Entry, Event, Form, Holding, Input, Outcome, Question, Shelf,
+    Task,
 };
 use tidelog_store::{Held, LogEntry, Store};
 
@@ -86,12 +87,17 @@ impl Shelves {
     fn answer(&self, question: Question) -> Option<Answer> {
         let log = self.store.log();
         Some(match question {
-            Question::Chunks { slots, bytes } => {
+            Question::Batches { form, slots, bytes } => {
                 let mut room = bytes as usize;
                 let holding = |slot| {
                     let header = *self.block_of(slot)?.header(slot)?;
-                    room = room.checked_sub(weight(self.thresholds, &header))?;
-                    Some(self.own_chunk(slot, &header))
+                    room = room.checked_sub(form.weight(self.thresholds, &header))?;
+                    match form {
+                        Form::Chunk | Form::ChunkAtAnyCost => {
+                            Some(self.own_chunk(form, slot, &header))
+                        }
+                        Form::Whole => self.whole(slot, &header).map(Holding::Whole),
+                    }
                 };
                 let holdings = slots.into_iter().map(holding);
                 Answer::Holdings(holdings.map(|held| held.unwrap_or(Holding::Missing)).collect())
@@ -118,31 +124,35 @@ impl Shelves {
     }
 
     /// Keeps the promise of rule S1: the chunk as it was stored, or else coded again from the batch.
-    fn own_chunk(&self, slot: Slot, header: &Header) -> Holding {
+    fn own_chunk(&self, form: Form, slot: Slot, header: &Header) -> Holding {
         if let Some(chunk) = self.store.chunk(header, slot) {
             return Holding::Chunk(chunk);
         }
+        let log = self.store.log();
+        if log.leaf(slot).is_some_and(|leaf| leaf.contents.is_none()) {
+            return Holding::Invalid;
+        }
+        let Some(Held::Whole(entry)) =
+            (form == Form::ChunkAtAnyCost).then(|| log.read(slot)).flatten()
+        else {
+            return Holding::Missing;
+        };
+        let mut chunk = Encoding::of(self.thresholds, &entry.bytes).chunk(self.me);
+        // Otherwise it would keep all n alive while it waits to be sent.
+        chunk.data = chunk.data.to_vec().into();
+        Holding::Chunk(chunk)
+    }
+
+    fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {
         match self.store.log().read(slot) {
-            Some(Held::Whole(LogEntry { leaf, .. }) | Held::Thinned(leaf))
-                if leaf.contents.is_none() =>
-            {
-                Holding::Invalid
-            }
-            Some(Held::Whole(entry)) => {
-                let mut chunk = Encoding::of(self.thresholds, &entry.bytes).chunk(self.me);
-                // Otherwise it would keep all n alive while it waits to be sent.
-                chunk.data = chunk.data.to_vec().into();
-                Holding::Chunk(chunk)
-            }
-            _ => Holding::Missing,
+            Some(Held::Whole(entry)) => entry.leaf.contents.map(|_| entry.bytes),
+            _ => (header.lane == self.me).then(|| self.store.own_batch(&header.root))?,
         }
     }
 
     fn look_up(&self, slot: Slot, header: &Header) -> Holding {
-        let own = (header.lane == self.me).then(|| self.store.own_batch(&header.root)).flatten();
-        let whole = own.or_else(|| Some(self.read(slot)?.batch?.bytes().clone()));
         let chunk = || self.store.chunk(header, slot).map(Holding::Chunk);
-        whole.map(Holding::Whole).or_else(chunk).unwrap_or(Holding::Missing)
+        self.whole(slot, header).map(Holding::Whole).or_else(chunk).unwrap_or(Holding::Missing)
     }
 
     fn append(&self, entries: &[Entry]) -> Slot {
@@ -201,6 +211,10 @@ impl Shelf for Shelves {
 
     fn first_damaged(&self) -> Option<Range<Slot>> {
         self.store.log().first_damaged()
+    }
+
+    fn first_whole(&self) -> Slot {
+        self.store.log().thinned_below()
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {

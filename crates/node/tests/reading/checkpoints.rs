@@ -1,7 +1,7 @@
 //! Who signs which checkpoint, and what that proves.
 
 use tidelog_core::{Checkpoint, Digest, Signature, Slot, ValidatorId};
-use tidelog_protocol::retrieval::{Input, Message};
+use tidelog_protocol::retrieval::{Answer, Input, Message};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -12,12 +12,13 @@ fn validators_that_read_at_different_paces_sign_the_same_checkpoint() {
     for index in 0..7 {
         cluster.network.down[index].mbps = 1.0 + 0.4 * index as f64;
     }
-    cluster.tell(0, Input::Certify(Slot(0))).grow(50, 50_000);
+    let slot = cluster.grow(50, 50_000)[0].retrieved();
+    cluster.tell(0, Input::Certify(slot)).grow(25, 50_000);
 
     let prefixes: Vec<_> = (0..7).map(|index| cluster[index].retrieved()).collect();
     assert!(prefixes[0] < prefixes[3] && prefixes[3] < prefixes[6] && prefixes[6] < cluster.end());
     let certified = cluster[0].certified.as_ref().expect("no f + 1 acks match");
-    let proof = cluster[0].shelves.prove(Slot(0), certified).unwrap();
+    let proof = cluster[0].shelves.prove(slot, certified).expect("no f + 1 new acks match");
     assert_eq!(proof.verify(&*cluster.committee), Ok(()));
 }
 
@@ -53,6 +54,13 @@ fn nothing_is_retrieved_or_signed_before_it_is_durable() {
 fn a_validator_that_lags_gets_the_proof_of_a_slot_from_its_peers() {
     let mut cluster = Cluster::new(7);
     cluster[0].stuck_appends = Some(Vec::new());
+    for nearest in [4, 1] {
+        cluster[nearest].manner = Manner::Lying(|answer| {
+            if let Answer::Leaf(leaf, _) = answer {
+                leaf.contents = None;
+            }
+        });
+    }
     cluster.grow(5, 1000).tell(0, Input::Prove(Slot(13))).run_for(seconds(2));
 
     let proof = &cluster[0].proofs[&Slot(13)];

@@ -12,6 +12,8 @@ fn garble(answer: &mut Answer) {
             for holding in holdings {
                 if let Holding::Chunk(chunk) = holding {
                     chunk.data = vec![7; chunk.data.len()].into();
+                } else if let Holding::Whole(bytes) = holding {
+                    *bytes = vec![7; bytes.len()].into();
                 }
             }
         }
@@ -143,4 +145,28 @@ fn a_stuck_disk_stops_the_download_at_the_window() {
     // Half of each batch is the own chunk.
     let downloaded = 2 * cluster.network.down[0].carried;
     assert!((WINDOW_BYTES / 2..WINDOW_BYTES).contains(&downloaded), "{downloaded}");
+}
+
+/// Ten seconds in which each of 64 lanes has one small batch a second.
+fn trickle_of_small_batches(cluster: &mut Cluster) {
+    for _ in 0..10 {
+        (0..64).for_each(|lane| _ = cluster.disperse(lane, 2000));
+        cluster.order();
+        cluster.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn a_large_committee_relays_a_light_log_and_does_without_a_relay_that_fails() {
+    let mut cluster = Cluster::new(64);
+    cluster[16].manner = Manner::Away;
+    cluster[32].manner = Manner::Lying(garble);
+    trickle_of_small_batches(&mut cluster);
+    cluster.run_for(seconds(5));
+    (0..64).filter(|index| *index != 16).for_each(|index| cluster.assert_has_log(index));
+
+    let log = 640 * 2000;
+    assert!(cluster.network.down[0].carried > 3 * log, "the first of a group gathers chunks");
+    let others: Vec<_> = (1..16).map(|index| cluster.network.down[index].carried).collect();
+    assert!(others.iter().all(|carried| *carried < 2 * log), "{others:?}");
 }

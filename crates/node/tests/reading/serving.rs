@@ -1,7 +1,7 @@
 //! What a peer can make a validator do by asking.
 
 use tidelog_core::{BlockNumber, Slot, ValidatorId};
-use tidelog_protocol::retrieval::{Input, Message, Part, Question, Request, RequestId};
+use tidelog_protocol::retrieval::{Form, Input, Message, Part, Question, Request, RequestId};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -22,7 +22,13 @@ fn a_flood_of_requests_is_served_only_as_far_as_the_line_is_long() {
     cluster[3].manner = Manner::Away;
     let before = cluster.network.up[0].carried;
     for id in 0..10_000 {
-        cluster.tell(0, request(id, Question::Chunks { slots: vec![Slot(0)], bytes: 60_000 }));
+        cluster.tell(
+            0,
+            request(
+                id,
+                Question::Batches { form: Form::Chunk, slots: vec![Slot(0)], bytes: 60_000 },
+            ),
+        );
     }
     let served = (cluster.run_for(seconds(10)).network.up[0].carried - before) / 50_000;
     assert!((1..=32).contains(&served), "{served}");
@@ -33,7 +39,13 @@ fn an_answer_is_no_larger_than_its_request_admits() {
     let mut cluster = Cluster::new(4);
     cluster.grow(1, 100_000).run_for(seconds(5));
     let before = cluster.network.up[0].carried;
-    cluster.tell(0, request(0, Question::Chunks { slots: vec![Slot(0); 1000], bytes: 60_000 }));
+    cluster.tell(
+        0,
+        request(
+            0,
+            Question::Batches { form: Form::Chunk, slots: vec![Slot(0); 1000], bytes: 60_000 },
+        ),
+    );
     assert!(cluster.run_for(seconds(2)).network.up[0].carried - before < 62_000);
 }
 
@@ -54,9 +66,9 @@ fn absurd_messages_do_no_harm() {
     let mut cluster = Cluster::new(4);
     let (far, last) = (Slot(u64::MAX), BlockNumber(u64::MAX));
     let questions = [
-        Question::Chunks { slots: vec![], bytes: 0 },
-        Question::Chunks { slots: vec![far, Slot(0)], bytes: 100 },
-        Question::Chunks { slots: vec![Slot(0)], bytes: u32::MAX },
+        Question::Batches { form: Form::Chunk, slots: vec![], bytes: 0 },
+        Question::Batches { form: Form::Chunk, slots: vec![far, Slot(0)], bytes: 100 },
+        Question::Batches { form: Form::Chunk, slots: vec![Slot(0)], bytes: u32::MAX },
         Question::Blocks { first: BlockNumber(0), last },
         Question::Blocks { first: last, last: BlockNumber(1) },
         Question::BlockHash(last),

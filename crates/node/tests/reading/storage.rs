@@ -1,7 +1,7 @@
 //! Whatever the stores have moved, thinned or lost, the log can still be read.
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::Input;
+use tidelog_protocol::retrieval::{Answer, Holding, Input};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -11,6 +11,14 @@ fn small_stores(log_budget: Option<u64>) -> Cluster {
     Cluster::with_stores(7, |settings| {
         (settings.chunk_budget, settings.log_budget) = (300_000, log_budget);
     })
+}
+
+fn give_chunks_only(answer: &mut Answer) {
+    if let Answer::Holdings(holdings) = answer
+        && matches!(holdings[0], Holding::Whole(_))
+    {
+        holdings.fill(Holding::Missing);
+    }
 }
 
 fn holds_chunk(cluster: &Cluster, index: usize, slot: Slot) -> bool {
@@ -27,6 +35,7 @@ fn a_wiped_validator_restores_its_chunks_and_serves_them() {
     cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
 
     (3..6).for_each(|index| cluster[index].manner = Manner::Away);
+    (0..3).for_each(|index| cluster[index].manner = Manner::Lying(give_chunks_only));
     cluster.bring_back(6).run_for(seconds(15)).assert_has_log(6);
 }
 

@@ -6,9 +6,10 @@
 //! its connection breaks or nothing more arrives.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Thresholds, ValidatorId, codec};
+use tidelog_core::{Slot, Thresholds, ValidatorId, codec};
 
 use super::holder::Holder;
 use super::pace::Pace;
@@ -18,6 +19,9 @@ use super::{ANSWER_BYTES, Answer, Message, Part, Question, Request, RequestId, S
 pub(super) const PATIENCE: Duration = Duration::from_millis(500);
 /// However patient the request, a peer is late this long after it could have answered.
 const LONGEST_GRACE: Duration = Duration::from_secs(2);
+/// While the own downlink is congested, nobody is late for this long.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(15);
+const STUCK: Duration = Duration::from_millis(400);
 /// For the peer's disk and both processors.
 const SLACK: Duration = Duration::from_millis(200);
 /// A late call is lost after this much silence, or after its patience if that is longer.
@@ -72,7 +76,8 @@ pub(super) struct Calls {
     /// The bytes of the calls that are not late.
     awaited: usize,
     /// The usual time to an answer in seconds, and when that was last brought up to date.
-    latency: f64,
+    pub latency: f64,
+    pub dbg: BTreeMap<&'static str, usize>,
     answered: Duration,
     reports: Vec<Report>,
 }
@@ -83,12 +88,13 @@ impl Calls {
             me,
             thresholds,
             largest_block,
-            pace: Pace::new(),
+            pace: Pace::new(super::pace::knob("DOWN", 0.035)),
             holders: vec![Holder::default(); thresholds.n],
             open: BTreeMap::new(),
             next_id: RequestId(0),
             awaited: 0,
             latency: 0.3,
+            dbg: BTreeMap::new(),
             answered: Duration::ZERO,
             reports: Vec::new(),
         }
@@ -117,10 +123,8 @@ impl Calls {
         now: Duration,
         eligible: impl Fn(ValidatorId) -> bool,
     ) -> Option<ValidatorId> {
-        let rank = |id: ValidatorId| {
-            let cost = self.holders[id.index()].cost(now, self.pace.rate());
-            ((cost * 1e4) as u64, id.0.wrapping_sub(self.me.0))
-        };
+        let rank =
+            |id: ValidatorId| ((self.cost(now, id) * 1e4) as u64, id.0.wrapping_sub(self.me.0));
         self.available(now).filter(|id| eligible(*id)).min_by_key(|id| rank(*id))
     }
 
@@ -132,6 +136,19 @@ impl Calls {
     ) -> Option<ValidatorId> {
         let mut peers = self.thresholds.validators();
         peers.find(|id| eligible(*id) && self.holders[id.index()].take_chance(now))
+    }
+
+    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
+        self.holders[peer.index()].whole = whole;
+    }
+
+    pub fn has_whole(&self, peer: ValidatorId, slot: Slot) -> bool {
+        self.holders[peer.index()].whole.contains(&slot)
+    }
+
+    /// In seconds, how long one more request to `peer` would probably take.
+    pub fn cost(&self, now: Duration, peer: ValidatorId) -> f64 {
+        self.holders[peer.index()].cost(now, self.pace.rate())
     }
 
     pub fn is_suspect(&self, peer: ValidatorId) -> bool {
@@ -148,13 +165,20 @@ impl Calls {
     ) {
         let (id, bytes, rate) = (self.next_id, question.bytes(), self.pace.rate());
         self.next_id.0 += 1;
+        *self
+            .dbg
+            .entry(if matches!(question, Question::Batches { form: super::Form::Whole, .. }) {
+                "whole"
+            } else {
+                "ask"
+            })
+            .or_default() += 1;
         self.pace.spend(bytes);
         self.awaited += bytes;
         let holder = &mut self.holders[peer.index()];
-        holder.open += 1;
-        holder.owed += bytes;
 
         let ideal = now + Duration::from_secs_f64(bytes as f64 / rate);
+        holder.asked(id, bytes, ideal);
         // Nobody is to blame for the queue on the own downlink.
         let journey = holder.round_trip() + Duration::from_secs_f64(self.pace.queue());
         let deadline = ideal + 2 * journey + patience.min(LONGEST_GRACE) + SLACK;
@@ -209,6 +233,7 @@ impl Calls {
         if let Some(call) = self.open.get(&id).filter(|call| call.peer == from) {
             self.pace.refund(call.question.bytes());
             self.holders[from.index()].was_busy(now);
+            *self.dbg.entry("busy").or_default() += 1;
             self.end(id, News::Busy);
         }
     }
@@ -224,6 +249,7 @@ impl Calls {
     pub fn was_good(&mut self, now: Duration, peer: ValidatorId, timing: Timing, misses: f64) {
         let weight =
             (now - std::mem::replace(&mut self.answered, now)).as_secs_f64().clamp(0.002, 0.05);
+        *self.dbg.entry("miss%").or_default() += (misses * 100.0) as usize;
         self.latency += weight * (timing.took.as_secs_f64().min(0.8) - self.latency);
         self.holders[peer.index()].answered(now, timing.took, misses, timing.in_time);
     }
@@ -233,14 +259,35 @@ impl Calls {
     }
 
     /// All news since the last time.
-    pub fn reports(&mut self, now: Duration) -> Vec<Report> {
-        let due = self.open.iter().filter(|(_, call)| call.deadline <= now);
+    pub fn reports(&mut self, now: Duration, step: &mut Step) -> Vec<Report> {
+        // Behind a downlink that has collapsed, nobody's answers are waited for any longer than usual.
+        let is_stuck = |call: &Call| {
+            let holder = &self.holders[call.peer.index()];
+            self.pace.is_congested()
+                && holder.owes_much()
+                && !call.late
+                && now > call.ideal + holder.round_trip() + STUCK
+        };
+        let due = self.open.iter().filter(|(_, call)| call.deadline <= now || is_stuck(call));
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
             match self.open.get_mut(&id).filter(|call| !call.late) {
+                // The own downlink is to blame, and to ask somebody else would add to it.
+                Some(call)
+                    if self.pace.is_congested()
+                        && now < call.ideal + LONGEST_EXCUSE
+                        && !self.holders[call.peer.index()].owes_much() =>
+                {
+                    call.deadline = now + PATIENCE
+                }
                 Some(call) => {
                     (call.late, call.deadline) = (true, now + call.silence);
                     self.awaited -= call.question.bytes();
-                    self.holders[call.peer.index()].failed(now);
+                    let holder = &mut self.holders[call.peer.index()];
+                    if holder.owes_much() {
+                        step.hang_ups.push(call.peer);
+                    }
+                    holder.failed(now);
+                    *self.dbg.entry("late").or_default() += 1;
                     let (peer, question) = (call.peer, call.question.clone());
                     self.reports.push(Report { peer, question, news: News::Late });
                 }
@@ -256,9 +303,7 @@ impl Calls {
 
     fn end(&mut self, id: RequestId, news: News) {
         if let Some(Call { peer, question, late, .. }) = self.open.remove(&id) {
-            let holder = &mut self.holders[peer.index()];
-            holder.open -= 1;
-            holder.owed -= question.bytes();
+            self.holders[peer.index()].ended(id);
             self.awaited -= if late { 0 } else { question.bytes() };
             self.reports.push(Report { peer, question, news });
         }

@@ -15,6 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Thresholds, ValidatorId};
 
+use super::pace::Pace;
+
 /// Samples count together with the newest if they are at most this much older.
 const FRESH: Duration = Duration::from_millis(120);
 /// After this, a sample says nothing about the present.
@@ -129,11 +131,14 @@ impl Delays {
     }
 
     /// The stamp for a message to `peer`, given the queue on the own downlink.
-    pub fn stamp(&mut self, now: Duration, to: ValidatorId, downlink: f64) -> Stamp {
+    pub fn stamp(&mut self, now: Duration, to: ValidatorId, downlink: &Pace) -> Stamp {
         let peer = &mut self.0[to.index()];
         let news = peer.inbound.filter(|sample| !peer.echoed && now < sample.at + STALE);
         (peer.echoed, peer.told) = (true, now);
-        let echo_ms = news.map(|sample| ((sample.seconds - downlink) * 1e3) as u16);
+        // Behind a congested downlink, a short wait says nothing about the sender's uplink.
+        let excess = news.map(|sample| sample.seconds - downlink.queue());
+        let echo_ms =
+            excess.filter(|_| !downlink.is_congested()).map(|excess| (excess * 1e3) as u16);
         Stamp { sent_us: now.as_micros() as u64, echo_ms }
     }
 

@@ -4,7 +4,12 @@
 //! Suspects are asked only when nobody else is left, and now and then for something that another is
 //! asked for too. The wait for that second chance doubles each time that the trust was misplaced.
 
+use std::ops::Range;
 use std::time::Duration;
+
+use tidelog_core::Slot;
+
+use super::RequestId;
 
 /// What is assumed of a peer that has not answered yet: little, so that each gets tried.
 const FIRST_GUESS: f64 = 0.05;
@@ -13,6 +18,8 @@ const HALF_LIFE: f64 = 4.0;
 /// What a missing chunk costs: another round trip, to a worse peer.
 const MISS_COST: f64 = 0.6;
 const SUSPECT_COST: f64 = 1000.0;
+/// A tenth of a second of the slowest link.
+const MUCH: usize = 125_000;
 /// How long a busy peer is left alone.
 const REST: Duration = Duration::from_millis(200);
 /// One strike is forgotten after this long without another.
@@ -30,9 +37,10 @@ pub(super) struct Holder {
     next_chance: Option<Duration>,
     strikes: u32,
     struck: Duration,
-    /// Requests that it has not finished, and the bytes that they are for.
-    pub open: usize,
-    pub owed: usize,
+    /// The slots that it says it has whole.
+    pub whole: Range<Slot>,
+    /// The requests that it has not finished, oldest first, each with its size and ideal end.
+    open: Vec<(RequestId, usize, Duration)>,
 }
 
 impl Holder {
@@ -41,7 +49,29 @@ impl Holder {
         let (usual, best) = self.latency.unwrap_or((FIRST_GUESS, FIRST_GUESS));
         let trouble = (usual - best + self.misses * MISS_COST) * self.memory(now);
         let suspicion = if self.is_suspect() { SUSPECT_COST } else { 0.0 };
-        best + trouble + 2.0 * self.owed as f64 / rate + suspicion
+
+        // A peer whose link has just collapsed shows nothing else, and must not be given more.
+        let waited = self.open.first().map(|(.., ideal)| now.saturating_sub(*ideal).as_secs_f64());
+        let overdue = (waited.unwrap_or(0.0) - best).max(0.0);
+        best + trouble.max(2.0 * overdue) + 2.0 * self.owed() as f64 / rate + suspicion
+    }
+
+    /// Whether its answers, if they are stuck in a link that has collapsed, would block that link for
+    /// long. Only hanging up takes them out. A suspect is spared that, or it might never finish.
+    pub fn owes_much(&self) -> bool {
+        !self.is_suspect() && self.owed() > MUCH
+    }
+
+    fn owed(&self) -> usize {
+        self.open.iter().map(|(_, bytes, _)| bytes).sum()
+    }
+
+    pub fn asked(&mut self, id: RequestId, bytes: usize, ideal: Duration) {
+        self.open.push((id, bytes, ideal));
+    }
+
+    pub fn ended(&mut self, id: RequestId) {
+        self.open.retain(|(open, ..)| *open != id);
     }
 
     /// Its quickest answer, which is about a round trip.
@@ -50,7 +80,7 @@ impl Holder {
     }
 
     pub fn is_available(&self, now: Duration) -> bool {
-        now >= self.resting_until && self.open < super::message::OPEN_REQUESTS
+        now >= self.resting_until && self.open.len() < super::message::OPEN_REQUESTS
     }
 
     pub fn is_suspect(&self) -> bool {

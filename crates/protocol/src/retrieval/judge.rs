@@ -62,10 +62,19 @@ pub struct Gathered {
 pub(super) enum Material {
     /// k different chunks, or none for a batch of no bytes.
     Chunks(Vec<VerifiedChunk>),
-    /// Bytes that somebody says are the batch.
-    Whole(Bytes),
+    /// Bytes that a peer, or else the own disk, says are the batch.
+    Whole(Bytes, Option<ValidatorId>),
     /// A checkpoint with f + 1 acks says that the batch is invalid.
     ProvenInvalid,
+}
+
+impl Material {
+    pub fn giver(&self) -> Option<ValidatorId> {
+        match self {
+            Self::Whole(_, giver) => *giver,
+            _ => None,
+        }
+    }
 }
 
 impl Gathered {
@@ -86,7 +95,7 @@ impl Gathered {
                 entry(verdict, evidence)
             }),
             // Bytes that fail may be the fault of whoever gave them, so they prove nothing.
-            Material::Whole(bytes) => {
+            Material::Whole(bytes, _) => {
                 check(thresholds, &header, bytes).ok().map(|batch| entry(Ok(batch), None))
             }
             Material::ProvenInvalid => {

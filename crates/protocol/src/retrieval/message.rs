@@ -1,5 +1,7 @@
 //! What travels on the Bulk channel.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
@@ -23,13 +25,15 @@ pub(super) const OPEN_REQUESTS: usize = 16;
 pub struct Envelope {
     /// What both ends need to measure the queues between them.
     pub stamp: Option<Stamp>,
+    /// The slots whose batches the sender has whole.
+    pub whole: Range<Slot>,
     /// What it says.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { stamp: None, message }
+        Self { stamp: None, whole: Range::default(), message }
     }
 }
 
@@ -42,8 +46,8 @@ pub enum Message {
     Part(Part),
     /// The peer could not answer this request in time, and will not.
     Busy(RequestId),
-    /// Says nothing, and is sent for its stamp.
-    Echo,
+    /// Says nothing, and is sent for what is on its envelope.
+    Blank,
     /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
     WantAck {
         /// The length of the prefix.
@@ -75,11 +79,13 @@ pub struct Request {
 /// What a validator can be asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
-    /// Its own chunk of the batch at each of these slots.
-    Chunks {
+    /// The batch at each of these slots, or its own chunk of it.
+    Batches {
+        /// Which of the two.
+        form: Form,
         /// The slots, rising.
         slots: Vec<Slot>,
-        /// The [`weight`] of those chunks together. The answer is no heavier.
+        /// Their [`Form::weight`] together. The answer is no heavier.
         bytes: u32,
     },
     /// Blocks from `last` back towards `first`, as many as fit one answer.
@@ -104,7 +110,7 @@ impl Question {
     /// About how long the answer is.
     pub(super) fn bytes(&self) -> usize {
         match self {
-            Self::Chunks { bytes, .. } => *bytes as usize,
+            Self::Batches { bytes, .. } => *bytes as usize,
             Self::Blocks { first, last } => {
                 let blocks = last.next().minus(first.0).0;
                 blocks.saturating_mul(4096).min(ANSWER_BYTES as u64) as usize
@@ -156,8 +162,24 @@ pub enum Holding {
     Invalid,
 }
 
-/// An upper bound on the encoded size of a [`Holding`] with one chunk of this batch.
-pub fn weight(thresholds: Thresholds, header: &Header) -> usize {
-    let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
-    chunk_size(thresholds, header.length) + path + 8
+/// The ways to be given a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    /// The own chunk, from each of k validators, if it is stored.
+    Chunk,
+    /// The same, also if it must be coded again from the batch, which is k times the work.
+    ChunkAtAnyCost,
+    /// All of it, from one.
+    Whole,
+}
+
+impl Form {
+    /// An upper bound on the encoded size of a [`Holding`] of this batch.
+    pub fn weight(self, thresholds: Thresholds, header: &Header) -> usize {
+        let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
+        8 + match self {
+            Self::Chunk | Self::ChunkAtAnyCost => chunk_size(thresholds, header.length) + path,
+            Self::Whole => header.length as usize,
+        }
+    }
 }

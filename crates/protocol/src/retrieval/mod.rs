@@ -5,8 +5,7 @@
 //!
 //! | part | does |
 //! | --- | --- |
-//! | `window`, `want`, `judge` | hold the slots that are being worked on, from header to durable entry |
-//! | `download` | decides who is asked for which chunks |
+//! | `download`, `judge` | take each slot from its header to a durable entry |
 //! | `calls`, `holder` | follow each request, and route around slow, silent and lying peers |
 //! | `serving` | answers peers, each within its budget |
 //! | `delay`, `pace` | measure the network's queues, and keep them short in both directions |
@@ -32,8 +31,6 @@ mod proofs;
 mod serving;
 mod step;
 mod timer;
-mod want;
-mod window;
 
 use std::mem;
 use std::sync::Arc;
@@ -48,17 +45,17 @@ use self::checkpoints::Checkpoints;
 use self::delay::Delays;
 pub use self::delay::Stamp;
 use self::download::Download;
+pub use self::download::WINDOW_BYTES;
 pub use self::judge::{Entry, Evidence, Gathered};
 pub use self::message::{
-    ANSWER_BYTES, Answer, Envelope, Holding, Message, PART_BYTES, Part, Question, REQUEST_SLOTS,
-    Request, RequestId, weight,
+    ANSWER_BYTES, Answer, Envelope, Form, Holding, Message, PART_BYTES, Part, Question,
+    REQUEST_SLOTS, Request, RequestId,
 };
 use self::notary::Notary;
 use self::proofs::Proofs;
 use self::serving::Serving;
 pub use self::step::{Certified, Event, Input, Outcome, Shelf, Step, Task};
 use self::timer::Timer;
-pub use self::window::WINDOW_BYTES;
 
 /// How often the shelf is asked for damage that some read has come across.
 const INSPECTION: Duration = Duration::from_secs(1);
@@ -114,14 +111,16 @@ impl Retrieving for Retriever {
                     && self.delays.handle_stamp(now, from, stamp, self.calls.pace.queue())
                     && matches!(envelope.message, Message::Part(_))
                 {
-                    self.step.send(from, Message::Echo);
+                    self.step.send(from, Message::Blank);
                 }
+                self.download.handle_progress(now, from, envelope.whole.end);
+                self.calls.handle_progress(from, envelope.whole);
                 self.handle_message(now, from, envelope.message);
             }
             Input::Connected(peer) if self.is_peer(peer) => {
                 self.delays.handle_connected(peer);
                 // The quickest journey is best learned from a small message, before any load.
-                self.step.send(peer, Message::Echo);
+                self.step.send(peer, Message::Blank);
                 self.calls.handle_connected(peer);
                 self.serving.handle_connected(peer);
                 self.checkpoints.handle_connected(peer, &mut self.step);
@@ -145,15 +144,20 @@ impl Retrieving for Retriever {
         let timer = &mut Timer { now, next: None };
         self.calls.pace.advance(now, || self.delays.downlink(now));
         self.serving.pace.advance(now, || self.delays.uplink(now));
-        for report in self.calls.reports(now) {
+        for report in self.calls.reports(now, &mut self.step) {
             self.handle_report(now, report);
+        }
+        if !self.step.hang_ups.is_empty() && self.calls.pace.is_congested() {
+            self.serving.pace.follow_down(self.calls.pace.rate());
         }
         self.poll_downloads(shelf, timer);
         self.poll_checkpoints(shelf, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
 
+        let whole = shelf.first_whole()..self.retrieved();
         for (to, envelope) in &mut self.step.sends {
-            envelope.stamp = Some(self.delays.stamp(now, *to, self.calls.pace.queue()));
+            envelope.whole = whole.clone();
+            envelope.stamp = Some(self.delays.stamp(now, *to, &self.calls.pace));
         }
 
         let deadlines = timer.next.into_iter().chain(self.calls.deadline());
@@ -209,7 +213,7 @@ impl Retriever {
             Message::Request(request) => self.serving.handle_request(now, from, request, step),
             Message::Part(part) => self.calls.handle_part(now, from, part),
             Message::Busy(id) => self.calls.handle_busy(now, from, id),
-            Message::Echo => {}
+            Message::Blank => {}
             Message::WantAck { slots, oldest } => self.notary.handle_wish(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
                 self.checkpoints.handle_ack(from, checkpoint, signature, step);
@@ -221,7 +225,9 @@ impl Retriever {
         match outcome {
             Outcome::Served(peer, answer) => self.serving.served(peer, &answer),
             Outcome::LookedUp(holdings) => self.download.looked_up(holdings),
-            Outcome::Judged(verdicts) => self.download.judged(verdicts, &mut self.step),
+            Outcome::Judged(verdicts) => {
+                self.download.judged(now, verdicts, &mut self.calls, &mut self.step)
+            }
             Outcome::Appended(durable) => {
                 self.download.window.appended(now, durable, &mut self.step);
                 self.backlog.forget_before(self.retrieved());
@@ -234,7 +240,9 @@ impl Retriever {
     fn handle_report(&mut self, now: Duration, Report { peer, question, news }: Report) {
         let (calls, step) = (&mut self.calls, &mut self.step);
         match question {
-            Question::Chunks { slots, .. } => self.download.report(now, peer, &slots, news, calls),
+            Question::Batches { form, slots, .. } => {
+                self.download.report(now, (peer, form), &slots, news, calls)
+            }
             Question::Blocks { last, .. } => {
                 self.backfill.report_blocks(now, (peer, last), news, calls, step);
             }
@@ -252,6 +260,15 @@ impl Retriever {
         let now = timer.now;
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
+            tracing::info!(
+                "PACE down {:.1} {:.0} up {:.1} {:.0} lat {:.2} {:?}",
+                self.calls.pace.rate() / 125e3,
+                self.calls.pace.queue() * 1e3,
+                self.serving.pace.rate() / 125e3,
+                self.serving.pace.queue() * 1e3,
+                self.calls.latency,
+                mem::take(&mut self.calls.dbg)
+            );
             self.backfill.look();
             if let Some(damaged) = shelf.first_damaged() {
                 self.download.recall(now, damaged, shelf);

@@ -9,15 +9,16 @@ use std::time::Duration;
 
 /// A request or a part takes about this long on the link, so that none is a burst by itself.
 const PIECE: f64 = 0.012;
-const SMALLEST_PIECE: usize = 8 << 10;
+const SMALLEST_PIECE: usize = 4 << 10;
 /// In bytes a second. The first rate suits the slowest link that a member usually has.
 const FIRST_RATE: f64 = 2e6;
-const RATES: std::ops::RangeInclusive<f64> = 50e3..=2e9;
+const RATES: std::ops::RangeInclusive<f64> = 20e3..=2e9;
 /// The rate is adjusted no more often than this.
 const TURN: Duration = Duration::from_millis(20);
 
-/// The queue that is aimed for, in seconds. A piece's own time on the link is part of it.
-const TARGET: f64 = 0.035;
+pub fn knob(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |v| v.parse().unwrap())
+}
 /// The rate changes by this share a second for each second that the queue is off target.
 const GAIN: f64 = 1.3;
 /// The most by which the rate's logarithm rises in a second. Any faster, and a tenth of a second
@@ -28,14 +29,34 @@ const FASTEST_RISE: f64 = 1.2;
 const FASTEST_FALL: f64 = 0.7;
 const ROUND_TRIP: f64 = 0.3;
 const LONGEST_QUEUE: f64 = 3.0;
+/// A queue that stands at this for a while means overload, perhaps twentyfold: a link that drops
+/// packets never shows much more.
+const CONGESTED: f64 = 0.060;
+/// Below this rate the link is so slow that votes are waiting for it. The gaps between dispersal's
+/// bursts are then not worth using, so the rate rises only after a while without any.
+const SCARCE: f64 = 500e3;
+const QUIET: f64 = 2.0;
+/// How far back averages look, in seconds.
+const MEMORY: f64 = 0.5;
+/// The rate does not rise beyond this many times what is used. That much is on its way when a link
+/// collapses, and all of it must get through before a vote does.
+const HEADROOM: f64 = 1.6;
 
 /// A token bucket with a rate that adapts. One piece may overdraw it.
 pub(super) struct Pace {
     /// Bytes a second, before damping.
     level: f64,
+    target: f64,
     /// In seconds: the last queue, and how long the rate has been the limit with hardly any.
     queue: f64,
     calm: f64,
+    /// The queue on average over the last second or so.
+    standing: f64,
+    /// For how long it has not been [`CONGESTED`] even for a moment.
+    quiet: f64,
+    /// Bytes a second that were really used lately, and the bytes since the last adjustment.
+    used: f64,
+    spent: f64,
     credit: f64,
     counted: Duration,
     adjusted: Duration,
@@ -44,11 +65,16 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new() -> Self {
+    pub fn new(target: f64) -> Self {
         Self {
+            target,
             level: FIRST_RATE,
             queue: 0.0,
             calm: FASTEST_RISE,
+            standing: 0.0,
+            quiet: QUIET,
+            used: 0.0,
+            spent: 0.0,
             credit: 0.0,
             counted: Duration::ZERO,
             adjusted: Duration::ZERO,
@@ -67,6 +93,11 @@ impl Pace {
         self.queue
     }
 
+    /// Whether the queue has been long for a while, which no burst explains.
+    pub fn is_congested(&self) -> bool {
+        self.standing > CONGESTED
+    }
+
     /// How many bytes to ask for, or to send, at once.
     pub fn piece(&self) -> usize {
         piece_at(self.rate())
@@ -79,30 +110,37 @@ impl Pace {
         self.credit = (self.credit + self.rate() * passed).min(self.piece() as f64);
         if now >= self.adjusted + TURN {
             self.adjust((now - self.adjusted).as_secs_f64(), queue());
-            (self.adjusted, self.limited) = (now, false);
+            (self.adjusted, self.limited, self.spent) = (now, false, 0.0);
         }
     }
 
     fn adjust(&mut self, passed: f64, queue: Option<f64>) {
+        self.used = ((MEMORY * self.used + self.spent) / (MEMORY + passed)).max(0.0);
         let Some(queue) = queue else {
             self.queue /= 1.0 + passed;
+            self.standing /= 1.0 + passed;
             return;
         };
         self.queue = queue.min(LONGEST_QUEUE);
+        self.quiet = if queue > CONGESTED { 0.0 } else { self.quiet + passed };
+        let is_scarce = self.level < SCARCE && self.quiet < QUIET;
         // One sample after a long pause is not worth more than any other.
-        let (passed, excess) = (passed.min(0.15), self.queue - TARGET);
-        let emptiness = (1.0 - self.queue / (0.7 * TARGET)).max(0.0);
+        let (passed, excess) = (passed.min(0.15), self.queue - self.target);
+        self.standing = (MEMORY * self.standing + passed * queue.min(0.15)) / (MEMORY + passed);
+        if self.is_congested() {
+            self.level = self.level.min(self.used.max(self.level / (1.0 + 4.0 * passed)));
+        }
         if excess > 0.0 {
             self.calm = 0.0;
-            // A rate that is not even used has further to fall before it matters.
-            let haste = if self.limited { 1.0 } else { 3.0 };
-            let fall = haste * GAIN * excess * (1.0 + excess / TARGET);
+            let fall = GAIN * excess * (1.0 + (excess / 0.025).powi(2));
             self.level /= 1.0 + passed * fall.min(FASTEST_FALL / (ROUND_TRIP + self.queue));
-        } else if self.limited {
+        } else if self.limited && !is_scarce && self.level < HEADROOM * self.used + FIRST_RATE {
+            let emptiness = (1.0 - self.queue.max(self.standing) / (0.7 * self.target)).max(0.0);
             self.calm =
                 if emptiness > 0.0 { self.calm + passed } else { self.calm / (1.0 + 8.0 * passed) };
             self.calm = self.calm.min(FASTEST_RISE);
-            self.level *= 1.0 + passed * (GAIN * -excess + self.calm * emptiness);
+            self.level +=
+                passed * (self.level * GAIN * -excess + (self.level + 3e5) * self.calm * emptiness);
         }
         self.level = self.level.clamp(*RATES.start(), *RATES.end());
     }
@@ -114,6 +152,11 @@ impl Pace {
         (self.credit < 0.0).then(|| self.counted + Duration::from_secs_f64(wait))
     }
 
+    /// The other direction has just collapsed to `rate`, and this one has probably gone with it.
+    pub fn follow_down(&mut self, rate: f64) {
+        self.level = self.level.min(rate.max(SCARCE));
+    }
+
     /// Something was turned down because the rate is too low for it.
     pub fn turned_down(&mut self) {
         self.limited = true;
@@ -121,11 +164,13 @@ impl Pace {
 
     pub fn spend(&mut self, bytes: usize) {
         self.credit -= bytes as f64;
+        self.spent += bytes as f64;
     }
 
     /// Takes back what was spent on bytes that will not come.
     pub fn refund(&mut self, bytes: usize) {
         self.credit += bytes as f64;
+        self.spent -= bytes as f64;
     }
 }
 

@@ -14,8 +14,8 @@ use super::calls::PATIENCE;
 use super::message::OPEN_REQUESTS;
 use super::pace::{Pace, piece_at};
 use super::{
-    ANSWER_BYTES, Answer, Message, PART_BYTES, Part, Question, REQUEST_SLOTS, Request, RequestId,
-    Step, Task, Timer,
+    ANSWER_BYTES, Answer, Form, Message, PART_BYTES, Part, Question, REQUEST_SLOTS, Request,
+    RequestId, Step, Task, Timer,
 };
 
 /// No peer can make an answer stay in memory by asking for it more slowly than this.
@@ -71,7 +71,7 @@ impl Serving {
     pub fn new(thresholds: Thresholds) -> Self {
         Self {
             largest_chunk: chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024,
-            pace: Pace::new(),
+            pace: Pace::new(super::pace::knob("UP", 0.018)),
             lines: BTreeMap::new(),
             turn: ValidatorId(0),
         }
@@ -85,8 +85,16 @@ impl Serving {
         step: &mut Step,
     ) {
         let Request { id, question, bytes_per_s, patience_ms } = request;
-        if let Question::Chunks { slots, bytes } = &question {
-            let limit = if slots.len() == 1 { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
+        if let Question::Batches { form, slots, bytes } = &question {
+            let is_one_chunk = *form != Form::Whole && slots.len() == 1;
+            let limit = if is_one_chunk {
+                self.largest_chunk
+            } else if slots.len() == 1 {
+                9_000_000
+            } else {
+                0
+            }
+            .max(ANSWER_BYTES);
             if slots.len() > REQUEST_SLOTS || *bytes as usize > limit {
                 return;
             }
@@ -134,7 +142,7 @@ impl Serving {
         self.lines.retain(|_, line| line.len() > 0);
         for (peer, line) in &mut self.lines {
             let is_ready = |waiting: &mut Waiting| match &waiting.question {
-                Question::Chunks { slots, .. } if slots.last() >= Some(&ordered) => {
+                Question::Batches { slots, .. } if slots.last() >= Some(&ordered) => {
                     timer.reached(waiting.until)
                 }
                 _ => true,

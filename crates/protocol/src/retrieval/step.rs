@@ -38,6 +38,9 @@ pub enum Input {
 pub struct Step {
     /// Messages to send at once.
     pub sends: Vec<(ValidatorId, Envelope)>,
+    /// Peers whose Bulk connection should be dropped, with all that is queued in it. It is made
+    /// afresh by itself. This affects only speed.
+    pub hang_ups: Vec<ValidatorId>,
     /// Slow work, to be done on any thread and in any order.
     pub tasks: Vec<Task>,
     /// News for readers.
@@ -121,6 +124,9 @@ pub trait Shelf {
 
     /// The oldest run of retrieved slots that is known to be damaged.
     fn first_damaged(&self) -> Option<Range<Slot>>;
+
+    /// About where the slots begin that the whole log has not thinned.
+    fn first_whole(&self) -> Slot;
 
     /// The root of the tree over the first `slots` slots.
     fn root(&self, slots: Slot) -> Option<Digest>;

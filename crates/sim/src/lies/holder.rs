@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BlockNumber, Checkpoint, Digest, Signature, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{
-    ANSWER_BYTES, Answer, Holding, Input, Message, Outcome, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, Form, Holding, Input, Message, Outcome, Part, Question, Request, RequestId,
     Retrieving, Shelf, Step,
 };
 
@@ -49,7 +49,8 @@ impl LyingHolder {
     }
 
     fn spoil_holding(&mut self, holding: &mut Holding) {
-        let Holding::Chunk(chunk) = holding else { return };
+        if let Holding::Whole(bytes) = holding { *bytes = bytes.iter().map(|byte| !byte).collect(); }
+let Holding::Chunk(chunk) = holding else { return };
         match self.rng.random_range(0..5) {
             0 => *holding = Holding::Invalid,
             1 => *holding = Holding::Whole(chunk.data.clone()),
@@ -86,8 +87,8 @@ impl LyingHolder {
         let far = Slot(u64::MAX >> rng.random_range(0..64));
         let slots = (retrieved.minus(64).0..retrieved.0).map(Slot).collect();
         let questions = [
-            Question::Chunks { slots, bytes: ANSWER_BYTES as u32 },
-            Question::Chunks { slots: vec![far], bytes: rng.random() },
+            Question::Batches { form: Form::Chunk, slots, bytes: ANSWER_BYTES as u32 },
+            Question::Batches { form: Form::Whole, slots: vec![far], bytes: rng.random() },
             Question::Blocks { first: BlockNumber(0), last: BlockNumber(far.0) },
             Question::Leaf { slot: far, slots: retrieved },
         ];
@@ -111,7 +112,7 @@ impl Retrieving for LyingHolder {
         match &mut input {
             Input::Connected(peer) => _ = self.peers.insert(*peer),
             Input::Message { envelope, .. } => {
-                if let Message::Request(Request { question: Question::Chunks { .. }, .. }) =
+                if let Message::Request(Request { question: Question::Batches { .. }, .. }) =
                     envelope.message
                     && self.mischief.tells(&Lie::Withhold)
                 {

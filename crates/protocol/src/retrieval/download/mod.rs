@@ -1,8 +1,13 @@
-//! Who is asked for which chunks (rules R1 and R4).
+//! Taking slots from their headers to the whole log (rules R1 to R4).
 //!
-//! A slot is first looked up in this validator's own stores. Then, as the downlink has room, the
-//! oldest slot that is short of chunks goes to the best peer not yet asked for it, together with as
-//! many later ones as make one piece. So a range of slots costs k − 1 requests, however many it has.
+//! A slot enters the [`window`], and is first looked up in this validator's own stores. From then
+//! on it is either *short*, so that [`asking`] finds somebody to ask, or waits: for answers, for
+//! its [`relay`], or for the next round of its [`search`].
+
+mod asking;
+mod relay;
+mod search;
+mod window;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,10 +15,13 @@ use std::time::Duration;
 
 use tidelog_core::{Leaf, Slot, Thresholds, ValidatorId};
 
+use self::relay::Relay;
+use self::search::Pause;
+pub use self::window::WINDOW_BYTES;
+use self::window::Window;
 use super::calls::{Calls, News};
 use super::judge::Material;
-use super::window::Window;
-use super::{Answer, Entry, Holding, Question, REQUEST_SLOTS, Shelf, Step, Task, Timer, weight};
+use super::{Answer, Entry, Form, Holding, Shelf, Step, Task, Timer};
 
 /// The own stores may be slow too, when the chunk is in the archive. Peers are asked after this.
 const LOOK_UP_TIME: Duration = Duration::from_millis(250);
@@ -24,6 +32,7 @@ pub(super) struct Download {
     me: ValidatorId,
     thresholds: Thresholds,
     pub window: Window,
+    relay: Relay,
     /// The slots that may be short of chunks.
     short: BTreeSet<Slot>,
     /// The slots that become so at some time.
@@ -44,6 +53,7 @@ impl Download {
             me,
             thresholds,
             window: Window::new(retrieved),
+            relay: Relay::new(me, thresholds),
             short: BTreeSet::new(),
             sleeping: BTreeSet::new(),
             to_look_up: BTreeSet::new(),
@@ -57,13 +67,27 @@ impl Download {
     /// Takes newly ordered slots in. A range costs messages in proportion to n, so large committees
     /// let slots collect for a while: 16 ms at n = 16, and a second at n = 128.
     pub fn admit(&mut self, ordered: Slot, shelf: &dyn Shelf, timer: &mut Timer) {
+        static OFF: std::sync::LazyLock<f64> =
+            std::sync::LazyLock::new(|| super::pace::knob("OFF", 0.0));
+        if *OFF > 0.0 {
+            return;
+        }
         if self.window.has_room_before(ordered) && timer.reached(self.admit_after) {
             let new = self.window.admit(ordered, shelf);
             if !new.is_empty() {
                 let n = self.thresholds.n.min(180) as u64;
                 self.admit_after = timer.now + Duration::from_micros(61 * n * n);
             }
-            self.start(timer.now, new);
+            let length = |slot: &Slot| Some(self.window.search(*slot)?.0.length as usize);
+            let bytes = new.iter().filter_map(length).sum();
+            match self
+                .relay
+                .wait(timer.now, new.len(), bytes)
+                .filter(|_| std::env::var("FORM").is_err())
+            {
+                Some(until) => self.start_relayed(until, new),
+                None => self.start(timer.now, new),
+            }
         }
     }
 
@@ -74,10 +98,39 @@ impl Download {
 
     fn start(&mut self, now: Duration, new: Vec<Slot>) {
         for slot in new {
-            if let Some((_, search)) = self.window.search(slot) {
-                search.paused = true;
-                self.to_look_up.insert(slot);
-                self.sleeping.insert((now + LOOK_UP_TIME, slot));
+            self.pause(slot, Pause::OwnStores, now + LOOK_UP_TIME);
+            self.to_look_up.insert(slot);
+        }
+    }
+
+    fn start_relayed(&mut self, until: Duration, new: Vec<Slot>) {
+        for slot in new {
+            self.pause(slot, Pause::Relay, until);
+        }
+        self.resume_relayed();
+    }
+
+    fn pause(&mut self, slot: Slot, pause: Pause, until: Duration) {
+        if let Some((_, search)) = self.window.search(slot) {
+            search.pause = Some(pause);
+            self.sleeping.insert((until, slot));
+        }
+    }
+
+    /// `peer` has `retrieved` slots.
+    pub fn handle_progress(&mut self, now: Duration, peer: ValidatorId, retrieved: Slot) {
+        if self.relay.handle_progress(now, peer, retrieved) {
+            self.resume_relayed();
+        }
+    }
+
+    fn resume_relayed(&mut self) {
+        for &(_, slot) in self.sleeping.iter().filter(|(_, slot)| self.relay.parent_has(*slot)) {
+            if let Some((_, search)) = self.window.search(slot)
+                && search.pause.take_if(|pause| *pause == Pause::Relay).is_some()
+            {
+                search.relay();
+                self.short.insert(slot);
             }
         }
     }
@@ -86,19 +139,30 @@ impl Download {
         self.looking_up = self.looking_up.saturating_sub(1);
         for (slot, holding) in holdings {
             match holding {
-                Holding::Whole(bytes) => self.window.gather(slot, Material::Whole(bytes)),
+                Holding::Whole(bytes) => self.window.gather(slot, Material::Whole(bytes, None)),
                 holding => _ = self.take(slot, self.me, holding),
             }
-            if let Some((_, search)) = self.window.search(slot).filter(|(_, it)| !it.is_under_way())
+            if let Some((_, search)) = self.window.search(slot)
+                && search.pause.take_if(|pause| *pause == Pause::OwnStores).is_some()
             {
-                search.paused = false;
                 self.short.insert(slot);
             }
         }
     }
 
-    pub fn judged(&mut self, verdicts: Vec<(Slot, Option<Entry>)>, step: &mut Step) {
-        self.short.extend(self.window.judged(verdicts, step));
+    pub fn judged(
+        &mut self,
+        now: Duration,
+        verdicts: Vec<(Slot, Option<Entry>)>,
+        calls: &mut Calls,
+        step: &mut Step,
+    ) {
+        for (slot, giver) in self.window.judged(verdicts, step) {
+            self.short.insert(slot);
+            if let Some(giver) = giver {
+                calls.lied(now, giver);
+            }
+        }
     }
 
     /// A checkpoint with f + 1 acks has this leaf. If it says invalid, no chunk is needed (rule R6).
@@ -108,11 +172,11 @@ impl Download {
         }
     }
 
-    /// Takes news of a request to `peer` for its chunks at `slots`.
+    /// Takes news of a request to `peer` for the batches at `slots`.
     pub fn report(
         &mut self,
         now: Duration,
-        peer: ValidatorId,
+        (peer, form): (ValidatorId, Form),
         slots: &[Slot],
         news: News,
         calls: &mut Calls,
@@ -120,6 +184,7 @@ impl Download {
         for slot in slots {
             if let Some((_, search)) = self.window.search(*slot) {
                 match news {
+                    _ if form == Form::Whole => search.give_up_whole(),
                     News::Late => search.late(self.thresholds, peer),
                     _ => search.ended(peer, matches!(news, News::Busy)),
                 }
@@ -128,7 +193,9 @@ impl Download {
         }
         match news {
             News::Answered(Answer::Holdings(holdings), timing) if holdings.len() == slots.len() => {
-                let missing = holdings.iter().filter(|held| !matches!(held, Holding::Chunk(_)));
+                let missing = holdings
+                    .iter()
+                    .filter(|held| matches!(held, Holding::Missing | Holding::Invalid));
                 let misses = missing.count() as f64 / slots.len() as f64;
                 if slots.iter().zip(holdings).all(|(slot, held)| self.take(*slot, peer, held)) {
                     calls.was_good(now, peer, timing, misses);
@@ -146,7 +213,13 @@ impl Download {
         let Some((header, search)) = self.window.search(slot) else { return true };
         match holding {
             Holding::Missing => true,
-            Holding::Whole(_) => false,
+            Holding::Whole(bytes) => {
+                let fits = bytes.len() == header.length as usize;
+                if fits {
+                    self.window.gather(slot, Material::Whole(bytes, Some(holder)));
+                }
+                fits
+            }
             Holding::Invalid => {
                 self.rumours.push(slot);
                 true
@@ -162,29 +235,28 @@ impl Download {
     }
 
     pub fn poll(&mut self, calls: &mut Calls, timer: &mut Timer, step: &mut Step) {
+        self.wake(timer);
+        self.ask(calls, timer, step);
+        self.look_up(step);
+        self.window.poll(timer, step);
+        self.relay.poll(self.window.retrieved(), timer, step);
+    }
+
+    fn wake(&mut self, timer: &mut Timer) {
         while let Some(&(at, slot)) = self.sleeping.first() {
-            if let Some((_, search)) = self.window.search(slot).filter(|(_, search)| search.paused)
+            if let Some((_, search)) = self.window.search(slot).filter(|(_, it)| it.pause.is_some())
             {
                 if !timer.reached(at) {
                     break;
                 }
-                search.paused = false;
-                self.short.insert(slot);
-                if search.is_under_way() {
-                    // A chunk that no peer had may have turned up here.
+                // A chunk that no peer had may have turned up here.
+                if search.pause.take() != Some(Pause::OwnStores) {
                     self.to_look_up.insert(slot);
                 }
+                self.short.insert(slot);
             }
             self.sleeping.pop_first();
         }
-        while let Some(slot) = self.next_short()
-            && calls.has_room(timer)
-        {
-            self.fronts_turn = slot < self.window.retrieved();
-            self.ask_for(slot, calls, timer, step);
-        }
-        self.look_up(step);
-        self.window.poll(timer, step);
     }
 
     fn look_up(&mut self, step: &mut Step) {
@@ -196,52 +268,5 @@ impl Download {
             step.tasks.push(Task::LookUp(headers.collect()));
             self.looking_up += 1;
         }
-    }
-
-    fn next_short(&mut self) -> Option<Slot> {
-        loop {
-            let front = self.short.range(self.window.retrieved()..).next();
-            let slot = *front.filter(|_| self.fronts_turn).or(self.short.first())?;
-            let search = self.window.search(slot);
-            if search.is_some_and(|(_, search)| search.is_short(self.thresholds)) {
-                return Some(slot);
-            }
-            self.short.remove(&slot);
-        }
-    }
-
-    /// Sends one request that begins with `first`, or puts that slot to sleep.
-    fn ask_for(&mut self, first: Slot, calls: &mut Calls, timer: &mut Timer, step: &mut Step) {
-        let (now, thresholds) = (timer.now, self.thresholds);
-        let Some((header, search)) = self.window.search(first) else { return };
-        let patience = search.patience();
-        if let Some(suspect) = calls.suspect_to_try(now, |peer| search.may_ask(peer)) {
-            search.asked(suspect, false);
-            let bytes = weight(thresholds, header) as u32;
-            calls.ask(now, suspect, Question::Chunks { slots: vec![first], bytes }, patience, step);
-        }
-        let Some(peer) = calls.best(now, |peer| search.may_ask(peer)) else {
-            let until = now + search.next_round();
-            timer.reached(until);
-            self.sleeping.insert((until, first));
-            return;
-        };
-
-        let (mut slots, mut bytes) = (Vec::new(), 0);
-        for &slot in self.short.range(first..).take(REQUEST_SLOTS) {
-            let Some((header, search)) = self.window.search(slot) else { continue };
-            // A suspect is the last resort of the first slot, but hardly that of the later ones.
-            let wanted = slot == first || !calls.is_suspect(peer) || search.is_under_way();
-            if wanted && search.is_short(thresholds) && search.may_ask(peer) {
-                let weight = weight(thresholds, header);
-                if slot != first && bytes + weight > calls.pace.piece() {
-                    break;
-                }
-                search.asked(peer, true);
-                slots.push(slot);
-                bytes += weight;
-            }
-        }
-        calls.ask(now, peer, Question::Chunks { slots, bytes: bytes as u32 }, patience, step);
     }
 }

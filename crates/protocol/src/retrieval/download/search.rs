@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidelog_core::{Chunk, Header, Thresholds, ValidatorId, ValidatorSet, VerifiedChunk};
 
-use super::Entry;
-use super::calls::PATIENCE;
-use super::judge::Material;
+use crate::retrieval::calls::PATIENCE;
+use crate::retrieval::judge::Material;
+use crate::retrieval::{Entry, Form};
 
 /// The first pause after everybody has been asked in vain. It doubles up to 32 times this.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -15,12 +15,14 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub(super) struct Want {
     pub header: Header,
     pub stage: Stage,
+    /// The peer that gave the batch whole, and is to blame if it fails the check.
+    pub giver: Option<ValidatorId>,
 }
 
 pub(super) enum Stage {
     Gathering(Box<Search>),
     Gathered(Material),
-    /// With a [`Task`](super::Task) that judges or writes it.
+    /// With a [`Task`](crate::retrieval::Task) that judges or writes it.
     Away,
     Judged(Box<Entry>),
 }
@@ -32,6 +34,25 @@ impl Stage {
             _ => None,
         }
     }
+}
+
+/// What a search waits for before it asks anybody. Each pause also ends by itself after a time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pause {
+    OwnStores,
+    Relay,
+    NextRound,
+}
+
+/// Asking one peer for the whole batch, which is tried once at most.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Shortcut {
+    #[default]
+    Possible,
+    /// The batch belongs to a range that is relayed.
+    Preferred,
+    Awaited,
+    Spent,
 }
 
 /// The search for k chunks. It goes in rounds, in each of which a peer is asked at most once.
@@ -47,9 +68,9 @@ pub(super) struct Search {
     awaited: ValidatorSet,
     /// How many more than are needed it counts on in this round.
     spare: usize,
+    whole: Shortcut,
     round: u32,
-    /// Whether it waits for the own stores, or for the next round.
-    pub paused: bool,
+    pub pause: Option<Pause>,
     /// Whether somebody was busy in this round, and in how many earlier ones.
     met_busy: bool,
     busy_rounds: u32,
@@ -58,7 +79,49 @@ pub(super) struct Search {
 impl Search {
     /// Whether one more peer should be asked now.
     pub fn is_short(&self, thresholds: Thresholds) -> bool {
-        !self.paused && self.chunks.len() + self.awaited.len() < thresholds.k + self.spare
+        self.pause.is_none()
+            && self.whole != Shortcut::Awaited
+            && self.chunks.len() + self.awaited.len() < thresholds.k + self.spare
+    }
+
+    /// A search for a batch whose whole bytes have turned out false.
+    pub fn by_chunks() -> Self {
+        Self { whole: Shortcut::Spent, ..Self::default() }
+    }
+
+    pub fn may_ask_whole(&self) -> bool {
+        matches!(self.whole, Shortcut::Possible | Shortcut::Preferred) && !self.is_under_way()
+    }
+
+    pub fn relay(&mut self) {
+        self.whole = Shortcut::Preferred;
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.whole == Shortcut::Preferred
+    }
+
+    pub fn asked_whole(&mut self) {
+        self.whole = Shortcut::Awaited;
+    }
+
+    pub fn give_up_whole(&mut self) {
+        self.whole = Shortcut::Spent;
+    }
+
+    /// How many more chunks it needs.
+    pub fn missing(&self, thresholds: Thresholds) -> usize {
+        thresholds.k.saturating_sub(self.chunks.len())
+    }
+
+    /// Peers are asked to code chunks again only once stored ones have proved scarce.
+    pub fn form(&self, thresholds: Thresholds) -> Form {
+        let in_vain = self.tried.len().saturating_sub(self.open.len() + self.chunks.len());
+        if self.round > 0 || 2 * in_vain >= thresholds.k {
+            Form::ChunkAtAnyCost
+        } else {
+            Form::Chunk
+        }
     }
 
     pub fn may_ask(&self, peer: ValidatorId) -> bool {
@@ -99,7 +162,8 @@ impl Search {
     /// Makes everybody worth asking again, and says how long to wait before doing so.
     pub fn next_round(&mut self) -> Duration {
         let pause = PAUSE * (1 << self.round.min(5));
-        (self.tried, self.spare, self.paused) = (ValidatorSet::default(), 0, true);
+        (self.tried, self.spare) = (ValidatorSet::default(), 0);
+        self.pause = Some(Pause::NextRound);
         self.round = self.round.saturating_add(1);
         self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
         pause

@@ -10,11 +10,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot};
+use tidelog_core::{FullBlock, Header, Slot, ValidatorId};
 
-use super::judge::Material;
-use super::want::{Search, Stage, Want};
-use super::{Entry, Event, Gathered, Shelf, Step, Task, Timer};
+use super::search::{Search, Stage, Want};
+use crate::retrieval::judge::Material;
+use crate::retrieval::{Entry, Event, Gathered, Shelf, Step, Task, Timer};
 
 /// Room for the front: a gigabit link for the time that the farthest peer and the disk take.
 pub const WINDOW_BYTES: usize = 96 << 20;
@@ -34,7 +34,7 @@ fn charge(header: &Header) -> usize {
 }
 
 #[derive(Default)]
-pub(super) struct Window {
+pub(in crate::retrieval) struct Window {
     wants: BTreeMap<Slot, Want>,
     /// The durable prefix. The front is from here to `admitted`.
     retrieved: Slot,
@@ -90,7 +90,10 @@ impl Window {
             }
             let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
             let Some(header) = header.filter(|header| used + charge(header) <= room) else { break };
-            self.wants.insert(slot, Want { header, stage: Stage::Gathering(Box::default()) });
+            self.wants.insert(
+                slot,
+                Want { header, stage: Stage::Gathering(Box::default()), giver: None },
+            );
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -102,8 +105,8 @@ impl Window {
     }
 
     /// The header and the search at `slot`, while its chunks are being gathered.
-    pub fn search(&mut self, slot: Slot) -> Option<(&Header, &mut Search)> {
-        let Want { header, stage } = self.wants.get_mut(&slot)?;
+    pub(super) fn search(&mut self, slot: Slot) -> Option<(&Header, &mut Search)> {
+        let Want { header, stage, .. } = self.wants.get_mut(&slot)?;
         Some((header, stage.search()?))
     }
 
@@ -112,13 +115,18 @@ impl Window {
         if let Some(want) = self.wants.get_mut(&slot)
             && matches!(want.stage, Stage::Gathering(_))
         {
+            want.giver = material.giver();
             want.stage = Stage::Gathered(material);
             self.gathered.push(slot);
         }
     }
 
-    /// Takes verdicts. Slots without one are searched for afresh, and returned.
-    pub fn judged(&mut self, verdicts: Vec<(Slot, Option<Entry>)>, step: &mut Step) -> Vec<Slot> {
+    /// Takes verdicts. Slots without one are searched for afresh, and returned with who is to blame.
+    pub fn judged(
+        &mut self,
+        verdicts: Vec<(Slot, Option<Entry>)>,
+        step: &mut Step,
+    ) -> Vec<(Slot, Option<ValidatorId>)> {
         let (mut failed, mut recalled) = (Vec::new(), Vec::new());
         for (slot, entry) in verdicts {
             let Some(want) = self.wants.get_mut(&slot) else { continue };
@@ -126,8 +134,8 @@ impl Window {
                 Some(entry) if slot < self.retrieved => recalled.push(entry),
                 Some(entry) => want.stage = Stage::Judged(Box::new(entry)),
                 None => {
-                    want.stage = Stage::Gathering(Box::default());
-                    failed.push(slot);
+                    want.stage = Stage::Gathering(Box::new(Search::by_chunks()));
+                    failed.push((slot, want.giver));
                 }
             }
         }
@@ -171,7 +179,7 @@ impl Window {
     pub fn poll(&mut self, timer: &mut Timer, step: &mut Step) {
         let (mut task, mut bytes) = (Vec::new(), 0);
         for slot in mem::take(&mut self.gathered) {
-            if let Some(Want { header, stage }) = self.wants.get_mut(&slot)
+            if let Some(Want { header, stage, .. }) = self.wants.get_mut(&slot)
                 && let Stage::Gathered(material) = mem::replace(stage, Stage::Away)
             {
                 bytes += header.length as usize;
