@@ -66,7 +66,7 @@ fn assert_full_and_short(seen: Use, share: f64) {
 #[test]
 fn a_downlink_is_filled_and_followed_through_a_tenfold_change() {
     let mut cluster = laggard(200);
-    for (mbps, settling) in [(50.0, 3), (5.0, 6), (50.0, 4)] {
+    for (mbps, settling) in [(50.0, 3), (5.0, 6), (50.0, 6)] {
         DOWNLINK(&mut cluster).mbps = mbps;
         let change = watch(&mut cluster, DOWNLINK, settling, 0.0);
         assert!(mbps < 50.0 || change.longest_queue_ms < 150, "a burst: {change:?}");

@@ -4,6 +4,10 @@
 //! honest peer needs, however much is trickling in. A late call no longer counts for anything, so
 //! somebody else is asked (rule R4), but its answer is still taken if it comes. It is *lost* when
 //! its connection breaks or nothing more arrives.
+//!
+//! When a link falls to a twentieth of its rate, what was a quarter of a second of answers becomes
+//! five seconds, and it is already in TCP's queues, among the votes. So a validator *hangs up* on a
+//! peer that is late with much. That takes the bytes out again, whichever end has collapsed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +16,7 @@ use std::time::Duration;
 use tidelog_core::{Slot, Thresholds, ValidatorId, codec};
 
 use super::holder::Holder;
-use super::pace::Pace;
+use super::pace::{DOWNLINK_TARGET, Pace};
 use super::{ANSWER_BYTES, Answer, Message, Part, Question, Request, RequestId, Step, Timer};
 
 /// How long a peer may hold up a first request before it should rather say that it is busy.
@@ -21,6 +25,7 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_GRACE: Duration = Duration::from_secs(2);
 /// While the own downlink is congested, nobody is late for this long.
 const LONGEST_EXCUSE: Duration = Duration::from_secs(15);
+/// Or else, if much is owed, the link has collapsed, and everybody is late after this long.
 const STUCK: Duration = Duration::from_millis(400);
 /// For the peer's disk and both processors.
 const SLACK: Duration = Duration::from_millis(200);
@@ -76,8 +81,7 @@ pub(super) struct Calls {
     /// The bytes of the calls that are not late.
     awaited: usize,
     /// The usual time to an answer in seconds, and when that was last brought up to date.
-    pub latency: f64,
-    pub dbg: BTreeMap<&'static str, usize>,
+    latency: f64,
     answered: Duration,
     reports: Vec<Report>,
 }
@@ -88,13 +92,12 @@ impl Calls {
             me,
             thresholds,
             largest_block,
-            pace: Pace::new(super::pace::knob("DOWN", 0.035)),
+            pace: Pace::new(DOWNLINK_TARGET),
             holders: vec![Holder::default(); thresholds.n],
             open: BTreeMap::new(),
             next_id: RequestId(0),
             awaited: 0,
             latency: 0.3,
-            dbg: BTreeMap::new(),
             answered: Duration::ZERO,
             reports: Vec::new(),
         }
@@ -165,14 +168,6 @@ impl Calls {
     ) {
         let (id, bytes, rate) = (self.next_id, question.bytes(), self.pace.rate());
         self.next_id.0 += 1;
-        *self
-            .dbg
-            .entry(if matches!(question, Question::Batches { form: super::Form::Whole, .. }) {
-                "whole"
-            } else {
-                "ask"
-            })
-            .or_default() += 1;
         self.pace.spend(bytes);
         self.awaited += bytes;
         let holder = &mut self.holders[peer.index()];
@@ -233,7 +228,6 @@ impl Calls {
         if let Some(call) = self.open.get(&id).filter(|call| call.peer == from) {
             self.pace.refund(call.question.bytes());
             self.holders[from.index()].was_busy(now);
-            *self.dbg.entry("busy").or_default() += 1;
             self.end(id, News::Busy);
         }
     }
@@ -249,7 +243,6 @@ impl Calls {
     pub fn was_good(&mut self, now: Duration, peer: ValidatorId, timing: Timing, misses: f64) {
         let weight =
             (now - std::mem::replace(&mut self.answered, now)).as_secs_f64().clamp(0.002, 0.05);
-        *self.dbg.entry("miss%").or_default() += (misses * 100.0) as usize;
         self.latency += weight * (timing.took.as_secs_f64().min(0.8) - self.latency);
         self.holders[peer.index()].answered(now, timing.took, misses, timing.in_time);
     }
@@ -260,41 +253,35 @@ impl Calls {
 
     /// All news since the last time.
     pub fn reports(&mut self, now: Duration, step: &mut Step) -> Vec<Report> {
-        // Behind a downlink that has collapsed, nobody's answers are waited for any longer than usual.
         let is_stuck = |call: &Call| {
             let holder = &self.holders[call.peer.index()];
-            self.pace.is_congested()
-                && holder.owes_much()
-                && !call.late
-                && now > call.ideal + holder.round_trip() + STUCK
+            let is_overdue = !call.late && now > call.ideal + holder.round_trip() + STUCK;
+            self.pace.is_congested() && is_overdue && holder.owes_much()
         };
         let due = self.open.iter().filter(|(_, call)| call.deadline <= now || is_stuck(call));
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
-            match self.open.get_mut(&id).filter(|call| !call.late) {
-                // The own downlink is to blame, and to ask somebody else would add to it.
-                Some(call)
-                    if self.pace.is_congested()
-                        && now < call.ideal + LONGEST_EXCUSE
-                        && !self.holders[call.peer.index()].owes_much() =>
-                {
-                    call.deadline = now + PATIENCE
-                }
-                Some(call) => {
-                    (call.late, call.deadline) = (true, now + call.silence);
-                    self.awaited -= call.question.bytes();
-                    let holder = &mut self.holders[call.peer.index()];
-                    if holder.owes_much() {
-                        step.hang_ups.push(call.peer);
-                    }
-                    holder.failed(now);
-                    *self.dbg.entry("late").or_default() += 1;
-                    let (peer, question) = (call.peer, call.question.clone());
-                    self.reports.push(Report { peer, question, news: News::Late });
-                }
-                None => self.end(id, News::Lost),
-            }
+            self.expire(now, id, step);
         }
         std::mem::take(&mut self.reports)
+    }
+
+    fn expire(&mut self, now: Duration, id: RequestId, step: &mut Step) {
+        let Some(call) = self.open.get_mut(&id).filter(|call| !call.late) else {
+            return self.end(id, News::Lost);
+        };
+        let holder = &mut self.holders[call.peer.index()];
+        if holder.owes_much() {
+            step.hang_ups.push(call.peer);
+        } else if self.pace.is_congested() && now < call.ideal + LONGEST_EXCUSE {
+            // The own downlink is to blame, and to ask somebody else would add to it.
+            call.deadline = now + PATIENCE;
+            return;
+        }
+        (call.late, call.deadline) = (true, now + call.silence);
+        self.awaited -= call.question.bytes();
+        holder.failed(now);
+        let (peer, question) = (call.peer, call.question.clone());
+        self.reports.push(Report { peer, question, news: News::Late });
     }
 
     pub fn deadline(&self) -> Option<Duration> {

@@ -1,7 +1,7 @@
 //! Retrieval: turning ordered headers into a checked log, at this validator's own pace.
 //!
 //! [`Retriever`] is a state machine of its own, beside the one that orders, so that no download can
-//! delay a vote. It implements rules R1 to R9 and C1 to C5 of `docs/protocol.md`:
+//! delay a vote. It implements rules R1 to R10 and C1 to C5 of `docs/protocol.md`:
 //!
 //! | part | does |
 //! | --- | --- |
@@ -260,15 +260,8 @@ impl Retriever {
         let now = timer.now;
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
-            tracing::info!(
-                "PACE down {:.1} {:.0} up {:.1} {:.0} lat {:.2} {:?}",
-                self.calls.pace.rate() / 125e3,
-                self.calls.pace.queue() * 1e3,
-                self.serving.pace.rate() / 125e3,
-                self.serving.pace.queue() * 1e3,
-                self.calls.latency,
-                mem::take(&mut self.calls.dbg)
-            );
+            let (down, up) = (&self.calls.pace, &self.serving.pace);
+            tracing::debug!(%down, %up, "the pace of retrieval");
             self.backfill.look();
             if let Some(damaged) = shelf.first_damaged() {
                 self.download.recall(now, damaged, shelf);

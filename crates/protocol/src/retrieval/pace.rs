@@ -5,6 +5,7 @@
 //! is above, and the further above the faster. Dispersal puts up with a queue several times as long,
 //! so where the two compete retrieval gives way, down to a trickle.
 
+use std::fmt;
 use std::time::Duration;
 
 /// A request or a part takes about this long on the link, so that none is a burst by itself.
@@ -16,9 +17,10 @@ const RATES: std::ops::RangeInclusive<f64> = 20e3..=2e9;
 /// The rate is adjusted no more often than this.
 const TURN: Duration = Duration::from_millis(20);
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
+/// The queues that are aimed for, in seconds. A piece's own time on the link is part of them. The
+/// uplink's is the shorter because a queue on all of a reader's sources looks to it like its own.
+pub(super) const DOWNLINK_TARGET: f64 = 0.035;
+pub(super) const UPLINK_TARGET: f64 = 0.018;
 /// The rate changes by this share a second for each second that the queue is off target.
 const GAIN: f64 = 1.3;
 /// The most by which the rate's logarithm rises in a second. Any faster, and a tenth of a second
@@ -28,6 +30,7 @@ const FASTEST_RISE: f64 = 1.2;
 /// sent long ago, and to fall for all of it would leave nothing of the rate.
 const FASTEST_FALL: f64 = 0.7;
 const ROUND_TRIP: f64 = 0.3;
+/// No peer can make a queue count for more than this.
 const LONGEST_QUEUE: f64 = 3.0;
 /// A queue that stands at this for a while means overload, perhaps twentyfold: a link that drops
 /// packets never shows much more.
@@ -36,6 +39,9 @@ const CONGESTED: f64 = 0.060;
 /// bursts are then not worth using, so the rate rises only after a while without any.
 const SCARCE: f64 = 500e3;
 const QUIET: f64 = 2.0;
+/// In bytes a second: rising is as if the rate were this much higher, or it would take long to get
+/// off the floor.
+const HEAD_START: f64 = 300e3;
 /// How far back averages look, in seconds.
 const MEMORY: f64 = 0.5;
 /// The rate does not rise beyond this many times what is used. That much is on its way when a link
@@ -123,26 +129,37 @@ impl Pace {
         };
         self.queue = queue.min(LONGEST_QUEUE);
         self.quiet = if queue > CONGESTED { 0.0 } else { self.quiet + passed };
-        let is_scarce = self.level < SCARCE && self.quiet < QUIET;
-        // One sample after a long pause is not worth more than any other.
-        let (passed, excess) = (passed.min(0.15), self.queue - self.target);
+        // One sample after a long pause, or of a long hiccup, is not worth more than any other.
+        let passed = passed.min(0.15);
         self.standing = (MEMORY * self.standing + passed * queue.min(0.15)) / (MEMORY + passed);
+
         if self.is_congested() {
             self.level = self.level.min(self.used.max(self.level / (1.0 + 4.0 * passed)));
         }
-        if excess > 0.0 {
-            self.calm = 0.0;
-            let fall = GAIN * excess * (1.0 + (excess / 0.025).powi(2));
-            self.level /= 1.0 + passed * fall.min(FASTEST_FALL / (ROUND_TRIP + self.queue));
+        let is_scarce = self.level < SCARCE && self.quiet < QUIET;
+        if self.queue > self.target {
+            self.fall(passed);
         } else if self.limited && !is_scarce && self.level < HEADROOM * self.used + FIRST_RATE {
-            let emptiness = (1.0 - self.queue.max(self.standing) / (0.7 * self.target)).max(0.0);
-            self.calm =
-                if emptiness > 0.0 { self.calm + passed } else { self.calm / (1.0 + 8.0 * passed) };
-            self.calm = self.calm.min(FASTEST_RISE);
-            self.level +=
-                passed * (self.level * GAIN * -excess + (self.level + 3e5) * self.calm * emptiness);
+            self.rise(passed);
         }
         self.level = self.level.clamp(*RATES.start(), *RATES.end());
+    }
+
+    fn fall(&mut self, passed: f64) {
+        let excess = self.queue - self.target;
+        let fall = GAIN * excess * (1.0 + (excess / 0.025).powi(2));
+        self.level /= 1.0 + passed * fall.min(FASTEST_FALL / (ROUND_TRIP + self.queue));
+        self.calm = 0.0;
+    }
+
+    fn rise(&mut self, passed: f64) {
+        let emptiness = (1.0 - self.queue.max(self.standing) / (0.7 * self.target)).max(0.0);
+        let calm =
+            if emptiness > 0.0 { self.calm + passed } else { self.calm / (1.0 + 8.0 * passed) };
+        self.calm = calm.min(FASTEST_RISE);
+        let steering = self.level * GAIN * (self.target - self.queue);
+        let probing = (self.level + HEAD_START) * self.calm * emptiness;
+        self.level += passed * (steering + probing);
     }
 
     /// `None` if a piece may go now, and otherwise when to look again.
@@ -171,6 +188,12 @@ impl Pace {
     pub fn refund(&mut self, bytes: usize) {
         self.credit += bytes as f64;
         self.spent -= bytes as f64;
+    }
+}
+
+impl fmt::Display for Pace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1}Mbps/{:.0}ms", self.rate() / 125e3, self.queue * 1e3)
     }
 }
 

@@ -12,7 +12,7 @@ use tidelog_core::{MAX_BATCH_BYTES, Slot, Thresholds, ValidatorId, chunk_size, c
 
 use super::calls::PATIENCE;
 use super::message::OPEN_REQUESTS;
-use super::pace::{Pace, piece_at};
+use super::pace::{Pace, UPLINK_TARGET, piece_at};
 use super::{
     ANSWER_BYTES, Answer, Form, Message, PART_BYTES, Part, Question, REQUEST_SLOTS, Request,
     RequestId, Step, Task, Timer,
@@ -71,7 +71,7 @@ impl Serving {
     pub fn new(thresholds: Thresholds) -> Self {
         Self {
             largest_chunk: chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024,
-            pace: Pace::new(super::pace::knob("UP", 0.018)),
+            pace: Pace::new(UPLINK_TARGET),
             lines: BTreeMap::new(),
             turn: ValidatorId(0),
         }
@@ -87,14 +87,7 @@ impl Serving {
         let Request { id, question, bytes_per_s, patience_ms } = request;
         if let Question::Batches { form, slots, bytes } = &question {
             let is_one_chunk = *form != Form::Whole && slots.len() == 1;
-            let limit = if is_one_chunk {
-                self.largest_chunk
-            } else if slots.len() == 1 {
-                9_000_000
-            } else {
-                0
-            }
-            .max(ANSWER_BYTES);
+            let limit = if is_one_chunk { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
             if slots.len() > REQUEST_SLOTS || *bytes as usize > limit {
                 return;
             }

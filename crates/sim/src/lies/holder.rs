@@ -7,8 +7,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BlockNumber, Checkpoint, Digest, Signature, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{
-    ANSWER_BYTES, Answer, Form, Holding, Input, Message, Outcome, Part, Question, Request, RequestId,
-    Retrieving, Shelf, Step,
+    ANSWER_BYTES, Answer, Form, Holding, Input, Message, Outcome, Part, Question, Request,
+    RequestId, Retrieving, Shelf, Step,
 };
 
 use super::{Lie, Mischief};
@@ -49,8 +49,10 @@ impl LyingHolder {
     }
 
     fn spoil_holding(&mut self, holding: &mut Holding) {
-        if let Holding::Whole(bytes) = holding { *bytes = bytes.iter().map(|byte| !byte).collect(); }
-let Holding::Chunk(chunk) = holding else { return };
+        if let Holding::Whole(bytes) = holding {
+            *bytes = bytes.iter().map(|byte| !byte).collect();
+        }
+        let Holding::Chunk(chunk) = holding else { return };
         match self.rng.random_range(0..5) {
             0 => *holding = Holding::Invalid,
             1 => *holding = Holding::Whole(chunk.data.clone()),

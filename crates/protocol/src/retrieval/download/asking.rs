@@ -17,8 +17,6 @@ use crate::retrieval::{ANSWER_BYTES, Form, Question, REQUEST_SLOTS, Step, Timer}
 /// A peer that would take more seconds than this is not worth asking for a whole batch, unless
 /// chunks would be mostly paths and padding.
 const WHOLE_COST: f64 = 0.35;
-static MODE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("FORM").unwrap_or("hybrid".into()));
 
 /// How many times the bytes of the whole batch its missing chunks are.
 fn overhead(thresholds: Thresholds, header: &Header, search: &Search) -> f64 {
@@ -59,12 +57,8 @@ impl Download {
         if !suits_whole(thresholds, header, search) {
             return None;
         }
-        let has = |peer| {
-            (calls.has_whole(peer, slot) || (*MODE == "whole" && header.lane == peer))
-                && !calls.is_suspect(peer)
-        };
-        let is_needed =
-            *MODE == "whole" || search.is_relayed() || overhead(thresholds, header, search) > 2.0;
+        let has = |peer| calls.has_whole(peer, slot) && !calls.is_suspect(peer);
+        let is_needed = search.is_relayed() || overhead(thresholds, header, search) > 2.0;
         calls.best(now, has).filter(|peer| is_needed || calls.cost(now, *peer) < WHOLE_COST)
     }
 
@@ -78,8 +72,7 @@ impl Download {
     ) {
         let thresholds = self.thresholds;
         let fits = |slot, header: &Header, search: &Search| {
-            (calls.has_whole(peer, slot) || (*MODE == "whole" && header.lane == peer))
-                && suits_whole(thresholds, header, search)
+            calls.has_whole(peer, slot) && suits_whole(thresholds, header, search)
         };
         let room = (2 * calls.pace.piece()).min(ANSWER_BYTES);
         let question = self.fill(Form::Whole, first, room, fits, Search::asked_whole);
@@ -147,9 +140,6 @@ impl Download {
 }
 
 fn suits_whole(thresholds: Thresholds, header: &Header, search: &Search) -> bool {
-    if *MODE != "hybrid" {
-        return *MODE == "whole" && search.may_ask_whole();
-    }
     // Not having to decode is worth a few bytes in a hundred.
     search.may_ask_whole()
         && Form::Whole.weight(thresholds, header) <= ANSWER_BYTES

@@ -67,11 +67,6 @@ impl Download {
     /// Takes newly ordered slots in. A range costs messages in proportion to n, so large committees
     /// let slots collect for a while: 16 ms at n = 16, and a second at n = 128.
     pub fn admit(&mut self, ordered: Slot, shelf: &dyn Shelf, timer: &mut Timer) {
-        static OFF: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| super::pace::knob("OFF", 0.0));
-        if *OFF > 0.0 {
-            return;
-        }
         if self.window.has_room_before(ordered) && timer.reached(self.admit_after) {
             let new = self.window.admit(ordered, shelf);
             if !new.is_empty() {
@@ -80,11 +75,7 @@ impl Download {
             }
             let length = |slot: &Slot| Some(self.window.search(*slot)?.0.length as usize);
             let bytes = new.iter().filter_map(length).sum();
-            match self
-                .relay
-                .wait(timer.now, new.len(), bytes)
-                .filter(|_| std::env::var("FORM").is_err())
-            {
+            match self.relay.wait(timer.now, new.len(), bytes) {
                 Some(until) => self.start_relayed(until, new),
                 None => self.start(timer.now, new),
             }
