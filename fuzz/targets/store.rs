@@ -23,7 +23,8 @@ enum Harm {
 
 fn rewrite(disk: &MemoryDisk, file: u8, change: impl FnOnce(&str, &[u8]) -> Vec<u8>) {
     let paths = Vec::from_iter(disk.files().into_keys());
-    let path = &paths[usize::from(file) % paths.len()];
+    // The safety records are of the most kinds, and so get most of the attention.
+    let path = paths.get(usize::from(file) % (2 * paths.len())).map_or("safety/journal", |it| it);
     let new = change(path, &disk.read(path, 0, usize::MAX).unwrap());
     disk.truncate(path, 0).and(disk.write(path, 0, &new)).unwrap();
 }
@@ -39,7 +40,8 @@ fn forge(path: &str, file: &[u8], frame: u8, edits: &[Edit]) -> Vec<u8> {
         payloads.push(payload.to_vec());
         rest = after;
     }
-    if let Some(payload) = payloads.iter_mut().rev().nth(frame.into()) {
+    let chosen = usize::from(frame) % payloads.len().max(1);
+    if let Some(payload) = payloads.get_mut(chosen) {
         *payload = bend(payload, edits);
     }
     payloads.into_iter().fold(opening.to_vec(), |file, payload| {
