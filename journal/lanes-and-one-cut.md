@@ -7,7 +7,7 @@ broadcasts and n binary agreements, one for each proposer.
 **How we knew that it would not do.** Arithmetic, before any code. A binary agreement needs at least
 two all-to-all rounds and a coin. With 128 of them, one round is 128 × 127 messages *per validator*.
 At 32 bytes each, two rounds are 1 MB per validator per epoch: 0.8 s of a 10 Mbps link, which is the
-link that a third of the validators have on the brief's bad day. It also needs 128 coins, and one coin
+link that a third of the validators have on the consortium's bad day. It also needs 128 coins, and one coin
 measured 8.6 ms here (`cargo bench -p tidelog-core`, `make_coin`), so 1.1 s of CPU an epoch.
 
 | option | per validator, per decision, at n = 128 | late batches |

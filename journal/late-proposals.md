@@ -1,7 +1,7 @@
 # How late proposals get in
 
 **The problem.** A common subset closes when q proposals are in. A validator on a slow link can miss
-every one, and the brief says that slow proposers must not be starved.
+every one, and slow proposers must not be starved.
 
 **Options.**
 

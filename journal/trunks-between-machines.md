@@ -1,6 +1,6 @@
 # Carrying emulated links between machines
 
-**The problem.** The rented machines' network is a tunnel that costs processor time for every packet,
+**The problem.** The test machines' network is a tunnel that costs processor time for every packet,
 and 128 validators exchange about 150,000 small messages a second. Their clocks agree only within tens of
 milliseconds, which is more than the delay inside a region.
 
