@@ -3,7 +3,7 @@
 //! [`Router`] is a pure state machine: it is told what validators answered and what time it is,
 //! and says what to send. [`Client::pipeline`](crate::Client::pipeline) drives it over gRPC.
 //!
-//! 1. Transactions go to the home validator while it takes them and is not much slower than the
+//! 1. Transactions go to the home validator while it takes them and is about as quick as the
 //!    quickest one known. The rest is spread over a few others that have been quick (`choice`).
 //! 2. A refused transaction is certainly not in the log, so it is routed afresh at once, and the
 //!    validator that refused it is sent less (`window`).
