@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use tidelog_core::ValidatorId;
+use tidelog_protocol::retrieval::{Envelope, Input, Message, RequestId, Stamp};
+
 use crate::cluster::{Cluster, seconds};
 use crate::network::Link;
 use crate::validator::Manner;
@@ -65,14 +68,14 @@ fn assert_full_and_short(seen: Use, share: f64) {
 
 #[test]
 fn a_downlink_is_filled_and_followed_through_a_tenfold_change() {
-    let mut cluster = laggard(200);
-    for (mbps, settling) in [(50.0, 3), (5.0, 6), (50.0, 6)] {
+    let mut cluster = laggard(260);
+    for (mbps, settling) in [(100.0, 4), (10.0, 6), (100.0, 5)] {
         DOWNLINK(&mut cluster).mbps = mbps;
         let change = watch(&mut cluster, DOWNLINK, settling, 0.0);
-        assert!(mbps < 50.0 || change.longest_queue_ms < 150, "a burst: {change:?}");
+        assert!(mbps < 100.0 || change.longest_queue_ms < 150, "a burst: {change:?}");
         assert_full_and_short(
-            watch(&mut cluster, DOWNLINK, 5, 0.0),
-            if mbps < 50.0 { 0.75 } else { 0.95 },
+            watch(&mut cluster, DOWNLINK, 4, 0.0),
+            if mbps < 100.0 { 0.75 } else { 0.95 },
         );
     }
 }
@@ -113,4 +116,28 @@ fn a_longer_route_is_not_taken_for_a_queue_for_ever() {
     watch(&mut cluster, DOWNLINK, 40, 0.0);
     let seen = watch(&mut cluster, DOWNLINK, 5, 0.0);
     assert!(seen.share > 0.7, "{seen:?}");
+}
+
+#[test]
+fn liars_who_report_long_queues_do_not_slow_the_others() {
+    let mut cluster = Cluster::new(16);
+    (1..16).for_each(|index| cluster[index].reads = false);
+    cluster[0].manner = Manner::Away;
+    for _ in 0..40 {
+        (0..4).for_each(|lane| _ = cluster.disperse(lane, 250_000));
+        cluster.order();
+    }
+    (11..16).for_each(|liar| cluster[liar].manner = Manner::Away);
+    cluster.bring_back(0);
+
+    // A clock that stands still makes every message seem later than the last.
+    let stamp = Some(Stamp { sent_us: 0, echo_ms: Some(3000) });
+    let envelope = Envelope { stamp, ..Message::Busy(RequestId(u64::MAX)).into() };
+    while cluster.now < seconds(20) {
+        for (from, to) in (11..16).flat_map(|liar| (0..11).map(move |to| (ValidatorId(liar), to))) {
+            cluster.tell(to, Input::Message { from, envelope: envelope.clone() });
+        }
+        cluster.run_for(2 * TICK);
+    }
+    cluster.assert_has_log(0);
 }

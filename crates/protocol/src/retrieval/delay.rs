@@ -5,23 +5,16 @@
 //! downlink. All peers share the downlink, so its queue is what nearly all of them show. The rest
 //! is the sender's, and is echoed back to it. In the same way the own uplink's queue is what nearly
 //! all peers echo.
-//!
-//! "Nearly all" is the value a third of the way up, with one sample a peer. So neither a third of
-//! the peers on slow links, nor a third lying in either direction, can move it.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Thresholds, ValidatorId};
 
 use super::pace::Pace;
+use super::witnesses::{FRESH, STALE, Sample, Witnesses};
 
-/// Samples count together with the newest if they are at most this much older.
-const FRESH: Duration = Duration::from_millis(120);
-/// After this, a sample says nothing about the present.
-const STALE: Duration = Duration::from_millis(700);
-/// An echo this long does not wait for a message to ride on, unless one went within [`FRESH`].
+/// An echo this long does not wait for a message to ride on.
 const URGENT: f64 = 0.050;
 /// The quickest time is forgotten at this rate, which is more than two clocks drift apart.
 const DRIFT: f64 = 1e-4;
@@ -37,12 +30,6 @@ pub struct Stamp {
     pub sent_us: u64,
     /// How long the receiver's last message seems to have waited on the receiver's own uplink.
     pub echo_ms: Option<u16>,
-}
-
-#[derive(Clone, Copy)]
-struct Sample {
-    at: Duration,
-    seconds: f64,
 }
 
 /// The one-way times from one peer, in seconds, each off by the difference of the two clocks.
@@ -82,26 +69,28 @@ impl Route {
 struct Peer {
     route: Option<Route>,
     reconnected: bool,
-    /// The wait of its last message, and whether that has been echoed.
-    inbound: Option<Sample>,
+    /// Whether the wait of its last message has been echoed.
     echoed: bool,
     /// When it was last sent anything.
     told: Duration,
-    /// What it last echoed.
-    outbound: Option<Sample>,
 }
 
-pub(super) struct Delays(Vec<Peer>);
+pub(super) struct Delays {
+    peers: Vec<Peer>,
+    downlink: Witnesses,
+    uplink: Witnesses,
+}
 
 impl Delays {
-    pub fn new(thresholds: Thresholds) -> Self {
-        Self(vec![Peer::default(); thresholds.n])
+    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+        let [downlink, uplink] = [(); 2].map(|()| Witnesses::new(me, thresholds));
+        Self { peers: vec![Peer::default(); thresholds.n], downlink, uplink }
     }
 
     /// The peer may have restarted, and its clock with it. If not, its route is worth keeping: one
     /// that is learned while there is a queue hides that queue.
     pub fn handle_connected(&mut self, peer: ValidatorId) {
-        self.0[peer.index()].reconnected = true;
+        self.peers[peer.index()].reconnected = true;
     }
 
     /// Takes a sample. Says whether the sender should hear of it at once, given the queue on the own
@@ -113,27 +102,24 @@ impl Delays {
         stamp: Stamp,
         downlink: f64,
     ) -> bool {
-        let peer = &mut self.0[from.index()];
+        let peer = &mut self.peers[from.index()];
         let time = now.as_secs_f64() - stamp.sent_us as f64 / 1e6;
         if std::mem::take(&mut peer.reconnected) {
             peer.route.take_if(|route| time - route.quickest > STALE.as_secs_f64());
         }
         let seconds = peer.route.get_or_insert(Route::new(now, time)).queued(now, time);
-        (peer.inbound, peer.echoed) = (Some(Sample { at: now, seconds }), false);
+        peer.echoed = false;
+        self.downlink.hear(from, Sample { at: now, seconds });
         if let Some(echo_ms) = stamp.echo_ms {
-            peer.outbound = Some(Sample { at: now, seconds: f64::from(echo_ms) / 1e3 });
+            self.uplink.hear(from, Sample { at: now, seconds: f64::from(echo_ms) / 1e3 });
         }
-        let is_urgent = seconds - downlink > URGENT && now >= peer.told + FRESH;
-        if is_urgent {
-            peer.told = now;
-        }
-        is_urgent
+        seconds - downlink > URGENT
     }
 
     /// The stamp for a message to `peer`, given the queue on the own downlink.
     pub fn stamp(&mut self, now: Duration, to: ValidatorId, downlink: &Pace) -> Stamp {
-        let peer = &mut self.0[to.index()];
-        let news = peer.inbound.filter(|sample| !peer.echoed && now < sample.at + STALE);
+        let peer = &mut self.peers[to.index()];
+        let news = self.downlink.last(to).filter(|sample| !peer.echoed && now < sample.at + STALE);
         (peer.echoed, peer.told) = (true, now);
         // Behind a congested downlink, a short wait says nothing about the sender's uplink.
         let excess = news.map(|sample| sample.seconds - downlink.queue());
@@ -144,24 +130,27 @@ impl Delays {
 
     /// The queue on the downlink in seconds, if anything has come lately. One peer alone cannot
     /// tell it from the queue on its own uplink.
-    pub fn downlink(&self, now: Duration) -> Option<f64> {
-        shared(now, self.0.iter().filter_map(|peer| peer.inbound), 3)
+    pub fn downlink(&mut self, now: Duration) -> Option<f64> {
+        self.downlink.queue(now, 3)
     }
 
     /// The queue on the uplink in seconds, if anything has been echoed lately.
-    pub fn uplink(&self, now: Duration) -> Option<f64> {
-        shared(now, self.0.iter().filter_map(|peer| peer.outbound), 1)
+    pub fn uplink(&mut self, now: Duration) -> Option<f64> {
+        self.uplink.queue(now, 1)
     }
-}
 
-/// The wait that nearly all of the newest `samples` show. Older ones make up the number to `least`.
-fn shared(now: Duration, samples: impl Iterator<Item = Sample>, least: usize) -> Option<f64> {
-    let mut samples: Vec<_> = samples.filter(|sample| now < sample.at + STALE).collect();
-    samples.sort_by_key(|sample| Reverse(sample.at));
-    let newest = samples.first()?.at;
-    let fresh = samples.partition_point(|sample| newest < sample.at + FRESH);
-    let recent = samples.partition_point(|sample| newest < sample.at + 2 * FRESH);
-    samples.truncate(fresh.max(least).min(recent));
-    samples.sort_by(|a, b| a.seconds.total_cmp(&b.seconds));
-    Some(samples[(samples.len() - 1) / 3].seconds)
+    /// A peer whose word on the queues is needed now. One answer serves for both.
+    pub fn next_witness(&mut self, now: Duration) -> Option<ValidatorId> {
+        self.downlink.next_witness(now).or_else(|| self.uplink.next_witness(now))
+    }
+
+    /// Whether `peer` may have a message that is sent only for its stamp.
+    pub fn may_tell(&mut self, now: Duration, peer: ValidatorId) -> bool {
+        let told = &mut self.peers[peer.index()].told;
+        let may = now >= *told + FRESH;
+        if may {
+            *told = now;
+        }
+        may
+    }
 }

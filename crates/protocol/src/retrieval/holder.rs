@@ -17,6 +17,9 @@ const FIRST_GUESS: f64 = 0.05;
 const HALF_LIFE: f64 = 4.0;
 /// What a missing chunk costs: another round trip, to a worse peer.
 const MISS_COST: f64 = 0.6;
+/// A wait for a peer's uplink counts this many times over, since everybody else's answers share it.
+/// Otherwise well-placed peers would be full while distant ones idle.
+const LOAD_COST: f64 = 2.0;
 const SUSPECT_COST: f64 = 1000.0;
 /// A tenth of a second of the slowest link.
 const MUCH: usize = 125_000;
@@ -37,6 +40,8 @@ pub(super) struct Holder {
     next_chance: Option<Duration>,
     strikes: u32,
     struck: Duration,
+    /// How long it says that answers wait for its uplink, and when it said so.
+    pub load: (f64, Duration),
     /// The slots that it says it has whole.
     pub whole: Range<Slot>,
     /// The requests that it has not finished, oldest first, each with its size and ideal end.
@@ -47,13 +52,14 @@ impl Holder {
     /// In seconds, how long one more request would probably take.
     pub fn cost(&self, now: Duration, rate: f64) -> f64 {
         let (usual, best) = self.latency.unwrap_or((FIRST_GUESS, FIRST_GUESS));
-        let trouble = (usual - best + self.misses * MISS_COST) * self.memory(now);
+        let trouble = (usual - best + self.misses * MISS_COST) * memory(now, self.measured);
         let suspicion = if self.is_suspect() { SUSPECT_COST } else { 0.0 };
 
         // A peer whose link has just collapsed shows nothing else, and must not be given more.
         let waited = self.open.first().map(|(.., ideal)| now.saturating_sub(*ideal).as_secs_f64());
         let overdue = (waited.unwrap_or(0.0) - best).max(0.0);
-        best + trouble.max(2.0 * overdue) + 2.0 * self.owed() as f64 / rate + suspicion
+        let load = LOAD_COST * self.load.0 * memory(now, self.load.1);
+        best + trouble.max(2.0 * overdue) + load + 2.0 * self.owed() as f64 / rate + suspicion
     }
 
     /// Whether its answers, if they are stuck in a link that has collapsed, would block that link for
@@ -98,7 +104,7 @@ impl Holder {
 
     /// It gave a good answer after `took`, in which it lacked the share `misses`.
     pub fn answered(&mut self, now: Duration, took: Duration, misses: f64, in_time: bool) {
-        let (took, memory) = (took.as_secs_f64().min(1.5), self.memory(now));
+        let (took, memory) = (took.as_secs_f64().min(1.5), memory(now, self.measured));
         let (usual, best) = self.latency.unwrap_or((took, took));
         let usual = best + (usual - best) * memory;
         self.latency = Some((0.7 * usual + 0.3 * took, best.min(took)));
@@ -111,7 +117,7 @@ impl Holder {
 
     /// It declined, which is honest, but makes it as poor a choice as one that lacks the chunks.
     pub fn was_busy(&mut self, now: Duration) {
-        self.misses = 0.5 * self.misses * self.memory(now) + 0.5;
+        self.misses = 0.5 * self.misses * memory(now, self.measured) + 0.5;
         self.measured = now;
         self.resting_until = now + REST;
     }
@@ -129,9 +135,10 @@ impl Holder {
     fn probation(&self) -> Duration {
         Duration::from_secs(1 << self.strikes)
     }
+}
 
-    fn memory(&self, now: Duration) -> f64 {
-        let age = now.saturating_sub(self.measured).as_secs_f64() / HALF_LIFE;
-        1.0 / (1.0 + age * age)
-    }
+/// How much is left by `now` of what was learned `then`.
+fn memory(now: Duration, then: Duration) -> f64 {
+    let age = now.saturating_sub(then).as_secs_f64() / HALF_LIFE;
+    1.0 / (1.0 + age * age)
 }

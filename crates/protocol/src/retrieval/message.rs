@@ -27,13 +27,15 @@ pub struct Envelope {
     pub stamp: Option<Stamp>,
     /// The slots whose batches the sender has whole.
     pub whole: Range<Slot>,
+    /// How long answers have lately been waiting for the sender's uplink.
+    pub load_ms: u16,
     /// What it says.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { stamp: None, whole: Range::default(), message }
+        Self { stamp: None, whole: Range::default(), load_ms: 0, message }
     }
 }
 
@@ -48,6 +50,8 @@ pub enum Message {
     Busy(RequestId),
     /// Says nothing, and is sent for what is on its envelope.
     Blank,
+    /// Asks for a [`Message::Blank`].
+    Ping,
     /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
     WantAck {
         /// The length of the prefix.

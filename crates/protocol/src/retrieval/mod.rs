@@ -8,7 +8,7 @@
 //! | `download`, `judge` | take each slot from its header to a durable entry |
 //! | `calls`, `holder` | follow each request, and route around slow, silent and lying peers |
 //! | `serving` | answers peers, each within its budget |
-//! | `delay`, `pace` | measure the network's queues, and keep them short in both directions |
+//! | `delay`, `witnesses`, `pace` | measure the network's queues, and keep them short in both directions |
 //! | `backfill` | fetches the blocks that this validator jumped over or lost |
 //! | `notary`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //!
@@ -31,6 +31,7 @@ mod proofs;
 mod serving;
 mod step;
 mod timer;
+mod witnesses;
 
 use std::mem;
 use std::sync::Arc;
@@ -107,15 +108,7 @@ impl Retrieving for Retriever {
     fn handle(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
-                if let Some(stamp) = envelope.stamp
-                    && self.delays.handle_stamp(now, from, stamp, self.calls.pace.queue())
-                    && matches!(envelope.message, Message::Part(_))
-                {
-                    self.step.send(from, Message::Blank);
-                }
-                self.download.handle_progress(now, from, envelope.whole.end);
-                self.calls.handle_progress(from, envelope.whole);
-                self.handle_message(now, from, envelope.message);
+                self.handle_envelope(now, from, envelope);
             }
             Input::Connected(peer) if self.is_peer(peer) => {
                 self.delays.handle_connected(peer);
@@ -154,9 +147,13 @@ impl Retrieving for Retriever {
         self.poll_checkpoints(shelf, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
 
+        if let Some(peer) = self.delays.next_witness(now) {
+            self.step.send(peer, Message::Ping);
+        }
+        let load_ms = self.serving.load_ms();
         let whole = shelf.first_whole()..self.retrieved();
         for (to, envelope) in &mut self.step.sends {
-            envelope.whole = whole.clone();
+            (envelope.whole, envelope.load_ms) = (whole.clone(), load_ms);
             envelope.stamp = Some(self.delays.stamp(now, *to, &self.calls.pace));
         }
 
@@ -187,7 +184,7 @@ impl Retriever {
             me,
             thresholds,
             backlog: Backlog::default(),
-            delays: Delays::new(thresholds),
+            delays: Delays::new(me, thresholds),
             calls: Calls::new(me, thresholds, largest_block),
             download: Download::new(me, thresholds, retrieved),
             backfill: Backfill::new(thresholds),
@@ -207,13 +204,28 @@ impl Retriever {
         id != self.me && self.thresholds.contains(id)
     }
 
+    fn handle_envelope(&mut self, now: Duration, from: ValidatorId, envelope: Envelope) {
+        let Envelope { stamp, whole, load_ms, message } = envelope;
+        let downlink = self.calls.pace.queue();
+        let was_slow =
+            stamp.is_some_and(|stamp| self.delays.handle_stamp(now, from, stamp, downlink));
+        let wants_stamp =
+            message == Message::Ping || was_slow && matches!(message, Message::Part(_));
+        if wants_stamp && self.delays.may_tell(now, from) {
+            self.step.send(from, Message::Blank);
+        }
+        self.download.handle_progress(now, from, whole.end);
+        self.calls.handle_news(now, from, whole, load_ms);
+        self.handle_message(now, from, message);
+    }
+
     fn handle_message(&mut self, now: Duration, from: ValidatorId, message: Message) {
         let step = &mut self.step;
         match message {
             Message::Request(request) => self.serving.handle_request(now, from, request, step),
             Message::Part(part) => self.calls.handle_part(now, from, part),
             Message::Busy(id) => self.calls.handle_busy(now, from, id),
-            Message::Blank => {}
+            Message::Blank | Message::Ping => {}
             Message::WantAck { slots, oldest } => self.notary.handle_wish(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
                 self.checkpoints.handle_ack(from, checkpoint, signature, step);

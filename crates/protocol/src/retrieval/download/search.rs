@@ -44,7 +44,7 @@ pub(super) enum Pause {
     NextRound,
 }
 
-/// Asking one peer for the whole batch, which is tried once at most.
+/// Asking one peer for the whole batch, which is tried once a round at most.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Shortcut {
     #[default]
@@ -90,7 +90,12 @@ impl Search {
     }
 
     pub fn may_ask_whole(&self) -> bool {
-        matches!(self.whole, Shortcut::Possible | Shortcut::Preferred) && !self.is_under_way()
+        matches!(self.whole, Shortcut::Possible | Shortcut::Preferred) && self.tried.is_empty()
+    }
+
+    /// Whether everybody has been asked in vain before.
+    pub fn is_repeated(&self) -> bool {
+        self.round > 0
     }
 
     pub fn relay(&mut self) {
@@ -128,11 +133,6 @@ impl Search {
         !self.held.contains(peer) && !self.tried.contains(peer) && !self.open.contains(peer)
     }
 
-    /// Whether any peer has been asked.
-    pub fn is_under_way(&self) -> bool {
-        self.round > 0 || !self.tried.is_empty()
-    }
-
     /// It grows until even the slowest holder takes the request, for when that one is needed.
     pub fn patience(&self) -> Duration {
         PATIENCE * (1 << self.busy_rounds.min(9))
@@ -164,6 +164,9 @@ impl Search {
         let pause = PAUSE * (1 << self.round.min(5));
         (self.tried, self.spare) = (ValidatorSet::default(), 0);
         self.pause = Some(Pause::NextRound);
+        if self.whole == Shortcut::Spent {
+            self.whole = Shortcut::Possible;
+        }
         self.round = self.round.saturating_add(1);
         self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
         pause
