@@ -13,6 +13,8 @@ const PINGS_PER_S: u32 = 64;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(250);
 /// A peer that leaves a ping unanswered for this long is not counted on.
 const SILENT: Duration = Duration::from_secs(2);
+/// An answer is overdue when it is this much later than twice the usual.
+const OVERDUE: Duration = Duration::from_millis(700);
 /// Pings stop this long after the last work, so that an idle cluster is quiet.
 const LINGER: Duration = Duration::from_secs(10);
 /// The least delay on a path is remembered for one to two of these, since routes and clocks change.
@@ -108,6 +110,22 @@ impl Links {
 
     pub fn answers(&self, peer: ValidatorId, now: Duration) -> bool {
         self.links[peer.index()].answers(now)
+    }
+
+    /// Whether `peer` has stopped answering while a quorum has not, so that the trouble is its own.
+    pub fn has_gone_silent(
+        &self,
+        peer: ValidatorId,
+        thresholds: Thresholds,
+        now: Duration,
+    ) -> bool {
+        let overdue = |link: &Link| {
+            let due =
+                link.unanswered_since.zip(link.round_trip).map(|(since, trip)| since + 2 * trip);
+            due.is_some_and(|due| now > due + OVERDUE)
+        };
+        overdue(&self.links[peer.index()])
+            && self.links.iter().filter(|it| overdue(it)).count() <= thresholds.f
     }
 
     /// How long something stood in queues that was sent at `sent` and arrived when the peer's clock

@@ -14,6 +14,8 @@ const FIRST_BAR: Duration = Duration::from_secs(10);
 const LONGEST_BAR: Duration = Duration::from_secs(600);
 /// A leader is barred once every block for this long has been late.
 const DAWDLING: Duration = Duration::from_secs(4);
+/// Validators whose distances from here differ by less may well share a site.
+const SAME_SITE: Duration = Duration::from_millis(40);
 /// Room for disks, processors and jitter, on top of what the round trips explain.
 pub(super) const SLACK: Duration = Duration::from_millis(350);
 
@@ -87,7 +89,13 @@ impl Reputation {
             (unfit, reach.map_or(Duration::MAX, handicap))
         };
         let first = cx.thresholds.validators().min_by_key(rank).unwrap_or(cx.me);
-        let second = cx.thresholds.validators().filter(|id| *id != first).min_by_key(rank);
+        // A site may fail as a whole, and the second leads only until better ones are named.
+        let is_neighbour =
+            |id| cx.links.round_trip(id).abs_diff(cx.links.round_trip(first)) < SAME_SITE;
+        let second = cx.thresholds.validators().filter(|id| *id != first).min_by_key(|id| {
+            let (unfit, reach) = rank(id);
+            (unfit, if is_neighbour(*id) { reach.saturating_mul(2) } else { reach })
+        });
         [first, second.unwrap_or(cx.me)]
     }
 }

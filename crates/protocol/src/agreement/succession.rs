@@ -46,7 +46,7 @@ impl Agreement {
     }
 
     /// Leaves the led view that the next block has waited too long for, and those whose leaders
-    /// are barred. So a dead leader costs one wait, and not one for each of its instances.
+    /// are barred or silent. So a dead leader costs one wait, and not one for each of its instances.
     /// While a certificate is being censored it leaves them all, for the asynchronous views (V3).
     pub(super) fn give_up_on_leaders(&mut self, cx: &mut Context, lanes: &Lanes, ledger: &Ledger) {
         let undecided = self.undecided(ledger);
@@ -73,8 +73,10 @@ impl Agreement {
         // An instance that f + 1 have finished is late here only, and that is no fault of its leader.
         let next = next.filter(|(number, ..)| *number > ledger.cluster_block(cx));
         let censored = self.patience.sees_censorship(cx);
-        let shunned =
-            |leader| censored || (leader != cx.me && self.reputation.is_barred(cx, leader));
+        let shunned = |leader| {
+            let silent = || cx.links.has_gone_silent(leader, cx.thresholds, cx.now);
+            censored || (leader != cx.me && (self.reputation.is_barred(cx, leader) || silent()))
+        };
         let mut leave: Vec<_> = undecided
             .iter()
             .copied()
