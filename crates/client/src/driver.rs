@@ -17,7 +17,7 @@ use crate::audit::{Auditor, Claim, Proven};
 use crate::client::{TURN, answered};
 use crate::connection::Stub;
 use crate::error::Lie;
-use crate::routing::{Command, Router, Run};
+use crate::routing::{Command, Roaming, Router, Run};
 use crate::{Client, Error, Receipts, Saved};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
@@ -67,7 +67,14 @@ impl Driver {
     ) -> Self {
         let (now, home) = (Instant::now(), client.options.home);
         let router = if client.options.failover {
-            Router::roaming(now, home, client.committee.thresholds().n as u16, &mut rand::rng())
+            let roaming = if client.options.remote { Roaming::REMOTE } else { Roaming::NEARBY };
+            Router::roaming(
+                now,
+                home,
+                client.committee.thresholds().n as u16,
+                roaming,
+                &mut rand::rng(),
+            )
         } else {
             Router::pinned(now, home)
         };

@@ -17,9 +17,6 @@ use super::route::Stream;
 use super::run::Run;
 
 const HOME: usize = 0;
-/// Over how many validators load is spread when it leaves home. Each one more is one more batch
-/// to download and check per round.
-const SPARES: usize = 3;
 /// The best delay, until one has been measured.
 const ASSUMED_DELAY: Duration = Duration::from_secs(1);
 /// Differences that do not count, however short the best delay is.
@@ -32,13 +29,34 @@ const COMEBACK: Duration = Duration::from_secs(10);
 const OPENING_GRACE: Duration = Duration::from_millis(300);
 /// Keeps a stall of the whole cluster from opening streams to all of it at once.
 const TRIAL_EVERY: Duration = Duration::from_millis(100);
-const PROBE_EVERY: Duration = Duration::from_millis(500);
 const PROBE_ONE_IN: usize = 256;
 /// A quiet client would take too long to come home, so it probes a larger share.
 const PROBE_AT_LEAST_EVERY: Duration = Duration::from_secs(60);
 const QUIET_PROBE_ONE_IN: usize = 16;
 
+/// How readily a client uses validators other than home. Each one that it uses is one more batch to
+/// download and check in every round.
+#[derive(Clone, Copy, Debug)]
+pub struct Roaming {
+    /// Over how many validators load is spread when it leaves home.
+    spares: usize,
+    /// How many times the best delay still counts as the best.
+    tolerance: f64,
+    probe_every: Duration,
+}
+
+impl Roaming {
+    /// For a client whose receipts cost validators nothing.
+    pub const NEARBY: Self =
+        Self { spares: 3, tolerance: 1.0, probe_every: Duration::from_millis(500) };
+    /// For a client whose receipts cross validators' uplinks. If such clients spread as freely, each
+    /// validator has a crowd of them, and its ration of batch receipts runs out.
+    pub const REMOTE: Self =
+        Self { spares: 1, tolerance: 1.4, probe_every: Duration::from_secs(4) };
+}
+
 pub(super) struct Choice {
+    roaming: Roaming,
     dice: Dice,
     spare_dice: Dice,
     credited: Instant,
@@ -50,10 +68,11 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    pub fn new(now: Instant, phase: u8) -> Self {
-        let next_probe = now + PROBE_EVERY * u32::from(phase) / 256;
+    pub fn new(now: Instant, roaming: Roaming, phase: u8) -> Self {
+        let next_probe = now + roaming.probe_every * u32::from(phase) / 256;
         let (dice, spare_dice) = Default::default();
         Self {
+            roaming,
             dice,
             spare_dice,
             credited: now,
@@ -78,7 +97,8 @@ impl Router {
         let best = self.best_delay();
         let known = || self.routes.iter().filter(|it| it.is_open() && it.usual_delay().is_some());
         let least = known().map(|route| route.delay(now, best)).min();
-        least.filter(|_| known().count() > 1).map_or(best, |least| least.min(2 * best))
+        let shared = least.filter(|_| known().count() > 1).unwrap_or(best).min(2 * best);
+        shared.mul_f64(self.choice.roaming.tolerance)
     }
 
     /// Lets each validator's credit follow its favour: down at once, and up by degrees.
@@ -136,7 +156,7 @@ impl Router {
         let quick = ready.iter().take_while(|(delay, _)| favour(best, *delay) > 0.0);
         let (mut spares, untried): (Vec<_>, Vec<_>) =
             quick.partition(|(_, rank)| self.routes[*rank].usual_delay().is_some());
-        spares.truncate(SPARES);
+        spares.truncate(self.choice.roaming.spares);
         let favours = spares.iter().map(|(delay, rank)| (*rank, weight(*rank, *delay)));
         let spare = self.choice.spare_dice.pick(favours);
         if let Some(rank) = spare.or(untried.first().map(|(_, rank)| *rank)) {
@@ -154,15 +174,15 @@ impl Router {
             return None;
         }
         self.choice.sent_since_probe = 0;
-        self.choice.next_probe = now + PROBE_EVERY;
+        self.choice.next_probe = now + self.choice.roaming.probe_every;
         let mut wanted: Vec<_> = (1..self.routes.len())
             .filter(|rank| self.routes[*rank].is_open() && self.is_quick(now, best, *rank))
             .collect();
-        if wanted.len() < SPARES {
+        if wanted.len() < self.choice.roaming.spares {
             self.try_another(now);
         }
         wanted.sort_by_key(|rank| self.routes[*rank].delay(now, best));
-        wanted.truncate(SPARES);
+        wanted.truncate(self.choice.roaming.spares);
         wanted.push(HOME);
         wanted.retain(|rank| self.routes[*rank].owed.is_empty() && self.takes(now, *rank, run));
         wanted.into_iter().min_by_key(|rank| self.routes[*rank].measured_at())

@@ -28,6 +28,7 @@ use rand::{Rng, RngExt};
 use tidelog_core::ValidatorId;
 
 use self::choice::Choice;
+pub use self::choice::Roaming;
 use self::patience::Patience;
 use self::route::{Attempt, Route, Stream};
 pub use self::run::Run;
@@ -72,26 +73,32 @@ pub struct Router {
 impl Router {
     /// A router that keeps to one validator, however slow.
     pub fn pinned(now: Instant, home: ValidatorId) -> Self {
-        Self::new(now, vec![home], 0)
+        Self::new(now, vec![home], Choice::new(now, Roaming::NEARBY, 0))
     }
 
     /// A router that prefers `home` among `n` validators. Each client ranks the others at random,
     /// so that the clients of one failed validator do not all move to the same place.
-    pub fn roaming(now: Instant, home: ValidatorId, n: u16, rng: &mut impl Rng) -> Self {
+    pub fn roaming(
+        now: Instant,
+        home: ValidatorId,
+        n: u16,
+        roaming: Roaming,
+        rng: &mut impl Rng,
+    ) -> Self {
         let mut validators: Vec<_> = (0..n).map(ValidatorId).filter(|id| *id != home).collect();
         validators.shuffle(rng);
         validators.insert(0, home);
-        Self::new(now, validators, rng.random())
+        Self::new(now, validators, Choice::new(now, roaming, rng.random()))
     }
 
-    fn new(now: Instant, validators: Vec<ValidatorId>, phase: u8) -> Self {
+    fn new(now: Instant, validators: Vec<ValidatorId>, choice: Choice) -> Self {
         let route = |rank| Route::new(now, if rank == 0 { HOME_PAUSE } else { SPARE_PAUSE });
         Self {
             routes: (0..validators.len()).map(route).collect(),
             validators,
             unsaved: Runs::default(),
             waiting: Runs::default(),
-            choice: Choice::new(now, phase),
+            choice,
             patience: Patience::new(now),
             next_review: now,
             commands: Vec::new(),

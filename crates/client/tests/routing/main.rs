@@ -3,6 +3,7 @@
 
 mod world;
 
+use tidelog_client::routing::Roaming;
 use tidelog_core::ValidatorId;
 use world::{HOME, World};
 
@@ -167,4 +168,19 @@ fn a_few_small_acceptances_do_not_open_the_gates() {
     }
     assert!(world.router.owed(home, 0..1000).is_some(), "the first window is on its way");
     assert!(world.router.owed(home, 2000..2001).is_none(), "and little more");
+}
+
+#[test]
+fn a_remote_client_leaves_home_only_for_a_large_gain() {
+    let share_at_home = |roaming, delay_ms| {
+        let mut world = World::roaming_as(roaming, 16);
+        world.validators[HOME].delay_ms = delay_ms;
+        world.offer(2000, 20);
+        let load = world.offer(2000, 10);
+        world.settle();
+        world.share_saved_by(&load, HOME)
+    };
+    assert!(share_at_home(Roaming::NEARBY, 1250) < 0.5);
+    assert!(share_at_home(Roaming::REMOTE, 1250) > 0.99);
+    assert!(share_at_home(Roaming::REMOTE, 2000) < 0.01);
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_client::routing::{Command, Router, Run};
+use tidelog_client::routing::{Command, Roaming, Router, Run};
 use tidelog_core::ValidatorId;
 
 const STEP_MS: u64 = 10;
@@ -61,8 +61,12 @@ pub struct World {
 
 impl World {
     pub fn roaming(n: u16) -> Self {
+        Self::roaming_as(Roaming::NEARBY, n)
+    }
+
+    pub fn roaming_as(roaming: Roaming, n: u16) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        Self::new(n, |now| Router::roaming(now, ValidatorId(0), n, rng))
+        Self::new(n, |now| Router::roaming(now, ValidatorId(0), n, roaming, rng))
     }
 
     pub fn pinned(n: u16) -> Self {
