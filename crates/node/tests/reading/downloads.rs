@@ -1,6 +1,6 @@
 //! Getting batches and blocks from peers, whatever some of them do.
 
-use tidelog_core::{BlockNumber, Digest, Slot, ValidatorId, codec};
+use tidelog_core::{Batch, BlockNumber, Digest, Slot, ValidatorId, codec};
 use tidelog_protocol::retrieval::{Answer, Evidence, Holding, Retrieving, WINDOW_BYTES};
 
 use crate::cluster::{Cluster, seconds};
@@ -169,4 +169,26 @@ fn a_large_committee_relays_a_light_log_and_does_without_a_relay_that_fails() {
     assert!(cluster.network.down[0].carried > 3 * log, "the first of a group gathers chunks");
     let others: Vec<_> = (1..16).map(|index| cluster.network.down[index].carried).collect();
     assert!(others.iter().all(|carried| *carried < 2 * log), "{others:?}");
+}
+
+#[test]
+fn a_false_batch_that_nobody_asked_for_does_not_undo_a_slow_search() {
+    // So small that all of it passes for the size of one chunk.
+    const BYTES: usize = 100;
+    let mut cluster = Cluster::new(16);
+    (1..16).for_each(|index| cluster[index].reads = false);
+    cluster.voters = (1..7).collect();
+    for slow in 4..7 {
+        cluster.network.detour[slow] = seconds(slow as u64 - 2);
+    }
+    for liar in 11..16 {
+        cluster[liar].manner = Manner::Lying(|answer| {
+            if let Answer::Holdings(holdings) = answer {
+                holdings.fill(Holding::Whole(vec![0; Batch::LENGTH_BYTES + BYTES].into()));
+            }
+        });
+    }
+    cluster.disperse(1, BYTES);
+    cluster.order();
+    cluster.run_for(seconds(30)).assert_has_log(0);
 }

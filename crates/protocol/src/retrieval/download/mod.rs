@@ -188,7 +188,11 @@ impl Download {
                     .iter()
                     .filter(|held| matches!(held, Holding::Missing | Holding::Invalid));
                 let misses = missing.count() as f64 / slots.len() as f64;
-                if slots.iter().zip(holdings).all(|(slot, held)| self.take(*slot, peer, held)) {
+                // A whole batch ends the search, and a false one would throw away its chunks.
+                let unasked = |held| form != Form::Whole && matches!(held, &Holding::Whole(_));
+                if !holdings.iter().any(unasked)
+                    && slots.iter().zip(holdings).all(|(slot, held)| self.take(*slot, peer, held))
+                {
                     calls.was_good(now, peer, timing, misses);
                 } else {
                     calls.lied(now, peer);
