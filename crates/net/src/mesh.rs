@@ -39,6 +39,9 @@ pub struct MeshConfig {
     pub peers: Vec<Peer>,
     /// What each peer may cost.
     pub limits: PerChannel<Limits>,
+    /// Bytes that may wait to be written to all peers together. Beyond that, a queue that holds more
+    /// than one peer's share of them resets its connection.
+    pub queued_bytes: usize,
 }
 
 /// What arrives, split so that downloads never stand in line with votes.
@@ -57,7 +60,16 @@ pub struct Mesh(Arc<Running>);
 struct Running {
     /// By validator id. Those to this validator itself never connect.
     links: Vec<PerChannel<Arc<Link>>>,
+    queued_bytes: usize,
     _tasks: JoinSet<()>,
+}
+
+impl Running {
+    fn is_crowded_by(&self, link: &Link) -> bool {
+        let all = self.links.iter().flat_map(|links| Channel::ALL.map(|channel| &links[channel]));
+        link.queue.bytes() > self.queued_bytes / self.links.len()
+            && all.map(|link| link.queue.bytes()).sum::<usize>() > self.queued_bytes
+    }
 }
 
 impl Mesh {
@@ -89,7 +101,11 @@ impl Mesh {
         }
         tasks.spawn(Arc::new(door).run(listener));
 
-        let mesh = Self(Arc::new(Running { links: all_links, _tasks: tasks }));
+        let mesh = Self(Arc::new(Running {
+            links: all_links,
+            queued_bytes: config.queued_bytes,
+            _tasks: tasks,
+        }));
         Ok((mesh, Inboxes { ordering: Inbox(ordering), bulk: Inbox(bulk) }))
     }
 
@@ -161,9 +177,10 @@ pub struct Outbox<'a> {
 impl Outbox<'_> {
     /// Queues a message. It is dropped if there is no connection.
     pub fn send(&mut self, peer: ValidatorId, channel: Channel, message: Bytes, urgency: Urgency) {
-        if let Some(link) = self.mesh.link(peer, channel)
-            && link.queue.push(message, urgency)
-        {
+        let Some(link) = self.mesh.link(peer, channel) else { return };
+        if self.mesh.0.is_crowded_by(link) {
+            link.queue.abandon();
+        } else if link.queue.push(message, urgency) {
             self.to_wake.push(link);
         }
     }

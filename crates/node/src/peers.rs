@@ -9,6 +9,8 @@ use crate::{Config, Error};
 
 /// Enough for every peer to dial at once after a restart.
 const BACKLOG: u32 = 4096;
+/// For all send queues together, since the f liars could otherwise fill every one of theirs.
+const QUEUED_BYTES: usize = 64 << 20;
 /// What an offer holds besides its chunk: a header, a Merkle path and a certificate.
 const OFFER_OVERHEAD: u64 = 4096;
 
@@ -38,6 +40,7 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
         key: SigningKey::from_bytes(&config.secrets.signing),
         peers: peers.collect(),
         limits: PerChannel::from_fn(|channel| limits(&**committee, channel)),
+        queued_bytes: QUEUED_BYTES,
     };
     Ok(Mesh::start(mesh, listener)?)
 }

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tidelog_net::{Channel, Event, Limits};
+use tidelog_net::{Channel, Event, Limits, MeshConfig};
 
 use crate::pair::*;
 
@@ -22,6 +22,24 @@ async fn a_full_send_queue_resets_the_connection_so_that_the_protocol_resends() 
     }
     let again = Event::Connected { peer: LISTENER, channel: Channel::Bulk };
     assert_eq!(dialer.bulk.recv().await, again);
+}
+
+#[tokio::test]
+async fn when_all_send_queues_together_are_full_only_a_long_one_is_reset() {
+    let (socket, address) = listen().await;
+    let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
+    let small = MeshConfig { queued_bytes: 30_000, ..config(DIALER, address, GENEROUS) };
+    let mut dialer = End::dialing(small).await;
+    tokio::join!(listener.connected(), dialer.connected());
+
+    // Nothing is written meanwhile, since this is the only thread.
+    let send = |channel, count| {
+        (0..count).for_each(|_| dialer.mesh.send(LISTENER, channel, vec![0; 1000].into()));
+        dialer.mesh.is_connected(LISTENER, channel)
+    };
+    assert!(send(Channel::Bulk, 25), "there is room for more than its share");
+    assert!(send(Channel::Control, 5), "there is no room, but this one is short");
+    assert!(!send(Channel::Bulk, 1));
 }
 
 #[tokio::test]

@@ -32,6 +32,7 @@ pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfi
         key: key(me.0 as u8),
         peers: (0..3).map(peer).collect(),
         limits: PerChannel::from_fn(|_| limits),
+        queued_bytes: usize::MAX,
     }
 }
 
