@@ -40,8 +40,9 @@ fn forge(path: &str, file: &[u8], frame: u8, edits: &[Edit]) -> Vec<u8> {
         payloads.push(payload.to_vec());
         rest = after;
     }
-    let chosen = usize::from(frame) % payloads.len().max(1);
-    if let Some(payload) = payloads.get_mut(chosen) {
+    // Mostly one of the last, since those are not yet overruled.
+    let age = (usize::from(frame) >> (frame % 8)) % payloads.len().max(1);
+    if let Some(payload) = payloads.iter_mut().nth_back(age) {
         *payload = bend(payload, edits);
     }
     payloads.into_iter().fold(opening.to_vec(), |file, payload| {

@@ -81,9 +81,10 @@ impl Orderer {
         shelf: Box<dyn Shelf>,
     ) -> Self {
         let mut cx = Context::new(setup, now);
-        let decoded: Vec<_> =
-            records.into_iter().map(|value| codec::decode::<Record>(&value)).collect();
-        let readable = decoded.iter().all(Result::is_ok);
+        let decode =
+            |value: Bytes| codec::decode::<Record>(&value).ok().filter(|it| it.fits(cx.thresholds));
+        let decoded: Vec<_> = records.into_iter().map(decode).collect();
+        let readable = decoded.iter().all(Option::is_some);
         let records: Vec<_> = decoded.into_iter().flatten().collect();
         let (ledger, blocks_intact) = Ledger::new(&cx, &records, shelf);
         let mut owner = Owner::new(&cx);

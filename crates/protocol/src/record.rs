@@ -1,11 +1,14 @@
 //! The safety records: all that a validator must remember so that it never contradicts itself.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Ballot, BatchId, BlockNumber, Generation, ValidatorId, View, codec};
+use tidelog_core::{
+    Ballot, BatchId, BlockNumber, Generation, Thresholds, ValidatorId, View, codec,
+};
 
 use crate::Write;
 use crate::agreement::{Cut, Endorsed, OwnProposal, Progress};
 use crate::lane::SignedHeader;
+use crate::message::Fits;
 use crate::recovery::Stamp;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +71,29 @@ impl Record {
 
     pub fn write(&self) -> Write {
         Write::Record { key: codec::encode(&self.key()).into(), value: codec::encode(self) }
+    }
+}
+
+/// A record that names a stranger is damaged, whatever its checksum says.
+impl Fits for Record {
+    fn fits(&self, thresholds: Thresholds) -> bool {
+        match self {
+            Self::Stamp(peer, _) => thresholds.contains(*peer),
+            Self::LaneVote(signed) | Self::Equivocation(signed, _) => {
+                thresholds.contains(signed.header.lane)
+            }
+            Self::LockVote(ballot, cut) => {
+                thresholds.contains(ballot.runner) && cut.fits(thresholds)
+            }
+            Self::CommitVote(lock) => lock.fits(thresholds),
+            Self::Horizon(_)
+            | Self::Counter(_)
+            | Self::Head(_)
+            | Self::Generation(_)
+            | Self::OwnBatch(..)
+            | Self::Progress(..)
+            | Self::Proposal(_) => true,
+        }
     }
 }
 

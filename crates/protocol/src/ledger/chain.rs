@@ -49,7 +49,7 @@ impl Ledger {
             _ => None,
         });
         let found: Option<VecDeque<_>> = landing(cx, head.unwrap_or_default())
-            .map(|it| shelf.block(it).filter(|it| Decision::of(it).is_some()))
+            .map(|it| shelf.block(it).filter(|it| Decision::of_sound(it, cx.thresholds).is_some()))
             .collect();
         let intact = found.is_some();
         let genesis = || [Arc::new(FullBlock::genesis(cx.thresholds))].into();

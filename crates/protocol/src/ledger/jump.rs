@@ -12,7 +12,6 @@ use tidelog_core::{BlockNumber, FullBlock, Signature, ValidatorId, ValidatorSet}
 use super::acks::Acks;
 use super::{Decision, LedgerMessage};
 use crate::context::Context;
-use crate::message::Fits;
 use crate::pace::Backoff;
 
 /// Each new attempt has twice as long as the last, since a slow link is no reason to give up.
@@ -67,15 +66,10 @@ impl Jump {
         if landing(cx, self.target).nth(blocks.len()) != Some(block.block.number) {
             return;
         }
-        let decided = Decision::of(&block).is_some_and(|decision| {
-            let ballot = decision.proof.ballot();
-            decision.fits(cx.thresholds)
-                && (ballot.instance, ballot.cut) == (block.block.number, block.block.cut)
-                && decision.cut.digest() == ballot.cut
-                && decision.proof.is_decision(&*cx.verifier)
-        });
+        let decided = Decision::of_sound(&block, cx.thresholds)
+            .is_some_and(|decision| decision.proof.is_decision(&*cx.verifier));
         let chained = blocks.last().is_none_or(|parent| parent.block.hash() == block.block.parent);
-        if !(decided && chained && block.is_consistent()) {
+        if !(decided && chained) {
             return cx.distrust(from, "a false block");
         }
         if block.block.number == self.target {

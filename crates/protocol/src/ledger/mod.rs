@@ -57,6 +57,17 @@ impl Decision {
     pub fn of(block: &FullBlock) -> Option<Self> {
         codec::decode(&block.decision).ok()
     }
+
+    /// The same, if the block is in one piece and this is its decision. No signature is verified.
+    fn of_sound(block: &FullBlock, thresholds: Thresholds) -> Option<Self> {
+        Self::of(block).filter(|decision| {
+            let ballot = decision.proof.ballot();
+            decision.fits(thresholds)
+                && (ballot.instance, ballot.cut) == (block.block.number, block.block.cut)
+                && decision.cut.digest() == ballot.cut
+                && block.is_consistent()
+        })
+    }
 }
 
 impl Fits for Decision {
