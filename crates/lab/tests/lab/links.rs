@@ -71,6 +71,7 @@ fn mbps((mut caller, mut called): (TcpStream, TcpStream)) -> f64 {
 }
 
 async fn measure(kind: Kind) {
+    let _alone = crate::CORES.write().await;
     let folder = tempfile::tempdir().unwrap();
     let file = folder.path().join("links.toml");
     fs::write(&file, SCENARIO).unwrap();

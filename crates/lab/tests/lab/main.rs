@@ -9,3 +9,6 @@ mod runs;
 mod scenarios;
 mod traffic;
 mod wire;
+
+/// Whole runs share the machine's cores. A test that measures with the real clock has them alone.
+static CORES: tokio::sync::RwLock<()> = tokio::sync::RwLock::const_new(());

@@ -11,19 +11,23 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::sync::RwLockReadGuard;
 
 use crate::scenarios::public;
 
 /// A folder for one test's scenario, disks and results.
-struct Bench(TempDir);
+struct Bench {
+    folder: TempDir,
+    _cores: RwLockReadGuard<'static, ()>,
+}
 
 impl Bench {
     fn new() -> Self {
-        Self(tempfile::tempdir().unwrap())
+        Self { folder: tempfile::tempdir().unwrap(), _cores: crate::CORES.blocking_read() }
     }
 
     fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.folder.path().join(name)
     }
 
     fn scenario(&self, text: &str) -> PathBuf {
@@ -48,7 +52,7 @@ impl Bench {
 
     /// The processes whose command names this folder, and the disks in it.
     fn leftovers(&self) -> (usize, usize) {
-        let folder = self.0.path().to_str().unwrap();
+        let folder = self.folder.path().to_str().unwrap();
         let commands = procfs::process::all_processes().unwrap().flat_map(|it| it?.cmdline());
         let processes = commands.filter(|words| words.iter().any(|word| word.contains(folder)));
         (processes.count(), fs::read_dir(self.path("data")).unwrap().count())

@@ -10,7 +10,8 @@
 //!
 //! The first goes on while the second waits for the disk, and all the steps that are made meanwhile
 //! share the next sync. A step's promises are handed over together with its writes, so none can
-//! leave before those are durable (rule K1). When a commit fails both end, and what they held in memory is dropped.
+//! leave before those are durable (rule K1). When a commit fails both end, and what they held in
+//! memory is dropped.
 
 mod commit;
 mod driver;

@@ -129,7 +129,7 @@ pub fn pinned(id: u16) -> Options {
     Options { home: ValidatorId(id), failover: false, timeout: LONG, ..Options::default() }
 }
 
-/// A loopback address that no other cluster of any test has, so ports can be fixed and survive restarts.
+/// A loopback address that no other test has, so ports can be fixed and survive restarts.
 pub fn own_address() -> Ipv4Addr {
     static CLUSTERS: AtomicU8 = AtomicU8::new(1);
     let [.., high, low] = std::process::id().to_be_bytes();

@@ -7,7 +7,9 @@
 //! | --- | --- |
 //! | 10/16 | housekeeping [evicts](evict) the oldest segment |
 //! | 13/16 | the validator is told to take no more chunks |
-//! | all but two segments | commits with chunks are refused: an eviction may copy one, and a restart in its midst another |
+//! | all but two segments | commits with chunks are refused |
+//!
+//! Those two are a reserve: an eviction may copy one segment, and a restart in its midst another.
 
 mod evict;
 mod fate;

@@ -1,0 +1,43 @@
+# The journal
+
+Why Tidelog is the way it is. Each page is one decision: the problem, the options with their numbers,
+the wrong guesses, and the choice. Figures are of the day they were measured. The current ones are in
+[docs/results](../docs/results).
+
+## The protocol
+
+| page | in short |
+| --- | --- |
+| [lanes-and-one-cut](lanes-and-one-cut.md) | One agreement on the tips of n lanes, because n binary agreements take 1 MB a validator and 128 coins. |
+| [late-proposals](late-proposals.md) | A late batch stays in its lane until a cut reaches it, and is never dispersed twice. |
+| [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
+
+## Speed
+
+| page | in short |
+| --- | --- |
+| [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
+| [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
+
+## Disks and networks
+
+| page | in short |
+| --- | --- |
+| [safety-records](safety-records.md) | A journal of our own, written twice, because a database that rolls back gives the one wrong answer. |
+| [storage-layout](storage-layout.md) | Eviction with no state, an archive with no catalogue, and a start that does not grow with the log. |
+| [mesh](mesh.md) | Three TCP connections a pair, raw public keys, and messages that are lost only with their connection. |
+
+## Running it
+
+| page | in short |
+| --- | --- |
+| [founding](founding.md) | A key generation by files, with no timeout that a courier could abuse. |
+| [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
+
+## Testing it
+
+| page | in short |
+| --- | --- |
+| [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
+| [shaping-links](shaping-links.md) | A model of TCP in user space shapes links with no root, and the kernel confirms it. |
+| [trunks-between-machines](trunks-between-machines.md) | Emulated links share one real connection, and hide its delay in their own. |
