@@ -16,7 +16,10 @@ setting of the cluster file, and of the lab: `--led-views 0 --window 1`.
 | 2 | 4 | 799 | 1,031 | 0.55 |
 | 2 | 8 | 699 | 911 | 0.57 |
 
-Under attack the shortcut still pays: `byzantine-16` had a p99 of 3.0 s with it and 6.6 s without.
+Under attack the shortcut still pays: `byzantine-16` had a p99 of 6.6 s without it (W = 2), and 3.0 s with it
+on a slightly earlier commit. The default is W = 4. A wider window makes more blocks, and every block costs each
+validator n acks, which thin links feel: W = 6 gained 50 to 80 ms of p99 on `swinging-16` and `third-slow-16`,
+and cost the former's pinned clients 580 ms.
 
 **Two led views, not one.** The starting design falls from view 0 straight to an asynchronous view. But a
 dead leader is the commonest fault, and at n = 128 an asynchronous view for each of W open instances is
@@ -41,3 +44,7 @@ be fast or lose the lead, for twice as long each time.
   validators barred honest leaders while they worked through old blocks. Only blocks that are news count now.
 - *Check each proposal for the censored tip.* With overlapping instances an honest leader leaves out what it has
   just ordered, and a voter one block behind cannot tell. Counting the blocks that leave it out has no such race.
+- *The two best-placed validators make the best pair.* They are in the same region, and fail together. With that
+  region killed under load (`more/leaders-die-16`), both led views timed out and nothing was saved for 6.5 s. The
+  second leader is now taken from another site, and a leader that alone stops answering pings is not waited for:
+  2.9 and 3.0 s in two runs.
