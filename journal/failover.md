@@ -30,6 +30,23 @@ the clients, but moved p99 by no more than runs may differ. What remained was co
 worst seconds even the quickest tenth of transactions took 1.7 s. `chaos-16` passed with the fourth
 policy, at a p99 of 4.9 s.
 
+With the last policy and the validators of `e62390d`, one run each: the whole of `swinging-16` passed
+(100,048 tx/s, p99 2,383 ms, no repeats), and so did `byzantine-16`, where two validators cheat their
+clients (p99 4.9 s).
+
+## Remote clients
+
+Spreading is free only for a client whose receipts do not cross the validators' links. Remote clients
+that spread turn into [a crowd](receipts.md#the-crowd), get compact receipts, find those slow, and
+spread further. So they use one spare, probe seldom, and tolerate 40% more delay at home.
+`slower-than-the-log-16` with remote clients that fail over, scaled to 7 validators, 15 Mbps and
+9,000 tx/s for 40 s, twice each and alternately, on one machine whose cores were saturated by other work:
+
+| remote clients | saved tx/s | p99, ms | repeated |
+| --- | ---: | ---: | ---: |
+| spread like nearby ones | 8,157 and 8,638 | 10,367 and 11,583 | 7% and 5% |
+| stay closer to home | 9,040 and 9,027 | 1,639 and 1,511 | 0 |
+
 ## Failures
 
 - **A rate estimated from what was not refused feeds on itself** where refusals come late. The
@@ -57,3 +74,6 @@ time scouts. In the model, a 20 s stall under 2,000 tx/s repeats at most five.
   can show it: about 25,000 transactions, or 0.4% of the run, at second 45 above.
 - When the whole cluster is overloaded, every client tries every validator, and checks batches from
   all of them. That gains nothing, and costs the client as much as reading the log.
+- With 64 remote gateways and four links falling from 200 to 20 Mbps at once, the five seconds after
+  the fall were late, by up to 10 s, and 2% of the run was repeated. That was before remote clients
+  stayed closer to home, and was not run again.
