@@ -39,5 +39,6 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | page | in short |
 | --- | --- |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
+| [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |
 | [shaping-links](shaping-links.md) | A model of TCP in user space shapes links with no root, and the kernel confirms it. |
 | [trunks-between-machines](trunks-between-machines.md) | Emulated links share one real connection, and hide its delay in their own. |

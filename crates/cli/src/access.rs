@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
 use tidelog_core::{Cluster, ValidatorId};
 
@@ -41,6 +41,13 @@ impl Access {
         let read = |path: &PathBuf| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
+        ensure!(
+            self.ca.is_some()
+                || !cluster.addresses.iter().any(|it| it.client.starts_with("https:")),
+            "{} has https addresses, and no certificate is trusted\n\
+             remedy: name the ports' certificates, or their authorities, with --ca",
+            self.cluster.display()
+        );
         let token = self.token_file.as_ref().map(read).transpose()?;
         let identity = self.identity.as_ref().map(read).transpose()?;
         let credentials = Credentials {
@@ -58,8 +65,12 @@ impl Access {
 pub fn with_remedy(error: Error) -> anyhow::Error {
     let remedy = match error {
         Error::Denied { .. } => "ask its operator for a token, and name it with --token-file",
+        // The TLS library's errors reach us only as text.
+        Error::Unavailable { ref reason, .. } if reason.contains("invalid peer certificate") => {
+            "the port's certificate must name its host, be no authority's, and be trusted by --ca"
+        }
         Error::Unavailable { .. } | Error::Timeout { .. } => {
-            "see which validators are up with `tidelog status`; `tidelog dev` starts a local cluster"
+            "make sure that enough validators run; `tidelog dev` starts a local cluster"
         }
         Error::FalseAnswer { .. } => {
             "check that --cluster is this cluster's file, or try another --node"

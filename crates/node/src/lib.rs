@@ -1,7 +1,7 @@
 //! A validator: the protocol's state machines, driven by real disks, sockets and clocks.
 //!
 //! A transaction comes in at the [`port`], is given its place by [`ordering`], comes back whole
-//! through [`reading`], and leaves at the port again. [`run`] starts all three from a [`Config`],
+//! through [`reading`], and leaves at the port again. [`run()`] starts all three from a [`Config`],
 //! whose files were written by [`found`].
 
 pub mod config;

@@ -82,3 +82,11 @@ fn garbage_at_either_port_harms_nobody() {
     assert_eq!(cluster.log(3), [payment]);
     assert!(!cluster.logged(3).contains("WARN"), "strangers must not fill the log");
 }
+
+#[test]
+fn a_client_says_how_to_trust_an_https_address() {
+    let cluster = Cluster::created(4);
+    let file = cluster.path(".tidelog/cluster.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("http://", "https://")).unwrap();
+    assert!(cluster.refusal(&["status"]).contains("--ca"));
+}

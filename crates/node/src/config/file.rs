@@ -33,10 +33,10 @@ pub struct NodeFile {
     #[serde(default)]
     pub archive: Archive,
     /// Who may use the client port.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub port: PortConfig,
     /// Pacing, which affects only speed.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub ordering: Tuning,
 }
 
@@ -55,6 +55,11 @@ impl NodeFile {
             ordering: Tuning::default(),
         }
     }
+}
+
+/// An empty table is left out, or it would clash with the one that an operator adds.
+fn is_default<T: Default + PartialEq>(table: &T) -> bool {
+    *table == T::default()
 }
 
 /// The `[listen]` table.
