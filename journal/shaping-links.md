@@ -49,3 +49,10 @@ on the machine. One run each:
 **A wrong guess.** I expected about a core for each GB a second, and measured two and a half to three.
 The profile has no hot spot: two thirds is system calls, mostly loopback TCP, which charges the receiver's
 work to the sender. So the number of shapers follows the sum of the caps, not only the number of nodes.
+
+## A kernel link that wedged
+
+The first `third-slow-16` on kernel links saved nothing at all after the drop, and it looked like a collapse of the
+protocol on real TCP. It was the lab: not even a SYN crossed the throttled links. Lowering a token bucket's rate
+also lowers its burst, and a queued packet of 64 KB that no longer fits the burst never leaves. Senders now hand
+over at most four frames at a time, and no burst is smaller than that.

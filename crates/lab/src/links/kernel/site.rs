@@ -25,9 +25,12 @@ const HUB: Ipv4Addr = Ipv4Addr::new(10, 255, 0, 1);
 const ROUTER: Ipv4Addr = Ipv4Addr::new(10, 255, 0, 2);
 /// Stands for no cap, so that the queues and their counters are always there.
 const UNCAPPED_MBPS: f64 = 40_000.0;
-/// A token bucket needs some slack for late timers, and room for two frames.
+/// A token bucket needs some slack for late timers.
 const BURST: Duration = Duration::from_millis(2);
-const LEAST_BURST_BYTES: usize = 2 * 1514;
+/// The most frames that a sender hands over as one packet. Every bucket has room for that: a queued
+/// packet that is larger than a newly lowered burst would never leave, and wedge the link for good.
+const PACKET_FRAMES: usize = 4;
+const LEAST_BURST_BYTES: usize = (PACKET_FRAMES + 1) * 1514;
 
 pub struct Site {
     node: Node,
@@ -61,13 +64,13 @@ impl Site {
         );
         router.run("ip", &commands)?;
         let commands = format!(
-            "link set eth0 up
+            "link set eth0 up gso_max_segs {PACKET_FRAMES}
             address add {own}/32 dev eth0
             route add default via {ROUTER} dev eth0 onlink\n"
         );
         host.run("ip", &commands)?;
         let commands = format!(
-            "link set site{node} up
+            "link set site{node} up gso_max_segs {PACKET_FRAMES}
             address add {HUB}/32 dev site{node}
             route add {own}/32 via {ROUTER} dev site{node} onlink\n"
         );
