@@ -43,6 +43,19 @@ since a chunk has a path and at least 64 bytes.
 | read a batch, cached / a path among 100,000 slots | 73 / 41 µs |
 | create and open a store in memory, for the simulator | 21 µs |
 
+**The two storage scenarios**, once each, on four machines of four cores with the disks in memory. Both
+met every expectation.
+
+| | chunk store, MB | all of the disk, MB | memory, MB |
+| --- | --- | --- | --- |
+| `nobody-keeps-up-16` | 40.2 of 64 | | 246 of 512 |
+| `laggard-16` | 40 of 64 | 866 of 1,250 | 271 of 512 |
+
+An earlier run of `laggard-16`, on one overloaded machine and with the system's allocator, kept the disk
+bounds and missed the others, memory among them, at 589 MB. In `nobody-keeps-up-16`, after the load had
+ended, the slowest reader on two of the machines stood still for 20 s and then caught up. We do not know
+why.
+
 **Do the tests have teeth?** We took out fourteen rules of the stores, one at a time. Twelve failed a
 test at once. Two did not: sweeping a pack that is only partly released, and counting a slot that awaits
 repair as held whole. Each has its test now.
