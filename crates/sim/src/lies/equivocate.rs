@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use tidelog_core::{
-    Ballot, Batch, BlockNumber, Digest, Encoding, Header, Height, Statement, ValidatorId,
+    Ballot, Batch, BlockNumber, Digest, Encoding, Header, Height, Statement, Tip, ValidatorId,
     ValidatorSet, View, Vote,
 };
 use tidelog_protocol::agreement::{AgreementMessage, Cut, Endorsed, Proposal, Says};
@@ -27,7 +27,7 @@ pub(super) struct Equivocate {
     newest: Option<Certificate>,
 }
 
-/// A second run of the liar in one view, for a cut that has only its own lane and names it as leader.
+/// A second run of the liar in one view, for a cut that moves only its own lane and names it as leader.
 struct Rival {
     ballot: Ballot,
     cut: Cut,
@@ -43,6 +43,17 @@ fn audience(scene: &Scene, subject: &Digest) -> ValidatorSet {
     let size = [f, f, peers / 2, peers - f][usize::from(subject.0[0] % 4)];
     let first = usize::from(u16::from_be_bytes([subject.0[1], subject.0[2]])) % peers;
     scene.peers().chain(scene.peers()).skip(first).take(size).collect()
+}
+
+/// Tips that are too low to count, and so need no vouching, all with a `borrowed` digest.
+fn stale_tips(scene: &mut Scene, borrowed: Digest) -> Vec<Tip> {
+    let Scene { ordered, me, rng, .. } = scene;
+    let others = ordered.iter().filter(|tip| tip.lane != *me && tip.height > Height(0));
+    let stale = |tip: &Tip| {
+        let height = if rng.random() { Height(1) } else { tip.height };
+        rng.random_bool(0.5).then_some(Tip { height, digest: borrowed, ..*tip })
+    };
+    others.filter_map(stale).collect()
 }
 
 fn say_in(ballot: &Ballot, says: Says) -> AgreementMessage {
@@ -83,7 +94,10 @@ impl Equivocate {
         to: &mut ValidatorSet,
     ) {
         let certificates = Vec::from_iter(self.newest.clone());
-        let tips = certificates.iter().map(|certificate| certificate.header.tip()).collect();
+        let own = self.newest.as_ref().map(|certificate| certificate.header.tip());
+        let mut tips = stale_tips(scene, own.map_or(Digest::ZERO, |tip| tip.digest));
+        tips.extend(own);
+        tips.sort_unstable();
         let (cut, subject) = (Cut { tips, leaders: [scene.me; 2] }, Digest(scene.rng.random()));
         let rival = self.rivals.entry((ballot.instance, ballot.view)).or_insert_with(|| Rival {
             ballot: Ballot { cut: cut.digest(), ..ballot },
