@@ -141,11 +141,12 @@ impl World {
             store,
         });
         self.begin_ordering(host, found);
-        if let Some(newest) = newest {
-            self.tell_retriever(host, retrieval::Input::Block(newest));
+        if let Some(newest) = &newest {
+            self.tell_retriever(host, retrieval::Input::Block(newest.clone()));
         }
         if self.hosts[host].mischief.is_none() {
-            // The last life may have made slots durable that it never gave to a reader.
+            // The last life may have made blocks and slots durable that it never announced.
+            newest.iter().for_each(|newest| self.audit.on_block(newest));
             self.read_back(host, self.audit.read());
         }
         self.give_turn(self.now, host, Turn::PollRetriever);

@@ -1,6 +1,7 @@
 //! Agreement in a whole cluster: lost messages, the window, and a hostile scheduler.
 
 use tidelog_core::{BlockNumber, View};
+use tidelog_protocol::agreement::Says;
 use tidelog_protocol::ledger::LedgerMessage;
 use tidelog_sim::{Cluster, Foresight, Packet, Shape};
 
@@ -42,14 +43,14 @@ fn a_validator_that_missed_a_decision_is_given_its_proof() {
 #[test]
 fn headers_that_a_validator_was_never_sent_are_fetched_from_the_voters() {
     let mut cluster = Cluster::of(asynchronous(4));
-    let is_shortcut =
-        |it: &_| matches!(it, &LedgerMessage::Landing(_) | &LedgerMessage::Decided(..));
-    let keeps_3_in_the_dark = move |it: &Packet| {
-        it.to.0 == 3 && (it.lane().is_some() || it.ledger().is_some_and(is_shortcut))
+    let keeps_3_in_the_dark = |it: &Packet| {
+        let is_shortcut =
+            matches!(it.ledger(), Some(LedgerMessage::Landing(_) | LedgerMessage::Decided(..)));
+        let has_certificates = it.agreement().is_some_and(|it| matches!(it.says, Says::Cut(..)));
+        it.to.0 == 3 && (it.lane().is_some() || is_shortcut || has_certificates)
     };
     cluster.lose(keeps_3_in_the_dark).hold(|packet| packet.agreement().is_some());
 
-    // One cut takes five batches, and its certificate shows only the last.
     for _ in 0..5 {
         cluster.submit_any(0, 100);
         cluster.run_for(MOMENT);
