@@ -221,6 +221,8 @@ impl Lasting<'_> {
             store: store.clone(),
         });
         drop(on_its_own_threads);
+        // A commit that failed may have left a block on disk that was never announced.
+        store.blocks().newest().into_iter().for_each(|newest| self.reading.inlet().block(newest));
         let outlet = Outlet { mesh: self.mesh.clone(), reading: self.reading.inlet(), port };
         ordering::begin(orderer, Surroundings { store, board, peers, clients, outlet })
     }

@@ -53,6 +53,7 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
                     let why = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
                     let nodes = n.map_or(String::new(), |n| format!(" --nodes {n}"));
                     let command = format!("cargo run -p tidelog-sim -- replay {seed}{nodes}");
+                    eprintln!("to replay the failure above: {command}");
                     tally.failures.push(format!("{command}  # {}", why.unwrap_or("a panic")));
                 }
             }

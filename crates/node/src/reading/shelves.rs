@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, CheckpointProof, Digest, Encoding, FullBlock, Header, Slot, Thresholds,
-    ValidatorId, codec,
+    Batch, BlockNumber, CheckpointProof, Digest, Encoding, FullBlock, Header, Leaf, Slot,
+    Thresholds, ValidatorId, codec, merkle,
 };
 use tidelog_protocol::retrieval::{
     ANSWER_BYTES, Answer, Certified, Entry, Event, Form, Holding, Input, Outcome, Question, Shelf,
@@ -151,8 +151,20 @@ impl Shelves {
     }
 
     fn look_up(&self, slot: Slot, header: &Header) -> Holding {
+        if self.has_judged_invalid(slot, header) {
+            return Holding::Invalid;
+        }
         let chunk = || self.store.chunk(header, slot).map(Holding::Chunk);
         self.whole(slot, header).map(Holding::Whole).or_else(chunk).unwrap_or(Holding::Missing)
+    }
+
+    /// Asks the log's tree, which still knows when the entry is thinned or damaged (rule R8).
+    fn has_judged_invalid(&self, slot: Slot, header: &Header) -> bool {
+        let (log, size) = (self.store.log(), slot.next());
+        log.path(slot, size).zip(log.root(size)).is_some_and(|(path, root)| {
+            let leaf = Leaf { slot, header: header.digest(), contents: None };
+            merkle::root_from_path(leaf.hash(), slot.0, size.0, &path) == Some(root)
+        })
     }
 
     fn append(&self, entries: &[Entry]) -> Slot {

@@ -64,7 +64,7 @@ pub(super) enum Material {
     Chunks(Vec<VerifiedChunk>),
     /// Bytes that a peer, or else the own disk, says are the batch.
     Whole(Bytes, Option<ValidatorId>),
-    /// A checkpoint with f + 1 acks says that the batch is invalid.
+    /// A checkpoint with f + 1 acks, or this validator's own log, says that the batch is invalid.
     ProvenInvalid,
 }
 

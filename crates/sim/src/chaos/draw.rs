@@ -38,8 +38,11 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
     shape.rules.quota.batches_per_s = one_of(rng, [4, 8, shape.rules.quota.batches_per_s]);
     shape.rules.quota.unordered_bytes = 4_000_000;
     shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
-    if rng.random_ratio(1, 3) {
+    if rng.random_ratio(1, 3) && !real {
+        // As in production, the budget must have room for all that the lanes may leave unordered.
         shape.chunk_budget = 64_000 * shape.n as u64;
+        shape.rules.quota.unordered_bytes = 48_000;
+        shape.rules.quota.batches_per_s = shape.rules.quota.batches_per_s.min(20);
         shape.log_budget = one_of(rng, [None, Some(32_000)]);
     }
     shape

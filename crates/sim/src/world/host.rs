@@ -123,7 +123,6 @@ impl World {
         };
         let next_slot = store.log().len();
         let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
-        let newest = store.blocks().newest();
         self.hosts[host].process = Some(Process {
             shelves: Shelves::new(store.clone(), *id, self.shape.thresholds()),
             retriever: match mischief {
@@ -141,12 +140,8 @@ impl World {
             store,
         });
         self.begin_ordering(host, found);
-        if let Some(newest) = &newest {
-            self.tell_retriever(host, retrieval::Input::Block(newest.clone()));
-        }
         if self.hosts[host].mischief.is_none() {
-            // The last life may have made blocks and slots durable that it never announced.
-            newest.iter().for_each(|newest| self.audit.on_block(newest));
+            // The last life may have made slots durable that it never announced.
             self.read_back(host, self.audit.read());
         }
         self.give_turn(self.now, host, Turn::PollRetriever);
@@ -195,6 +190,11 @@ impl World {
             None => orderer,
         });
         process.orderer_alarm = Alarm::default();
+        // A commit that failed may have left a block on disk that was never announced.
+        if let Some(newest) = process.store.blocks().newest() {
+            self.audit.on_block(&newest);
+            self.tell_retriever(host, retrieval::Input::Block(newest));
+        }
         self.hosts[host].orderers += 1;
         self.give_turn(self.now, host, Turn::PollOrderer);
     }

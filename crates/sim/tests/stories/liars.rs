@@ -39,6 +39,23 @@ fn miscoded_batches_are_the_same_invalid_batches_everywhere_and_name_their_owner
 }
 
 #[test]
+fn an_invalid_batch_is_read_again_after_its_slot_is_thinned_and_its_chunks_are_gone() {
+    let shape = Shape { chunk_budget: 256_000, log_budget: Some(32_000), ..Shape::of(4) };
+    let mut cluster = Cluster::of(shape.with_liar(0));
+    cluster
+        .lie(0, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }])
+        .run_for(30 * SECOND);
+    cluster.kill(0).run_for(5 * SECOND);
+    for _ in 0..100 {
+        cluster.submit_any(1, 8000);
+        cluster.ask_for_proofs(1, cluster.retrieved(1)).run_for(MOMENT);
+    }
+    let invalid = cluster.invalid_slots()[0];
+    assert!(cluster.certified(1) > invalid);
+    cluster.run_until_quiet().read_everything();
+}
+
+#[test]
 fn an_equivocator_splits_nothing() {
     survive(&Lie::Equivocate);
 }

@@ -1,5 +1,7 @@
 //! Receipts and current reads.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use tidelog_core::{Ack, Batch, Invalid, Proof, ProofError, Receipt, Slot, ValidatorId};
 use tidelog_protocol::lane::{Certificate, LaneMessage, Offer, SignedHeader};
@@ -62,11 +64,13 @@ fn a_batch_that_a_rolled_back_validator_makes_again_is_no_barrier_either() {
 fn validators_that_never_catch_up_with_each_other_still_sign_the_same_checkpoints() {
     let mut cluster = Cluster::new(4);
     (0..4).for_each(|id| _ = cluster.slow_disk(id, MOMENT * (1 + u32::from(id))));
+    let mut checkpoints = BTreeSet::new();
     for at in (0..4).cycle().take(1500) {
+        checkpoints.insert(cluster.certified(0));
         cluster.submit_any(at, 100);
         cluster.ask_for_proofs(0, cluster.retrieved(0)).run_for(MOMENT / 5);
     }
-    assert!(cluster.certified(0).plus(30) > cluster.retrieved(0));
+    assert!(checkpoints.len() > 30, "fewer than one a second: {checkpoints:?}");
 }
 
 #[test]

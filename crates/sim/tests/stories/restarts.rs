@@ -55,6 +55,15 @@ fn a_validator_with_a_full_disk_signs_nothing_and_goes_on_when_there_is_room() {
 }
 
 #[test]
+fn a_block_whose_commit_failed_and_was_kept_is_read_though_no_other_follows() {
+    for (good_syncs, seed) in (0..12).flat_map(|syncs| (0..10).map(move |seed| (syncs, seed))) {
+        let mut cluster = Cluster::of(Shape { seed, ..Shape::of(4) });
+        cluster.run_for_blocks(0, 1).run_until_quiet().disk(3).fail_sync_after(good_syncs);
+        cluster.run_for_blocks(0, 1).run_until_quiet();
+    }
+}
+
+#[test]
 fn a_wiped_validator_drives_an_idle_cluster_past_its_horizon_and_then_makes_the_quorum() {
     let mut cluster = Cluster::new(4);
     cluster.run_for_blocks(0, 5).run_until_quiet();

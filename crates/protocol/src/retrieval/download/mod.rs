@@ -131,6 +131,7 @@ impl Download {
         for (slot, holding) in holdings {
             match holding {
                 Holding::Whole(bytes) => self.window.gather(slot, Material::Whole(bytes, None)),
+                Holding::Invalid => self.window.gather(slot, Material::ProvenInvalid),
                 holding => _ = self.take(slot, self.me, holding),
             }
             if let Some((_, search)) = self.window.search(slot)
