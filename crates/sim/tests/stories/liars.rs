@@ -1,8 +1,9 @@
 //! Each lie on its own: it is really told, and it costs the honest validators only time.
 
 use tidelog_core::ValidatorId;
+use tidelog_protocol::retrieval::Message;
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Shape};
+use tidelog_sim::{Cluster, Packet, Payload, Shape};
 
 use crate::{MOMENT, SECOND, asynchronous};
 
@@ -38,21 +39,24 @@ fn miscoded_batches_are_the_same_invalid_batches_everywhere_and_name_their_owner
     }
 }
 
+/// A reader of one thinned slot has the following ones fetched too. A search among those that never
+/// ended would take the turn of every later one.
 #[test]
-fn an_invalid_batch_is_read_again_after_its_slot_is_thinned_and_its_chunks_are_gone() {
+fn reading_a_thinned_range_leaves_no_endless_search_for_the_invalid_batches_in_it() {
     let shape = Shape { chunk_budget: 256_000, log_budget: Some(32_000), ..Shape::of(4) };
     let mut cluster = Cluster::of(shape.with_liar(0));
-    cluster
-        .lie(0, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }])
-        .run_for(30 * SECOND);
+    cluster.run_for_blocks(2, 2);
+    cluster.lie(0, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]).run_for(SECOND);
     cluster.kill(0).run_for(5 * SECOND);
     for _ in 0..100 {
         cluster.submit_any(1, 8000);
         cluster.ask_for_proofs(1, cluster.retrieved(1)).run_for(MOMENT);
     }
-    let invalid = cluster.invalid_slots()[0];
-    assert!(cluster.certified(1) > invalid);
-    cluster.run_until_quiet().read_everything();
+    assert!(cluster.certified(1) > cluster.invalid_slots()[0]);
+
+    cluster.run_until_quiet().read_everything().run_for(30 * SECOND).overhear();
+    let is_request = |packet: &Packet| matches!(&packet.payload, Payload::Bulk(it) if matches!(it.message, Message::Request(_)));
+    assert!(!cluster.run_for(30 * SECOND).overhear().iter().any(is_request));
 }
 
 #[test]
