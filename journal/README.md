@@ -38,6 +38,8 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 
 | page | in short |
 | --- | --- |
+| [model-check](model-check.md) | Sorting runs view by view brings five views of agreement within reach. |
+| [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |
 | [shaping-links](shaping-links.md) | A model of TCP in user space shapes links with no root, and the kernel confirms it. |
