@@ -47,7 +47,10 @@ fn connect(links: &Links, from: Node, to: Node) -> (TcpStream, TcpStream) {
 
 fn round_trip_ms((mut caller, called): (TcpStream, TcpStream)) -> f64 {
     thread::spawn(move || io::copy(&mut &called, &mut &called));
-    let trips = (0..20).map(|_| {
+    let trips = (0..80).map(|trip| {
+        // Busy cores wake a thread only at a tick, so start each trip at another distance from one.
+        let pause = Instant::now() + Duration::from_micros(50) * trip;
+        while Instant::now() < pause {}
         let start = Instant::now();
         caller.write_all(&[0]).unwrap();
         caller.read_exact(&mut [0]).unwrap();
