@@ -2,7 +2,7 @@
 
 Why Tidelog is the way it is. Each page is one decision: the problem, the options with their numbers,
 the wrong guesses, and the choice. Figures are of the day they were measured. The current ones are in
-[docs/results](../docs/results).
+[docs/results](../docs/results). *The starting design* is the plan that we had before there was any code.
 
 ## The protocol
 
@@ -17,6 +17,10 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | page | in short |
 | --- | --- |
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
+| [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
+| [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
+| [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
+| [failover](failover.md) | A client spills what is refused, shifts load by degrees, and repeats only on evidence. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 
 ## Disks and networks

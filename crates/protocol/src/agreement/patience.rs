@@ -42,8 +42,8 @@ struct Unordered {
 }
 
 impl Patience {
-    /// A block takes a well-placed leader three round trips to a quorum. The block interval grows with n,
-    /// as does the cost of giving up for nothing.
+    /// A block takes a well-placed leader three round trips to a quorum. The block interval grows
+    /// with n, as does the cost of giving up for nothing.
     fn length(&self, cx: &Context) -> Duration {
         let usual = SLACK + 3 * cx.block_interval() + 3 * cx.links.reach();
         let usual = cx.tuning.patience_ms.map_or(usual, |ms| Duration::from_millis(ms.into()));

@@ -203,8 +203,8 @@ impl Flight {
     }
 
     /// When the votes are late, turns to as many new peers as are missing, and twice as many each
-    /// further time: a hasty hedge would add to the very queues that made the votes late. When there are
-    /// none left, offers again to all that have not voted.
+    /// further time: a hasty hedge would add to the very queues that made the votes late. When
+    /// there are none left, offers again to all that have not voted.
     fn widen(&mut self, cx: &mut Context, audience: &Audience) {
         let Plan { needed, extra, reserve, .. } = &mut self.plan;
         if !extra.is_empty() || !reserve.is_empty() {
