@@ -141,16 +141,8 @@ impl Calls {
         peers.find(|id| eligible(*id) && self.holders[id.index()].take_chance(now))
     }
 
-    /// Takes what `peer` says of itself on every envelope.
-    pub fn handle_news(
-        &mut self,
-        now: Duration,
-        peer: ValidatorId,
-        whole: Range<Slot>,
-        load_ms: u16,
-    ) {
-        let holder = &mut self.holders[peer.index()];
-        (holder.whole, holder.load) = (whole, (f64::from(load_ms) / 1e3, now));
+    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
+        self.holders[peer.index()].whole = whole;
     }
 
     pub fn has_whole(&self, peer: ValidatorId, slot: Slot) -> bool {

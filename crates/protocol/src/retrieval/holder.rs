@@ -17,9 +17,6 @@ const FIRST_GUESS: f64 = 0.05;
 const HALF_LIFE: f64 = 4.0;
 /// What a missing chunk costs: another round trip, to a worse peer.
 const MISS_COST: f64 = 0.6;
-/// A wait for a peer's uplink counts this many times over, since everybody else's answers share it.
-/// Otherwise well-placed peers would be full while distant ones idle.
-const LOAD_COST: f64 = 2.0;
 const SUSPECT_COST: f64 = 1000.0;
 /// A tenth of a second of the slowest link.
 const MUCH: usize = 125_000;
@@ -40,8 +37,6 @@ pub(super) struct Holder {
     next_chance: Option<Duration>,
     strikes: u32,
     struck: Duration,
-    /// How long it says that answers wait for its uplink, and when it said so.
-    pub load: (f64, Duration),
     /// The slots that it says it has whole.
     pub whole: Range<Slot>,
     /// The requests that it has not finished, oldest first, each with its size and ideal end.
@@ -58,8 +53,7 @@ impl Holder {
         // A peer whose link has just collapsed shows nothing else, and must not be given more.
         let waited = self.open.first().map(|(.., ideal)| now.saturating_sub(*ideal).as_secs_f64());
         let overdue = (waited.unwrap_or(0.0) - best).max(0.0);
-        let load = LOAD_COST * self.load.0 * memory(now, self.load.1);
-        best + trouble.max(2.0 * overdue) + load + 2.0 * self.owed() as f64 / rate + suspicion
+        best + trouble.max(2.0 * overdue) + 2.0 * self.owed() as f64 / rate + suspicion
     }
 
     /// Whether its answers, if they are stuck in a link that has collapsed, would block that link for

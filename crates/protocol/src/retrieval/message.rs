@@ -27,15 +27,13 @@ pub struct Envelope {
     pub stamp: Option<Stamp>,
     /// The slots whose batches the sender has whole.
     pub whole: Range<Slot>,
-    /// How long answers have lately been waiting for the sender's uplink.
-    pub load_ms: u16,
     /// What it says.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { stamp: None, whole: Range::default(), load_ms: 0, message }
+        Self { stamp: None, whole: Range::default(), message }
     }
 }
 

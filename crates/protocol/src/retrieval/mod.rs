@@ -150,10 +150,10 @@ impl Retrieving for Retriever {
         if let Some(peer) = self.delays.next_witness(now) {
             self.step.send(peer, Message::Ping);
         }
-        let load_ms = self.serving.load_ms();
+
         let whole = shelf.first_whole()..self.retrieved();
         for (to, envelope) in &mut self.step.sends {
-            (envelope.whole, envelope.load_ms) = (whole.clone(), load_ms);
+            envelope.whole = whole.clone();
             envelope.stamp = Some(self.delays.stamp(now, *to, &self.calls.pace));
         }
 
@@ -205,7 +205,7 @@ impl Retriever {
     }
 
     fn handle_envelope(&mut self, now: Duration, from: ValidatorId, envelope: Envelope) {
-        let Envelope { stamp, whole, load_ms, message } = envelope;
+        let Envelope { stamp, whole, message } = envelope;
         let downlink = self.calls.pace.queue();
         let was_slow =
             stamp.is_some_and(|stamp| self.delays.handle_stamp(now, from, stamp, downlink));
@@ -215,7 +215,7 @@ impl Retriever {
             self.step.send(from, Message::Blank);
         }
         self.download.handle_progress(now, from, whole.end);
-        self.calls.handle_news(now, from, whole, load_ms);
+        self.calls.handle_progress(from, whole);
         self.handle_message(now, from, message);
     }
 

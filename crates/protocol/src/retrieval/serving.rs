@@ -65,8 +65,6 @@ pub(super) struct Serving {
     lines: BTreeMap<ValidatorId, Line>,
     /// Whose turn on the uplink is next.
     turn: ValidatorId,
-    /// In seconds: how long the uplink has lately had work for, and when that was last looked at.
-    load: (f64, Duration),
 }
 
 impl Serving {
@@ -76,7 +74,6 @@ impl Serving {
             pace: Pace::new(UPLINK_TARGET),
             lines: BTreeMap::new(),
             turn: ValidatorId(0),
-            load: (0.0, Duration::ZERO),
         }
     }
 
@@ -129,20 +126,6 @@ impl Serving {
         }
     }
 
-    /// What askers are told, so that they prefer peers with room on their uplinks.
-    pub fn load_ms(&self) -> u16 {
-        (self.load.0 * 1e3) as u16
-    }
-
-    fn measure_load(&mut self, now: Duration) {
-        let (load, passed) = (self.load.0, now.saturating_sub(self.load.1).as_secs_f64());
-        // What a peer wants slowly, or in floods, is not in anybody's way for longer than a turn.
-        let turn = |line: &Line| line.bytes().min(piece_at(line.rate.min(self.pace.rate())) * 4);
-        let waiting: usize = self.lines.values().map(turn).sum();
-        let present = (waiting as f64 / self.pace.rate() + self.pace.queue()).min(1.0);
-        self.load = ((0.5 * load + passed * present) / (0.5 + passed), now);
-    }
-
     pub fn poll(&mut self, ordered: Slot, timer: &mut Timer, step: &mut Step) {
         while let Some(peer) = self.next_turn(timer)
             && timer.passes(self.pace.held_until())
@@ -150,7 +133,7 @@ impl Serving {
             self.send_part(timer.now, peer, step);
         }
         self.lines.retain(|_, line| line.len() > 0);
-        self.measure_load(timer.now);
+
         for (peer, line) in &mut self.lines {
             let is_ready = |waiting: &mut Waiting| match &waiting.question {
                 Question::Batches { slots, .. } if slots.last() >= Some(&ordered) => {

@@ -58,9 +58,7 @@ impl Download {
             return None;
         }
         let has = |peer| calls.has_whole(peer, slot) && !calls.is_suspect(peer);
-        let is_needed = search.is_relayed()
-            || search.is_repeated()
-            || overhead(thresholds, header, search) > 2.0;
+        let is_needed = search.is_relayed() || overhead(thresholds, header, search) > 2.0;
         calls.best(now, has).filter(|peer| is_needed || calls.cost(now, *peer) < WHOLE_COST)
     }
 
@@ -98,19 +96,17 @@ impl Download {
             let question = Question::Batches { form, slots: vec![first], bytes };
             calls.ask(now, suspect, question, patience, step);
         }
-        // A trusted peer that had nothing a moment ago is a better hope than a suspect.
-        let is_hope =
-            |peer| search.may_ask(peer) && (search.is_repeated() || !calls.is_suspect(peer));
-        let Some(peer) = calls.best(now, is_hope) else {
+        let Some(peer) = calls.best(now, |peer| search.may_ask(peer)) else {
             let until = now + search.next_round();
             timer.reached(until);
             self.sleeping.insert((until, first));
             return;
         };
 
+        // A suspect is the last resort of the first slot, but hardly of one that is untouched.
         let is_trusted = !calls.is_suspect(peer);
-        let fits = |_, _: &Header, search: &Search| {
-            search.may_ask(peer) && (is_trusted || search.is_repeated())
+        let fits = |slot, _: &Header, search: &Search| {
+            search.may_ask(peer) && (slot == first || is_trusted || search.is_under_way())
         };
         let question = self.fill(form, first, calls.pace.piece(), fits, |it| it.asked(peer, true));
         calls.ask(now, peer, question, patience, step);
@@ -148,7 +144,5 @@ fn suits_whole(thresholds: Thresholds, header: &Header, search: &Search) -> bool
     // Not having to decode is worth a few bytes in a hundred.
     search.may_ask_whole()
         && Form::Whole.weight(thresholds, header) <= ANSWER_BYTES
-        && (search.is_relayed()
-            || search.is_repeated()
-            || overhead(thresholds, header, search) > 0.97)
+        && (search.is_relayed() || overhead(thresholds, header, search) > 0.97)
 }

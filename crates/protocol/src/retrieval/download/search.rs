@@ -44,7 +44,7 @@ pub(super) enum Pause {
     NextRound,
 }
 
-/// Asking one peer for the whole batch, which is tried once a round at most.
+/// Asking one peer for the whole batch, which is tried once at most.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Shortcut {
     #[default]
@@ -90,12 +90,12 @@ impl Search {
     }
 
     pub fn may_ask_whole(&self) -> bool {
-        matches!(self.whole, Shortcut::Possible | Shortcut::Preferred) && self.tried.is_empty()
+        matches!(self.whole, Shortcut::Possible | Shortcut::Preferred) && !self.is_under_way()
     }
 
-    /// Whether everybody has been asked in vain before.
-    pub fn is_repeated(&self) -> bool {
-        self.round > 0
+    /// Whether any peer has been asked.
+    pub fn is_under_way(&self) -> bool {
+        self.round > 0 || !self.tried.is_empty()
     }
 
     pub fn relay(&mut self) {
@@ -164,9 +164,7 @@ impl Search {
         let pause = PAUSE * (1 << self.round.min(5));
         (self.tried, self.spare) = (ValidatorSet::default(), 0);
         self.pause = Some(Pause::NextRound);
-        if self.whole == Shortcut::Spent {
-            self.whole = Shortcut::Possible;
-        }
+
         self.round = self.round.saturating_add(1);
         self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
         pause
