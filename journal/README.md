@@ -10,6 +10,7 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | --- | --- |
 | [lanes-and-one-cut](lanes-and-one-cut.md) | One agreement on the tips of n lanes, because n binary agreements take 1 MB a validator and 128 coins. |
 | [late-proposals](late-proposals.md) | A late batch stays in its lane until a cut reaches it, and is never dispersed twice. |
+| [checkpoints-on-demand](checkpoints-on-demand.md) | Whoever needs checkpoint acks names the prefix and asks, so none are broadcast or stored. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
 
 ## Speed
@@ -19,6 +20,8 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
+| [pacing-retrieval](pacing-retrieval.md) | Two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
+| [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [failover](failover.md) | A client spills what is refused, shifts load by degrees, and repeats only on evidence. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
