@@ -18,10 +18,12 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | page | in short |
 | --- | --- |
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
+| [against-the-baseline](against-the-baseline.md) | Run in turn on one machine: nine times the throughput with slow links, and a third of the latency, for more processor. |
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [pacing-retrieval](pacing-retrieval.md) | Two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |
+| [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, which keeps 128 validators on 32 cores from collapsing, if disks are fast. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [failover](failover.md) | A client spills what is refused, shifts load by degrees, and repeats only on evidence. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
