@@ -23,7 +23,7 @@ the wrong guesses, and the choice. Figures are of the day they were measured. Th
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [pacing-retrieval](pacing-retrieval.md) | Two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |
-| [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, which keeps 128 validators on 32 cores from collapsing, if disks are fast. |
+| [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, yet 128 validators still need all of 32 cores, and disks in memory. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [failover](failover.md) | A client spills what is refused, shifts load by degrees, and repeats only on evidence. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |

@@ -7,8 +7,10 @@ agreement never caught up.
 
 The fix is in `lane/cadence.rs`, rule D4 of [the protocol](../docs/protocol.md). The time between two
 batches grows with round trips beyond 400 ms, and by whatever the oldest unordered batch has waited
-beyond 2.5 s. **With disks in memory that ended the collapse, but passed only one run of two. On a real
-disk, which all 128 shared, it still failed.**
+beyond 2.5 s. The same commit made the wait for a leader grow faster with n, so the two are measured
+together. **With disks in memory that ended the collapse, but passed only one run of two. On a real disk,
+which all 128 shared, it still failed.** [A later commit](#with-the-relay) also passed one run of two
+in memory, and failed on the disk.
 
 ## How it was measured
 
@@ -58,3 +60,28 @@ Every transaction was saved in the end, and the four promises of safety held in 
   more. The syncs of 128 validators queueing at one disk are the likely cause. That was not isolated,
   it rests on one run of each version, and the machine waited for its host in just those two runs: 73 and
   93 core-seconds, against 5 to 24 in the others.
+
+## With the relay
+
+Commit `db97f0b` was run the same way on another such machine, with no other version in between. That
+machine's host was busy with other work, to a different degree in each run.
+
+| | bound | run 1 | run 3 | run 2 |
+| --- | --- | ---: | ---: | ---: |
+| disks | | memory | memory | ext4 |
+| waited for the host, core-seconds | | 394 | 34 | 207 |
+| `saved_tx_per_s`, 15-60 s | ≥ 2,900 | **2,304** | 3,012 | **1,803** |
+| `saved_p99_ms`, 15-60 s | ≤ 5,000 | **21,119** | 2,255 | **35,327** |
+| `rss_mb` | ≤ 256 | 146 | 116 | 131 |
+| `saved_p50_ms` | | 5,151 | 1,407 | 15,359 |
+| `longest_stall_ms` | | 5,000 | 1,150 | 10,310 |
+| `cpu_cores`, busiest validator | | 0.230 | 0.295 | 0.212 |
+| machine busy, 10-60 s, % | | 94-99 | 83-92 | 75-97 |
+| links late at worst, ms | | 475 | 56 | 758 |
+| leaders passed over | | 962 | 0 | 1,944 |
+| all caught up within, s | 40 | 29 | 4 | 23 |
+
+The five promises held in all three. The quietest run passed with room to spare, but used 85% of the
+machine. In run 1 the host withheld about an eighth of the cores' time, which is the likely reason why
+the log fell behind again. **So slowing the lanes does not prevent every collapse.** The scenario needs
+nearly all of 32 cores, and no run here passed on a real disk.
