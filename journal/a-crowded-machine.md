@@ -85,3 +85,10 @@ The five promises held in all three. The quietest run passed with room to spare,
 machine. In run 1 the host withheld about an eighth of the cores' time, which is the likely reason why
 the log fell behind again. **So slowing the lanes does not prevent every collapse.** The scenario needs
 nearly all of 32 cores, and no run here passed on a real disk.
+
+## Where the time goes
+
+Two more runs of db97f0b, on an idle Xeon of 32 cores: with disks in memory it passed with a p99 of 2,095 ms and the
+machine 77% busy, and on one ext4 disk it missed with 9,279 ms. `perf` over 16 validators in the first showed 60% of
+their time on the ordering thread and 31% on the network's. By kind it was 32% BLS arithmetic, 29% the kernel, 6%
+Ed25519 and 3% SHA-256. So what is left is the fixed cost of a batch: a vote to sign, and three packets for each peer.
