@@ -118,6 +118,8 @@ pub(crate) struct Network {
     pub conditions: Conditions,
     /// What each host's slowness adds to the messages that it sends and receives.
     pub lag: Vec<Duration>,
+    /// The round trips between regions. Host i is in region i mod their number.
+    pub regions: Vec<Vec<Duration>>,
     /// The hosts that take chunks at so many bytes a second, and when each has taken the last.
     /// All else that is sent to them stands in the same queue.
     pub throttles: BTreeMap<HostId, (f64, Duration)>,
@@ -133,6 +135,7 @@ impl Network {
         Self {
             conditions: Conditions::CALM,
             lag: vec![Duration::ZERO; hosts],
+            regions: vec![vec![Duration::ZERO]],
             throttles: BTreeMap::new(),
             drained_at: Duration::ZERO,
             wires: vec![vec![Wire::default(); hosts]; hosts],
@@ -170,6 +173,7 @@ impl Network {
         let longest = if rng.random_bool(stragglers) { 20 * latency } else { latency };
         let nanos = rng.random_range(latency.as_nanos() as u64 / 10..=longest.as_nanos() as u64);
         let mut arrival = now + Duration::from_nanos(nanos) + self.lag[from] + self.lag[to];
+        arrival += self.regions[from % self.regions.len()][to % self.regions.len()] / 2;
         if let Some((bytes_per_s, busy_until)) = self.throttles.get_mut(&to) {
             *busy_until = now.max(*busy_until)
                 + Duration::from_secs_f64(packet.chunk_bytes() as f64 / *bytes_per_s);

@@ -149,6 +149,16 @@ pub enum How {
     Flood,
     /// True proofs in the wrong role, view or instance, or with too few signers.
     Replay,
+    /// Decisions shown late and to few, and claims to be far ahead.
+    HideDecision,
+    /// The lead taken by false claims, and used as slowly as keeps it.
+    SlowLeader,
+    /// No votes, and false reports of links and progress.
+    FalseReports,
+    /// As many requests as peers take.
+    Leech,
+    /// A quota filled with valid batches.
+    Junk,
     /// False answers on the client port.
     CheatClients,
 }

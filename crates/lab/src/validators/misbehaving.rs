@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::ValidatorId;
 use tidelog_sim::lies::{Lie, Misbehaviour};
 
-use crate::scenario::{Fault, How, Lies};
+use crate::scenario::{Fault, How, Lies, Node};
 
 /// Lies that were told since the last count are lost if the process is killed.
 const COUNT_EVERY: Duration = Duration::from_millis(100);
@@ -22,18 +22,20 @@ const COUNT_EVERY: Duration = Duration::from_millis(100);
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
     lies: Vec<Lie>,
+    accomplices: Vec<Node>,
     is_disk_full: bool,
 }
 
 impl Orders {
-    /// The orders that `faults` add up to.
-    pub fn of(faults: &[&Fault]) -> Self {
+    /// The orders that `faults` add up to, in a run with these `liars`.
+    pub fn of(faults: &[&Fault], liars: &[Node]) -> Self {
         let events = faults.iter().filter_map(|fault| match fault {
             Fault::Lie(lies) => Some(lies),
             _ => None,
         });
         let lies = events.flat_map(|lies| lies.how.iter().map(|how| lie(*how, lies)));
-        Self { lies: lies.collect(), is_disk_full: faults.contains(&&Fault::FillDisk) }
+        let is_disk_full = faults.contains(&&Fault::FillDisk);
+        Self { lies: lies.collect(), accomplices: liars.to_vec(), is_disk_full }
     }
 }
 
@@ -47,6 +49,11 @@ fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -
         How::Stall => Lie::Stall,
         How::Flood => Lie::Flood,
         How::Replay => Lie::Replay,
+        How::HideDecision => Lie::HideDecision,
+        How::SlowLeader => Lie::SlowLeader,
+        How::FalseReports => Lie::FalseReports,
+        How::Leech => Lie::Leech,
+        How::Junk => Lie::Junk,
         How::CheatClients => Lie::CheatClients,
     }
 }
@@ -63,7 +70,9 @@ pub fn misbehave(config: &Path, seed: u64) -> anyhow::Result<()> {
 
 fn obey(misbehaviour: &Misbehaviour) {
     for orders in serde_json::Deserializer::from_reader(io::stdin()).into_iter() {
-        let Orders { lies, is_disk_full } = orders.expect("the lab writes whole orders");
+        let Orders { lies, accomplices, is_disk_full } =
+            orders.expect("the lab writes whole orders");
+        misbehaviour.set_accomplices(accomplices.into_iter().map(ValidatorId));
         misbehaviour.set_lies(lies);
         misbehaviour.set_disk_full(is_disk_full);
     }

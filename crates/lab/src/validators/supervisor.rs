@@ -118,7 +118,7 @@ impl<'a> Supervisor<'a> {
             self.start()?;
         }
         if let Some(process) = &mut self.process {
-            process.order(Orders::of(&on)).await;
+            process.order(Orders::of(&on, &self.scenario.liars)).await;
             process.set_paused(on.contains(&&Fault::Pause))?;
         }
         Ok(())

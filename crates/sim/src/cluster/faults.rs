@@ -22,6 +22,13 @@ impl Cluster {
         self
     }
 
+    /// Puts validator i in region i mod `N`, and adds the regions' round trips to all delays.
+    pub fn set_regions<const N: usize>(&mut self, round_trips_ms: [[u64; N]; N]) -> &mut Self {
+        let row = |row: [u64; N]| row.map(Duration::from_millis).to_vec();
+        self.world.network.regions = round_trips_ms.map(row).to_vec();
+        self
+    }
+
     /// Holds back the messages that `which` picks, until [`Self::release`].
     pub fn hold(&mut self, which: impl FnMut(&Packet) -> bool + 'static) -> &mut Self {
         self.world.network.obstruct(Fate::Held, which);

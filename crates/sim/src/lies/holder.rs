@@ -1,5 +1,5 @@
-//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its parts of `flood`
-//! and `replay`.
+//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its parts of `flood`,
+//! `replay` and `leech`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -20,6 +20,7 @@ use tidelog_protocol::wire::retrieval::{
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
 
 use super::forger::made_up_block;
+use super::leech::DownloadLeech;
 use super::{Lie, Misbehaviour};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -38,6 +39,7 @@ pub(super) struct LyingHolder {
     peers: BTreeSet<ValidatorId>,
     trickles: VecDeque<(ValidatorId, Part)>,
     next_tick: Duration,
+    leech: DownloadLeech,
 }
 
 impl LyingHolder {
@@ -47,8 +49,9 @@ impl LyingHolder {
         misbehaviour: Misbehaviour,
     ) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(misbehaviour.seed());
-        let (peers, trickles, next_tick) = Default::default();
-        Self { retriever, signer, last_ack: None, misbehaviour, rng, peers, trickles, next_tick }
+        let (peers, trickles, next_tick, leech) = Default::default();
+        let last_ack = None;
+        Self { retriever, signer, last_ack, misbehaviour, rng, peers, trickles, next_tick, leech }
     }
 
     fn spoil(&mut self, answer: &mut Answer) {
@@ -174,7 +177,10 @@ impl Retrieving for LyingHolder {
     fn handle(&mut self, now: Duration, mut input: Input) {
         match &mut input {
             Input::Connected(peer) => _ = self.peers.insert(*peer),
-            Input::Message { envelope, .. } => {
+            Input::Message { from, envelope, .. } => {
+                if self.leech.takes(*from, &envelope.message) {
+                    return;
+                }
                 if let Message::Ack(_, signature) = envelope.message {
                     self.last_ack = Some(signature);
                 }
@@ -207,6 +213,13 @@ impl Retrieving for LyingHolder {
             self.trickle(&mut step);
             if self.misbehaviour.tells(&Lie::Flood) {
                 self.flood(&mut step);
+            }
+            if self.misbehaviour.is_on(&Lie::Leech) {
+                let liars = self.misbehaviour.pool.lock().liars.clone();
+                let victims = self.peers.iter().copied().filter(|peer| !liars.contains(*peer));
+                let retrieved = self.retriever.retrieved();
+                let asked = self.leech.ask(now, &mut self.rng, victims, retrieved, &mut step);
+                self.misbehaviour.count(&Lie::Leech, asked);
             }
         }
         step

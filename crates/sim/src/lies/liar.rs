@@ -12,14 +12,19 @@ use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
 use super::equivocate::Equivocate;
 use super::flood::Flood;
+use super::leading::{HideDecision, SlowLeader};
+use super::leech::OrderLeech;
 use super::omissions::{Censor, Stall, Withhold};
 use super::pool::{Pool, Role};
 use super::replay::Replay;
+use super::reports::FalseReports;
 use super::takeover::{Aim, Reveal, Takeover};
 use super::{Lie, Misbehaviour};
 
 /// How soon a liar with nothing to do notices that its lies have changed.
 const POLL_EVERY: Duration = Duration::from_millis(250);
+/// How soon the orderer gets the inputs that a strategy has made up.
+const SOON: Duration = Duration::from_millis(1);
 
 /// How one lie changes what goes into the orderer and what comes out.
 pub(super) trait Strategy: Send {
@@ -65,10 +70,13 @@ impl Context {
         self.thresholds.validators().filter(move |peer| *peer != me)
     }
 
-    /// The peers whose keys the liars do not hold.
+    pub fn is_liar(&self, id: ValidatorId) -> bool {
+        self.pool.lock().liars.contains(id)
+    }
+
     pub fn honest_peers(&self) -> Vec<ValidatorId> {
         let pool = self.pool.lock();
-        self.peers().filter(|peer| !pool.signers.contains_key(peer)).collect()
+        self.peers().filter(|peer| !pool.liars.contains(*peer)).collect()
     }
 
     pub fn send(&mut self, to: impl IntoIterator<Item = ValidatorId>, message: impl Into<Message>) {
@@ -139,6 +147,17 @@ impl Liar {
                     let (aim, rate) = (Aim::Squat { bare_quorum }, quota.batches_per_s.into());
                     Box::new(Takeover::new(aim, rate, batch_bytes, generation))
                 }
+                Lie::Junk => {
+                    let quota = self.cx.setup.verifier.rules().quota;
+                    // Few batches can be in flight, so only large ones fill the quota.
+                    let rate = quota.batches_per_s.min(8);
+                    let batch_bytes = (quota.bytes_per_s / u64::from(rate)) as usize;
+                    Box::new(Takeover::new(Aim::Junk, rate.into(), batch_bytes, generation))
+                }
+                Lie::HideDecision => Box::new(HideDecision::default()),
+                Lie::SlowLeader => Box::new(SlowLeader::new()),
+                Lie::FalseReports => Box::new(FalseReports),
+                Lie::Leech => Box::new(OrderLeech::default()),
                 Lie::Reveal => Box::new(Reveal::default()),
                 Lie::Replay => Box::new(Replay::default()),
                 Lie::Equivocate => Box::new(Equivocate::default()),
@@ -223,7 +242,8 @@ impl Ordering for Liar {
     }
 
     fn deadline(&self) -> Duration {
-        self.orderer.deadline().min(self.cx.wake)
+        let wake = if self.cx.extra_inputs.is_empty() { self.cx.wake } else { self.cx.now + SOON };
+        self.orderer.deadline().min(wake).min(self.cx.wake)
     }
 
     fn summary(&self) -> Summary {

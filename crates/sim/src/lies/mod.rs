@@ -11,6 +11,11 @@
 //! | `stall` | leads late, gives no vote | | |
 //! | `flood` | far futures, requests, forgeries | requests, forgeries | oversized and random frames |
 //! | `replay` | true proofs in the wrong place or with too few signers, made-up recent blocks | made-up blocks, misplaced chunks and acks | |
+//! | `hide-decision` | shows decisions late and to few, claims to be ahead | | |
+//! | `slow-leader` | bids for the lead, orders stale certificates | | |
+//! | `false-reports` | gives no vote, misreports links and progress | | |
+//! | `leech` | requests for blocks | requests for batches | |
+//! | `junk` | valid batches at its full quota | | |
 //! | `squat` | gathers votes, and keeps the certificates back | | |
 //! | `reveal` | shows those certificates | | |
 //! | `cheat-clients` | | | false receipts, stale reads, dropped submissions |
@@ -25,11 +30,14 @@ mod forger;
 mod frames;
 mod full_disk;
 mod holder;
+mod leading;
+mod leech;
 mod liar;
 mod miscoding;
 mod omissions;
 mod pool;
 mod replay;
+mod reports;
 mod takeover;
 
 use std::collections::BTreeMap;
@@ -76,6 +84,17 @@ pub enum Lie {
     /// Sends true signatures and proofs that it has overheard, in the wrong role, view or instance,
     /// or with too few signers.
     Replay,
+    /// Shows each decision as late, and to as few honest validators, as it can, and claims to be
+    /// far ahead.
+    HideDecision,
+    /// Gets the lead by any false claim, and leads as slowly as it can without losing it.
+    SlowLeader,
+    /// Gives no vote, and lies in all that it says of itself and its links.
+    FalseReports,
+    /// Asks for all that it may, as fast as it may.
+    Leech,
+    /// Fills its quota with valid batches.
+    Junk,
     /// Fills its lane's allowance with valid batches, and keeps their certificates to itself.
     Squat {
         /// The size of each.
@@ -101,6 +120,11 @@ impl Lie {
             Self::Stall => "stall",
             Self::Flood => "flood",
             Self::Replay => "replay",
+            Self::HideDecision => "hide-decision",
+            Self::SlowLeader => "slow-leader",
+            Self::FalseReports => "false-reports",
+            Self::Leech => "leech",
+            Self::Junk => "junk",
             Self::Squat { .. } => "squat",
             Self::Reveal => "reveal",
             Self::CheatClients => "cheat-clients",
@@ -155,6 +179,11 @@ impl Misbehaviour {
         self.switches.lock().lies = lies;
     }
 
+    /// Tells it who else lies, where the liars are processes that cannot pool their keys.
+    pub fn set_accomplices(&self, liars: impl IntoIterator<Item = ValidatorId>) {
+        self.pool.lock().liars.extend(liars);
+    }
+
     /// While the disk is full, every write fails with "no space left".
     pub fn set_disk_full(&self, full: bool) {
         self.switches.lock().disk_full = full;
@@ -170,6 +199,7 @@ impl Misbehaviour {
         honest: Box<dyn Ordering>,
         setup: &Setup,
     ) -> Box<dyn Ordering> {
+        self.set_accomplices([setup.signer.id()]);
         self.pool.lock().signers.insert(setup.signer.id(), setup.signer.clone());
         Box::new(Liar::new(honest, setup, self.clone()))
     }

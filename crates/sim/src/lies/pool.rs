@@ -21,6 +21,8 @@ const KEPT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Pool {
+    /// All liars, also those whose keys are not here.
+    pub liars: ValidatorSet,
     pub signers: BTreeMap<ValidatorId, Arc<dyn Signer>>,
     /// The instance and view that the last message of agreement was about.
     pub last_view: (BlockNumber, View),

@@ -1,6 +1,6 @@
 //! The lies that make batches of their own. Those of `bad-encoding` fit their root and are no
 //! codeword. Those of `squat` gather votes and are not ordered, unless `reveal` shows their
-//! certificates later.
+//! certificates later. Those of `junk` are valid, and get ordered.
 //!
 //! The strategy takes over the liar's lane, in a generation of its own, and keeps to no quota. A
 //! voter queues only a few offers, so a longer chain would be dropped unseen: when it is that far
@@ -24,6 +24,8 @@ use super::Miscoding;
 use super::liar::{Context, Strategy};
 
 const MOST_IN_FLIGHT: usize = 4;
+/// The size of a transaction of `junk`.
+const JUNK_BYTES: usize = 100;
 const MOST_WITHHELD: usize = 256;
 const REVEAL_EVERY: Duration = Duration::from_secs(1);
 /// A liar that was paused does not make up for more lost time than this.
@@ -34,6 +36,8 @@ const BACKLOG: Duration = Duration::from_millis(50);
 pub(super) enum Aim {
     /// They are no codeword, and their certificates go to everybody.
     BadEncoding,
+    /// They are valid and made of short transactions, and their certificates go to everybody.
+    Junk,
     /// They are valid, and their certificates stay in the liars' pool.
     Squat { bare_quorum: bool },
 }
@@ -86,9 +90,10 @@ impl Takeover {
         });
         let largest = cx.setup.verifier.rules().quota.largest_batch() - 64;
         let length = self.batch_bytes.min(largest).saturating_sub(Batch::LENGTH_BYTES);
-        let mut bytes = vec![0_u8; length.max(1)];
+        let each = if self.aim == Aim::Junk { JUNK_BYTES } else { MAX_TRANSACTION_BYTES };
+        let mut bytes = vec![0_u8; (length - length / (each + 1) * Batch::LENGTH_BYTES).max(1)];
         cx.rng.fill(&mut bytes[..]);
-        let batch = Batch::of(bytes.chunks(MAX_TRANSACTION_BYTES)).expect("sizes within limits");
+        let batch = Batch::of(bytes.chunks(each)).expect("sizes within limits");
         let (root, chunks) = self.code(cx, &batch);
         let header = Header::after(&parent, &batch, root, Digest::ZERO);
         let as_of = cx.fences.newest();
@@ -101,7 +106,9 @@ impl Takeover {
 
     /// A bare quorum counts on all liars, who sign without holding anything.
     fn choose_voters(&self, cx: &mut Context) -> ValidatorSet {
-        let mut honest = cx.honest_peers();
+        // Accomplices whose keys it lacks must be asked for their votes like anybody else.
+        let mut honest: Vec<_> =
+            cx.peers().filter(|peer| !cx.pool.lock().signers.contains_key(peer)).collect();
         if self.aim == (Aim::Squat { bare_quorum: true }) {
             let needed = honest.len() - cx.thresholds.f;
             honest = honest.into_iter().sample(&mut cx.rng, needed);
@@ -150,7 +157,7 @@ impl Takeover {
             return self.start_over(self.generation);
         };
         let certificate = AvailabilityCertificate { header, as_of, votes };
-        if self.aim == Aim::BadEncoding {
+        if !matches!(self.aim, Aim::Squat { .. }) {
             self.certified.push(certificate.clone());
             let message = Message::from(DispersalMessage::Certified(certificate));
             cx.send(cx.peers(), message.clone());
