@@ -17,7 +17,7 @@ NO_ANSWER = 0
 TIMEOUT_S = 20
 ORDER_ACK = 1
 BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
-HEADER = "lane generation height parent length count root nonce".split()
+HEADER = "lane generation height parent length count root prints nonce".split()
 
 
 class Port:

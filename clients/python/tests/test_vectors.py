@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tidelog import Cluster, Entry, Unproven, verify
-from tidelog.hashing import path_root, tree_root
+from tidelog.hashing import join, path_root, tree_root
 from tidelog.proofs import Checkpoints
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
@@ -44,12 +44,13 @@ def test_the_cluster_id_and_a_statement():
 
 
 def test_the_tree_of_chunks():
-    root = bytes.fromhex(VECTORS["header"]["root"])
+    root, length = bytes.fromhex(VECTORS["header"]["root"]), VECTORS["header"]["length"]
     chunks = [bytes.fromhex(chunk["data"]) for chunk in VECTORS["chunks"]]
-    assert tree_root(chunks) == root
+    leaves = [join(length, tree_root([chunk[:64], chunk[64:]])) for chunk in chunks]
+    assert tree_root(leaves) == root
     for index, chunk in enumerate(VECTORS["chunks"]):
         path = [bytes.fromhex(sibling) for sibling in chunk["path"]]
-        assert path_root(chunks[index], index, len(chunks), path) == root
+        assert path_root(leaves[index], index, len(chunks), path) == root
 
 
 def test_the_compact_receipt_proves_its_transaction():
@@ -78,10 +79,7 @@ def test_a_receipt_proves_nothing_in_another_cluster():
 
 
 def test_a_slot_is_accepted_whole_or_not_at_all():
-    batch, transactions = bytes.fromhex(VECTORS["batch"]), []
-    while batch:
-        end = 3 + int.from_bytes(batch[:3], "big")
-        transactions, batch = [*transactions, batch[3:end]], batch[end:]
+    transactions = [b"pay alice 10", b"pay bob 20", b"carol " * 30]
     proof = RECEIPT["proof"]["compact"]["log"]
     assert Checkpoints(CLUSTER).entries(1, transactions, proof)[1].data == b"pay bob 20"
     for served in ([], transactions[:-1], transactions[::-1]):

@@ -74,6 +74,7 @@ impl From<&core::Header> for Header {
             length: header.length,
             count: header.count,
             root: bytes(&header.root),
+            prints: bytes(&header.prints),
             nonce: bytes(&header.nonce),
         }
     }
@@ -91,6 +92,7 @@ impl TryFrom<Header> for core::Header {
             length: header.length,
             count: header.count,
             root: digest(&header.root)?,
+            prints: digest(&header.prints)?,
             nonce: digest(&header.nonce)?,
         })
     }

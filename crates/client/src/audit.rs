@@ -135,7 +135,7 @@ fn assemble(header: &Header, others: &Batch, claims: &[Claim]) -> Result<Batch, 
     // A lying proposer chooses the header's count, so it must not size anything unchecked.
     let own: usize = claims.iter().map(|claim| claim.transactions().count()).sum();
     if header.count as usize > own + others.count() as usize {
-        return Err(Invalid::Transactions.into());
+        return Err(Invalid::Length.into());
     }
     let mut places: Vec<Option<&[u8]>> = vec![None; header.count as usize];
     for claim in claims {
@@ -149,7 +149,7 @@ fn assemble(header: &Header, others: &Batch, claims: &[Claim]) -> Result<Batch, 
     }
     let mut others = others.transactions();
     let filled = places.into_iter().map(|own| own.or_else(|| others.next()).unwrap_or_default());
-    Batch::of(filled).ok_or(Invalid::Transactions.into())
+    Batch::of(filled).ok_or(Invalid::Length.into())
 }
 
 /// Verifies the answer to a request for the receipt of `position`.

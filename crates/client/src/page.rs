@@ -37,7 +37,8 @@ pub struct SlotContent {
     pub valid: bool,
     /// The index of the first of `transactions`: 0, unless the read began inside this slot.
     pub first_index: u32,
-    /// Its transactions, as far as the read's limit goes.
+    /// Its transactions, as far as the read's limit goes. A lying owner's batch can have empty
+    /// indices, which hold no bytes and no transaction.
     pub transactions: Vec<Bytes>,
     /// If asked for: the index of each of them that is a repeat, in rising order, with the latest
     /// earlier position of the same bytes.
@@ -45,10 +46,11 @@ pub struct SlotContent {
 }
 
 impl SlotContent {
-    /// Every transaction with its position.
+    /// Every transaction with its position. Empty indices are left out.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
         let position = |index| Position { slot: self.slot, index };
-        (self.first_index..).map(position).zip(&self.transactions)
+        let indices = (self.first_index..).map(position).zip(&self.transactions);
+        indices.filter(|(_, transaction)| !transaction.is_empty())
     }
 
     /// Where the transaction at `index` was before, if it is marked as a repeat.

@@ -27,6 +27,10 @@ fn a_batch_has_the_published_root_at_every_size_of_cluster() {
     let ramp: Vec<u8> = (0..150_000u32).map(|index| (index % 251) as u8).collect();
     for published in vectors()["roots_of_150000_bytes_counting_mod_251"].as_array().unwrap() {
         let thresholds = Thresholds::of(from_value(published["n"].clone()).unwrap());
-        assert_eq!(json!(Encoding::of(thresholds, &ramp).root()), published["root"]);
+        let found = Encoding::of(thresholds, &ramp).commitment();
+        assert_eq!(
+            json!([found.root, found.prints]),
+            json!([published["root"], published["prints"]])
+        );
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use rand::seq::IndexedRandom;
-use tidelog_core::merkle::{self, Tree};
 use tidelog_core::*;
 
 const N: usize = 128;
@@ -19,13 +18,28 @@ fn batch(bytes: usize) -> (Header, Batch, Encoding) {
     let batch = Batch::of((0..bytes / 250).map(|_| rand::random::<[u8; 250]>())).unwrap();
     let encoding = Encoding::of(Thresholds::of(N), batch.bytes());
     let parent = Header::opening(ValidatorId(0), Generation(1)).tip();
-    (Header::after(&parent, &batch, encoding.root(), Digest::ZERO), batch, encoding)
+    (Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO), batch, encoding)
 }
 
 #[divan::bench(args = SIZES)]
 fn check_whole(bencher: Bencher, bytes: usize) {
     let (header, batch, _) = batch(bytes);
     bencher.bench(|| check(Thresholds::of(N), &header, batch.bytes().clone()).unwrap());
+}
+
+#[divan::bench(args = SIZES)]
+fn code_and_fingerprint(bencher: Bencher, bytes: usize) {
+    let (_, batch, _) = batch(bytes);
+    bencher.bench(|| Encoding::of(Thresholds::of(N), batch.bytes()).commitment());
+}
+
+#[divan::bench(args = SIZES)]
+fn check_offer(bencher: Bencher, bytes: usize) {
+    let ((header, _, encoding), thresholds, me) =
+        (batch(bytes), Thresholds::of(N), ValidatorId(99));
+    let verify =
+        |chunk: Chunk| chunk.verify(thresholds, &header, me)?.verify_row(thresholds, &header);
+    bencher.with_inputs(|| encoding.chunk(me)).bench_values(|chunk| verify(chunk).unwrap());
 }
 
 #[divan::bench(args = SIZES)]
@@ -42,10 +56,20 @@ fn judge_inconsistent_150_kb(bencher: Bencher) {
     let mut header = batch(150_000).0;
     let noise = |_| (0..chunk_size(thresholds, header.length)).map(|_| rand::random()).collect();
     let chunks: Vec<Vec<u8>> = (0..N).map(noise).collect();
-    let tree = Tree::new(chunks.iter().map(|chunk| merkle::leaf(chunk)).collect());
+    let tree = chunk_tree(
+        &Layout::new(thresholds, header.length),
+        &Vec::from_iter(chunks.iter().map(Vec::as_slice)),
+    );
     header.root = tree.root();
     let chunk = |id: ValidatorId| {
-        (id, Chunk { data: chunks[id.index()].clone().into(), path: tree.path(id.index()) })
+        (
+            id,
+            Chunk {
+                data: chunks[id.index()].clone().into(),
+                path: tree.path(id.index()),
+                row_path: Vec::new(),
+            },
+        )
     };
     let all: Vec<_> = thresholds.validators().map(chunk).collect();
     let choose = || all.sample(&mut rand::rng(), thresholds.k).cloned().collect::<Vec<_>>();

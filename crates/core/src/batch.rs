@@ -1,18 +1,22 @@
-//! Batches (rule F3), and the one function that judges them everywhere (rule F6).
+//! Batches (rule F3): a table of lengths, and then the transactions' bodies.
+//!
+//! The table comes first so that a receipt can locate a transaction without the bodies before it. Any
+//! bytes are a batch, since the holder of a receipt sees too few of them to rule out a fault elsewhere.
+//! An index whose length is impossible is *empty*, and the others are not affected.
+
+use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 
 use crate::merkle::{self, Tree};
-use crate::{Encoding, Header, Thresholds};
-#[cfg(feature = "validator")]
-use crate::{VerifiedChunk, coding::decode};
+use crate::{Header, Invalid};
 
 /// The largest transaction. The smallest is one byte.
 pub const MAX_TRANSACTION_BYTES: usize = 1_000_000;
 /// The largest batch that any cluster allows.
 pub const MAX_BATCH_BYTES: usize = 8_000_000;
 
-/// Bytes that are exactly a run of transactions, each behind its length.
+/// Bytes, and the number of lengths that they start with.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
     bytes: Bytes,
@@ -25,29 +29,41 @@ impl Batch {
 
     /// A batch of `transactions`, or `None` if one of them is empty or too large.
     pub fn of<T: AsRef<[u8]>>(transactions: impl IntoIterator<Item = T>) -> Option<Self> {
-        let (mut bytes, mut count) = (Vec::new(), 0);
-        for transaction in transactions {
-            let transaction = transaction.as_ref();
-            if !(1..=MAX_TRANSACTION_BYTES).contains(&transaction.len()) {
+        let transactions: Vec<T> = transactions.into_iter().collect();
+        let bodies = transactions.iter().map(T::as_ref);
+        let size = bodies.clone().map(|body| Self::LENGTH_BYTES + body.len()).sum();
+        let mut bytes = Vec::with_capacity(size);
+        for body in bodies.clone() {
+            if !(1..=MAX_TRANSACTION_BYTES).contains(&body.len()) {
                 return None;
             }
-            bytes.put_uint(transaction.len() as u64, Self::LENGTH_BYTES);
-            bytes.put_slice(transaction);
-            count += 1;
+            bytes.put_uint(body.len() as u64, Self::LENGTH_BYTES);
         }
-        bytes.shrink_to_fit();
-        Some(Self { bytes: bytes.into(), count })
+        bodies.for_each(|body| bytes.put_slice(body));
+        Some(Self { bytes: bytes.into(), count: transactions.len() as u32 })
     }
 
-    /// The batch that `bytes` spell, if they do. This says nothing about any header: for bytes
-    /// from somebody else, use [`check`].
+    /// The batch that [`Batch::of`] wrote as `bytes`, if it can have. That is for a validator's own
+    /// batches. Another's need not be so regular, and takes [`Batch::framed`].
     pub fn parse(bytes: Bytes) -> Option<Self> {
-        let (mut rest, mut count) = (&bytes[..], 0);
-        while !rest.is_empty() {
-            rest = split_first(rest)?.1;
+        let (mut lengths, mut size, mut count) = (lengths(&bytes), 0, 0);
+        while size < bytes.len() {
+            let length = lengths.next().filter(|it| (1..=MAX_TRANSACTION_BYTES).contains(it))?;
+            size += Self::LENGTH_BYTES + length;
             count += 1;
         }
-        Some(Self { bytes, count })
+        drop(lengths);
+        (size == bytes.len()).then_some(Self { bytes, count })
+    }
+
+    /// Reads `bytes` as the batch of `header`, which they are already known to be. For bytes from
+    /// somebody else, use [`check`](crate::check).
+    pub fn framed(header: &Header, bytes: Bytes) -> Result<Self, Invalid> {
+        if !header.is_well_formed() {
+            return Err(Invalid::Header);
+        }
+        let fits = bytes.len() == header.length as usize;
+        fits.then_some(Self { bytes, count: header.count }).ok_or(Invalid::Length)
     }
 
     /// All of it, as it is coded and stored.
@@ -55,19 +71,16 @@ impl Batch {
         &self.bytes
     }
 
-    /// How many transactions it holds.
+    /// How many indices it has, empty ones included.
     pub fn count(&self) -> u32 {
         self.count
     }
 
-    /// The transactions in order. `batch.bytes().slice_ref(t)` shares one without a copy.
+    /// The transaction at each index, with no bytes for an empty one.
+    /// `batch.bytes().slice_ref(t)` shares one without a copy.
     pub fn transactions(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.bytes[..];
-        std::iter::from_fn(move || {
-            let (transaction, after) = split_first(rest)?;
-            rest = after;
-            Some(transaction)
-        })
+        let spans = spans(&self.bytes, self.count, self.bytes.len());
+        spans.map(|span| span.map_or(&[][..], |span| &self.bytes[span]))
     }
 
     /// The Merkle tree over the transactions, which compact receipts have a path in.
@@ -76,50 +89,22 @@ impl Batch {
     }
 }
 
-fn split_first(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (&[high, middle, low], rest) = bytes.split_first_chunk()?;
-    let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-    (1..=MAX_TRANSACTION_BYTES).contains(&length).then(|| rest.split_at_checked(length))?
+/// Where each index lies in a batch of `count` indices and `size` bytes, or `None` if it is empty, for
+/// as many as have their length in `table`.
+pub(crate) fn spans(
+    table: &[u8],
+    count: u32,
+    size: usize,
+) -> impl Iterator<Item = Option<Range<usize>>> {
+    let mut end = Batch::LENGTH_BYTES * count as usize;
+    lengths(table).take(count as usize).map(move |length| {
+        let start = end;
+        end = start.saturating_add(length);
+        ((1..=MAX_TRANSACTION_BYTES).contains(&length) && end <= size).then_some(start..end)
+    })
 }
 
-/// Why bytes are not the batch that a header names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Invalid {
-    /// Too few or too many bytes.
-    #[error("the batch does not have its header's length")]
-    Length,
-    /// The bytes code to other chunks.
-    #[error("the batch does not code to its header's root")]
-    Root,
-    /// The bytes are not a run of transactions, or not of that many.
-    #[error("the batch does not hold its header's count of transactions")]
-    Transactions,
-}
-
-/// What the log holds at a slot: the batch, or the mark that it is invalid and empty.
-pub type Verdict = Result<Batch, Invalid>;
-
-/// Whether `bytes` are the batch that `header` names (rule F6).
-///
-/// At most one string of bytes passes for a header. A failure proves the *header* invalid only if
-/// the bytes were decoded from its chunks, which is what [`rebuild`] does.
-pub fn check(thresholds: Thresholds, header: &Header, bytes: Bytes) -> Verdict {
-    if bytes.len() != header.length as usize || bytes.len() > MAX_BATCH_BYTES {
-        return Err(Invalid::Length);
-    }
-    if Encoding::of(thresholds, &bytes).root() != header.root {
-        return Err(Invalid::Root);
-    }
-    Batch::parse(bytes).filter(|batch| batch.count == header.count).ok_or(Invalid::Transactions)
-}
-
-/// The verdict on `header`, which is the same whichever k of its chunks are given, or `None` with
-/// fewer than k different ones. A header of length zero needs none.
-#[cfg(feature = "validator")]
-pub fn rebuild<'a>(
-    thresholds: Thresholds,
-    header: &Header,
-    chunks: impl IntoIterator<Item = &'a VerifiedChunk>,
-) -> Option<Verdict> {
-    Some(check(thresholds, header, decode(thresholds, header, chunks)?))
+fn lengths(table: &[u8]) -> impl Iterator<Item = usize> {
+    let length = |&[high, middle, low]: &[u8; 3]| u32::from_be_bytes([0, high, middle, low]);
+    table.as_chunks().0.iter().map(move |bytes| length(bytes) as usize)
 }

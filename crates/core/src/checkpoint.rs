@@ -22,7 +22,7 @@ impl Contents {
         Self { count: batch.count(), root: batch.tree().root() }
     }
 
-    /// Checks that `transaction` is at `index`.
+    /// Checks that `transaction` is at `index`. An empty index holds none.
     pub fn verify(
         &self,
         index: u32,
@@ -31,7 +31,8 @@ impl Contents {
     ) -> Result<(), ProofError> {
         let leaf = merkle::leaf(transaction);
         let root = merkle::root_from_path(leaf, index.into(), self.count.into(), path);
-        (root == Some(self.root)).then_some(()).ok_or(ProofError::Path("transaction"))
+        let holds = !transaction.is_empty() && root == Some(self.root);
+        holds.then_some(()).ok_or(ProofError::Path("transaction"))
     }
 }
 

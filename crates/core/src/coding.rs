@@ -1,192 +1,108 @@
-//! The erasure code (rule F4): a batch becomes n chunks under one Merkle root, and any k of them
-//! give it back. Chunks 0 to k − 1 are the batch itself, cut up and padded with zeros.
+//! From a batch to what its header commits to (rules F4, P2 and P4): n chunks, of which any k give it
+//! back, under one root, and their fingerprints under another. Chunks 0 to k − 1 are the batch itself,
+//! cut up and padded with zeros.
+
+use std::sync::OnceLock;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use self::library::{Encoder, hash_each};
+use crate::erasure::parity;
+use crate::fingerprint::{Fingerprinter, Row, code_rows, row_tree};
 use crate::merkle::{self, Tree};
-use crate::{Digest, Header, MAX_BATCH_BYTES, Thresholds, ValidatorId};
+use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId};
 
-/// A validator codes every batch of the log, and takes the faster library.
-#[cfg(feature = "validator")]
-mod library {
-    pub use commonware_cryptography::reed_solomon::{Decoder, Encoder};
-    use commonware_cryptography::{Hasher as _, Sha256};
-
-    pub fn hash_each(inputs: &[&[u8]]) -> Vec<crate::Digest> {
-        let hashes = Sha256::hash_many(inputs, &commonware_parallel::Sequential);
-        hashes.into_iter().map(|hash| crate::Digest(hash.0)).collect()
-    }
-}
-
-/// A client takes one that gives the same bytes, and brings no C with it. It never decodes.
-#[cfg(not(feature = "validator"))]
-mod library {
-    pub use reed_solomon_simd::ReedSolomonEncoder as Encoder;
-
-    pub fn hash_each(inputs: &[&[u8]]) -> Vec<crate::Digest> {
-        inputs.iter().map(|input| crate::Digest::of(input)).collect()
-    }
-}
-
-/// Implementations of the code agree on whole blocks of this size, and differ on a ragged tail.
-const BLOCK_BYTES: usize = 64;
-const SUPPORTED: &str = "the code supports every committee size and any whole number of blocks";
-
-/// The size of every chunk of a batch of `length` bytes.
-pub fn chunk_size(thresholds: Thresholds, length: u32) -> usize {
-    (length as usize).div_ceil(thresholds.k).next_multiple_of(BLOCK_BYTES)
-}
-
-/// All n chunks of a batch, with their tree.
+/// All n chunks of a batch, with their trees. Fingerprints are taken only once they are asked for, so
+/// that checking a batch against its root does not pay for them.
 #[derive(Clone, Debug)]
 pub struct Encoding {
-    /// Each chunk behind the zero byte that marks a leaf, so that all are hashed side by side.
-    leaves: Bytes,
-    size: usize,
+    layout: Layout,
+    chunks: Bytes,
     tree: Tree,
+    rows: OnceLock<(Vec<Row>, Tree)>,
 }
 
 impl Encoding {
     /// Codes `bytes`.
     pub fn of(thresholds: Thresholds, bytes: &[u8]) -> Self {
-        let Thresholds { n, k, .. } = thresholds;
-        let size = chunk_size(thresholds, bytes.len() as u32);
+        let layout = Layout::new(thresholds, bytes.len() as u32);
+        let size = layout.chunk_bytes;
         if size == 0 {
-            return Self { leaves: Bytes::new(), size, tree: Tree::new(vec![Digest::ZERO]) };
+            let tree = Tree::new(vec![Digest::ZERO]);
+            let rows = OnceLock::from((Vec::new(), tree.clone()));
+            return Self { layout, chunks: Bytes::new(), tree, rows };
         }
-        let mut leaves = Vec::with_capacity(n * (1 + size));
-        let mut encoder = Encoder::new(k, n - k, size).expect(SUPPORTED);
-        let mut pieces = bytes.chunks(size);
-        for _ in 0..k {
-            leaves.push(0);
-            let start = leaves.len();
-            leaves.extend_from_slice(pieces.next().unwrap_or_default());
-            leaves.resize(start + size, 0);
-            encoder.add_original_shard(&leaves[start..]).expect(SUPPORTED);
-        }
-        for parity in encoder.encode().expect(SUPPORTED).recovery_iter() {
-            leaves.push(0);
-            leaves.extend_from_slice(parity);
-        }
-        let each: Vec<&[u8]> = leaves.chunks(1 + size).collect();
-        Self { tree: Tree::new(hash_each(&each)), leaves: leaves.into(), size }
+        let mut chunks = Vec::with_capacity(thresholds.n * size);
+        chunks.extend_from_slice(bytes);
+        chunks.resize(thresholds.n * size, 0);
+        let (data, rest) = chunks.split_at_mut(thresholds.k * size);
+        let mut rest = rest.chunks_mut(size);
+        parity(thresholds, size, data.chunks(size), |chunk| {
+            rest.next().expect("there is room for n − k").copy_from_slice(chunk);
+        });
+        let tree = chunk_tree(&layout, &chunks.chunks(size).collect::<Vec<_>>());
+        Self { layout, chunks: chunks.into(), tree, rows: OnceLock::new() }
     }
 
-    /// What the header commits to. For an empty batch it is [`Digest::ZERO`].
+    /// The root of its chunks. For an empty batch it is [`Digest::ZERO`].
     pub fn root(&self) -> Digest {
         self.tree.root()
     }
 
-    /// The chunk of `holder`, a member. It shares, and so keeps alive, the memory of all n.
+    /// What its header commits to.
+    pub fn commitment(&self) -> Commitment {
+        Commitment { root: self.root(), prints: self.rows().1.root() }
+    }
+
+    /// The chunk of `holder`, a member, with both paths. It shares, and so keeps alive, the memory of
+    /// all n.
     pub fn chunk(&self, holder: ValidatorId) -> Chunk {
-        if self.size == 0 {
-            return Chunk::default();
-        }
-        let start = holder.index() * (1 + self.size) + 1;
-        Chunk {
-            data: self.leaves.slice(start..start + self.size),
-            path: self.tree.path(holder.index()),
-        }
+        let data = self.chunks.slice_ref(self.data(holder.index()));
+        let [path, row_path] = [&self.tree, &self.rows().1].map(|tree| self.path(tree, holder));
+        Chunk { data, path, row_path }
+    }
+
+    /// A copy of the chunk of `holder`, without its row's path. That is all that a reader of a clean
+    /// batch needs, and all that can be made again from one: its `prints` may be false.
+    pub fn chunk_without_row_path(&self, holder: ValidatorId) -> Chunk {
+        let data = Bytes::copy_from_slice(self.data(holder.index()));
+        Chunk { data, path: self.path(&self.tree, holder), row_path: Vec::new() }
+    }
+
+    fn path(&self, tree: &Tree, holder: ValidatorId) -> Vec<Digest> {
+        if self.layout.length == 0 { Vec::new() } else { tree.path(holder.index()) }
+    }
+
+    fn data(&self, chunk: usize) -> &[u8] {
+        &self.chunks[chunk * self.layout.chunk_bytes..][..self.layout.chunk_bytes]
+    }
+
+    fn rows(&self) -> &(Vec<Row>, Tree) {
+        self.rows.get_or_init(|| {
+            let rows = codeword_rows(&self.layout, &self.root(), &self.chunks);
+            let tree = row_tree(&rows);
+            (rows, tree)
+        })
     }
 }
 
-/// One validator's piece of a batch, as somebody claims it. That of an empty batch is empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chunk {
-    /// The coded bytes.
-    pub data: Bytes,
-    /// Their path to the header's root.
-    pub path: Vec<Digest>,
+/// The n rows of the codeword whose k data chunks, padding included, are at the start of `data`.
+pub(crate) fn codeword_rows(layout: &Layout, root: &Digest, data: &[u8]) -> Vec<Row> {
+    let fingerprinter = Fingerprinter::new(layout, root);
+    let data = data.chunks(layout.chunk_bytes).take(layout.thresholds.k);
+    code_rows(layout.thresholds, data.map(|chunk| fingerprinter.row(chunk)).collect())
 }
 
-impl Chunk {
-    /// Accepts the chunk only at its own index and exact size.
-    pub fn verify(
-        self,
-        thresholds: Thresholds,
-        header: &Header,
-        holder: ValidatorId,
-    ) -> Option<VerifiedChunk> {
-        let fits = header.length as usize <= MAX_BATCH_BYTES
-            && self.data.len() == chunk_size(thresholds, header.length)
-            && if header.length == 0 {
-                self.path.is_empty()
-            } else {
-                let (leaf, n) = (merkle::leaf(&self.data), thresholds.n as u64);
-                merkle::root_from_path(leaf, holder.0.into(), n, &self.path) == Some(header.root)
-            };
-        fits.then_some(VerifiedChunk { holder, root: header.root, chunk: self })
-    }
+/// The tree whose root is a header's `root`, over any n chunks of the layout's size.
+pub fn chunk_tree(layout: &Layout, chunks: &[&[u8]]) -> Tree {
+    let leaf = |pages: &Tree| layout.chunk_leaf(&pages.root());
+    Tree::new(page_trees(layout, chunks).iter().map(leaf).collect())
 }
 
-/// A chunk whose path matched its header. Only [`Chunk::verify`] makes one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VerifiedChunk {
-    holder: ValidatorId,
-    root: Digest,
-    chunk: Chunk,
-}
-
-impl VerifiedChunk {
-    /// Its index.
-    pub fn holder(&self) -> ValidatorId {
-        self.holder
-    }
-
-    /// Its bytes and path.
-    pub fn chunk(&self) -> &Chunk {
-        &self.chunk
-    }
-
-    /// Gives up the knowledge that it was verified.
-    pub fn into_chunk(self) -> Chunk {
-        self.chunk
-    }
-}
-
-/// The first `header.length` bytes of the codeword through k of `chunks`, preferring those that
-/// need no arithmetic. Chunks of another header do not count.
-#[cfg(feature = "validator")]
-pub(crate) fn decode<'a>(
-    thresholds: Thresholds,
-    header: &Header,
-    chunks: impl IntoIterator<Item = &'a VerifiedChunk>,
-) -> Option<Bytes> {
-    let Thresholds { n, k, .. } = thresholds;
-    let size = chunk_size(thresholds, header.length);
-    if size == 0 {
-        return Some(Bytes::new());
-    }
-    let mut held: Vec<Option<&[u8]>> = vec![None; n];
-    for verified in chunks {
-        if verified.root == header.root && verified.chunk.data.len() == size {
-            *held.get_mut(verified.holder.index())? = Some(&verified.chunk.data);
-        }
-    }
-    let present = held.iter().enumerate().filter_map(|(index, data)| Some((index, (*data)?)));
-    let chosen: Vec<_> = present.take(k).collect();
-    if chosen.len() < k {
-        return None;
-    }
-    let mut bytes = Vec::with_capacity(k * size);
-    if held[..k].iter().all(Option::is_some) {
-        chosen.iter().for_each(|(_, data)| bytes.extend_from_slice(data));
-    } else {
-        let mut decoder = library::Decoder::new(k, n - k, size).expect(SUPPORTED);
-        for (index, data) in chosen {
-            match index.checked_sub(k) {
-                None => decoder.add_original_shard(index, data),
-                Some(parity) => decoder.add_recovery_shard(parity, data),
-            }
-            .expect(SUPPORTED);
-        }
-        let restored = decoder.decode().expect(SUPPORTED)?;
-        for (index, data) in held[..k].iter().enumerate() {
-            bytes.extend_from_slice(data.or_else(|| restored.original(index))?);
-        }
-    }
-    bytes.truncate(header.length as usize);
-    Some(bytes.into())
+/// The tree over the pages of each of `chunks`.
+pub(crate) fn page_trees(layout: &Layout, chunks: &[&[u8]]) -> Vec<Tree> {
+    // Pages at one place in their chunks have one size, and so can be hashed side by side.
+    let column = |page| chunks.iter().map(move |chunk| &chunk[layout.span(page)]);
+    let leaves = merkle::leaves((0..layout.width).flat_map(column));
+    let pages = |chunk| leaves[chunk..].iter().step_by(chunks.len()).copied().collect();
+    (0..chunks.len()).map(pages).map(Tree::new).collect()
 }

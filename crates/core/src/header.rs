@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Digest, Generation, Hasher, Height, ValidatorId};
+use crate::{Batch, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, ValidatorId};
 
 /// A batch's place in its lane. Generations order before heights.
 #[derive(
@@ -13,6 +13,20 @@ pub struct BatchId {
     pub generation: Generation,
     /// The place in that life.
     pub height: Height,
+}
+
+/// The two roots with which a header commits to its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Commitment {
+    /// That of the n chunks.
+    pub root: Digest,
+    /// That of their n rows of fingerprints.
+    pub prints: Digest,
+}
+
+impl Commitment {
+    /// That of an empty batch.
+    pub const EMPTY: Self = Self { root: Digest::ZERO, prints: Digest::ZERO };
 }
 
 /// All that agreement needs to know about a batch.
@@ -33,6 +47,8 @@ pub struct Header {
     pub count: u32,
     /// The Merkle root of its n chunks.
     pub root: Digest,
+    /// The Merkle root of their n rows of fingerprints (rule P4).
+    pub prints: Digest,
     /// A barrier's challenge, or else random, so that a new batch is never taken for an old one.
     pub nonce: Digest,
 }
@@ -48,12 +64,13 @@ impl Header {
             length: 0,
             count: 0,
             root: Digest::ZERO,
+            prints: Digest::ZERO,
             nonce: Digest::ZERO,
         }
     }
 
-    /// The header that puts `batch`, whose chunks have `root`, after `parent`.
-    pub fn after(parent: &Tip, batch: &Batch, root: Digest, nonce: Digest) -> Self {
+    /// The header that puts `batch`, which is coded to `commitment`, after `parent`.
+    pub fn after(parent: &Tip, batch: &Batch, commitment: Commitment, nonce: Digest) -> Self {
         Self {
             lane: parent.lane,
             generation: parent.generation,
@@ -61,9 +78,18 @@ impl Header {
             parent: parent.digest,
             length: batch.bytes().len() as u32,
             count: batch.count(),
-            root,
+            root: commitment.root,
+            prints: commitment.prints,
             nonce,
         }
+    }
+
+    /// Whether its sizes are possible, so that it may get a vote (rule P6). The bound on `count` keeps
+    /// a batch of empty indices from costing its readers more than one of real transactions.
+    pub fn is_well_formed(&self) -> bool {
+        let least_bytes = (Batch::LENGTH_BYTES as u64 + 1) * u64::from(self.count);
+        (least_bytes..=MAX_BATCH_BYTES as u64).contains(&self.length.into())
+            && (self.length > 0 || [self.root, self.prints] == [Digest::ZERO; 2])
     }
 
     /// The hash of every field.
@@ -76,6 +102,7 @@ impl Header {
             .number(self.length)
             .number(self.count)
             .digest(&self.root)
+            .digest(&self.prints)
             .digest(&self.nonce)
             .finish()
     }

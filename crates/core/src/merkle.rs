@@ -10,6 +10,35 @@ pub fn leaf(data: &[u8]) -> Digest {
     Hasher::new(&[0]).bytes(data).finish()
 }
 
+/// [`leaf`] of each item. On a validator, neighbours of one size are hashed side by side.
+#[cfg(feature = "validator")]
+pub(crate) fn leaves<'a>(mut items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    use commonware_cryptography::{Hasher as _, Sha256};
+    const LANES: usize = 16;
+
+    let (mut hashes, mut marked) = (Vec::new(), [const { Vec::new() }; LANES]);
+    loop {
+        let mark = |(copy, item): (&mut Vec<u8>, &[u8])| {
+            copy.clear();
+            copy.reserve(1 + item.len());
+            copy.push(0);
+            copy.extend_from_slice(item);
+        };
+        let filled = marked.iter_mut().zip(&mut items).map(mark).count();
+        let more = Sha256::hash_many(&marked[..filled], &commonware_parallel::Sequential);
+        hashes.extend(more.into_iter().map(|hash| Digest(hash.0)));
+        if filled < LANES {
+            return hashes;
+        }
+    }
+}
+
+/// [`leaf`] of each item.
+#[cfg(not(feature = "validator"))]
+pub(crate) fn leaves<'a>(items: impl Iterator<Item = &'a [u8]>) -> Vec<Digest> {
+    items.map(leaf).collect()
+}
+
 /// The hash of an inner node.
 pub fn node(left: &Digest, right: &Digest) -> Digest {
     Hasher::new(&[1]).digest(left).digest(right).finish()

@@ -27,6 +27,7 @@ pub struct Receipt {
 /// third: a liar can make such a path into a batch that later turns out invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
+#[allow(clippy::large_enum_variant, reason = "a receipt holds kilobytes on the heap anyway")]
 pub enum Proof {
     /// The verifier judges the batch itself, so no validator need have downloaded it.
     Batch {
@@ -94,7 +95,9 @@ impl Receipt {
                 order.verify(verifier)?;
                 let batch = check(verifier.thresholds(), &order.header, batch.clone())?;
                 let found = batch.transactions().nth(self.index as usize);
-                order.slot == self.slot && found == Some(&self.transaction)
+                order.slot == self.slot
+                    && found == Some(&self.transaction)
+                    && !self.transaction.is_empty()
             }
             Proof::Compact { log, path } => {
                 log.verify(verifier)?;

@@ -55,6 +55,7 @@ pub struct Ticket(pub u64);
 
 /// Something that happened.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "most inputs are messages")]
 pub enum Input {
     /// A message came over an authenticated connection.
     Message {

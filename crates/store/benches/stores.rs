@@ -39,7 +39,7 @@ impl Fixture {
         let batch = Batch::of(vec![[7; 247]; transactions]).unwrap();
         let encoding = Encoding::of(settings.thresholds, batch.bytes());
         let parent = Header::opening(ME, Generation(1)).tip();
-        let header = Header::after(&parent, &batch, encoding.root(), Digest::ZERO);
+        let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         let bytes = batch.bytes().clone();
         let first = LogEntry { leaf: Leaf::new(Slot(0), &header, &Ok(batch)), header, bytes };
         let (store, _) = Store::open(disk, archive, settings).unwrap();

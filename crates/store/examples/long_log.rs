@@ -53,7 +53,7 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
     let encoding = Encoding::of(settings.thresholds, batch.bytes());
     let next = |tip: &Tip| {
         let parent = Tip { generation: Generation(1), ..*tip };
-        Header::after(&parent, &batch, encoding.root(), Digest::ZERO)
+        Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO)
     };
     let genesis = || Arc::new(FullBlock::genesis(settings.thresholds));
     let mut newest = store.blocks().newest()?.unwrap_or_else(genesis);

@@ -36,7 +36,7 @@ def verify(cluster: Cluster, receipt: dict) -> Entry:
         entry = Entry(_number(receipt["slot"]), _number(receipt["index"]), data)
         count, root = Checkpoints(cluster).contents(entry.slot, proof["log"])
         found = path_root(data, entry.index, count, _path(proof["path"]))
-        _require(found == root, "the transaction is not at that index of its batch")
+        _require(data != b"" and found == root, "the transaction is not at that index of its batch")
         return entry
 
 
@@ -52,7 +52,7 @@ class Checkpoints:
         count, root = self.contents(slot, proof)
         whole = len(transactions) == count and (count == 0 or tree_root(transactions) == root)
         _require(whole, f"these are not the transactions of slot {slot}")
-        return [Entry(slot, index, data) for index, data in enumerate(transactions)]
+        return [Entry(slot, index, data) for index, data in enumerate(transactions) if data]
 
     def contents(self, slot: int, proof: dict) -> tuple[int, bytes]:
         """The count and the root of the transactions in `slot`. An invalid batch has none."""

@@ -51,9 +51,9 @@ impl Log {
     pub fn new(challenge: &[u8]) -> Self {
         let header = |slot| {
             let (batch, parent) = (batch(slot), Tip::none(ValidatorId(slot as u16 % 4)));
-            let root = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).root();
+            let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
             let nonce = if slot == BARRIER { merkle::leaf(challenge) } else { Digest::ZERO };
-            Header::after(&parent, &batch, root, nonce)
+            Header::after(&parent, &batch, commitment, nonce)
         };
         Self { headers: (0..SLOTS.len()).map(header).collect() }
     }

@@ -159,7 +159,7 @@ async fn a_header_that_counts_more_transactions_than_came_sizes_nothing() {
     let mut log = Log::new(&[]);
     log.headers[1].count = u32::MAX;
     let saved = SavedBatch { order: Some(log.order_proof(1)), ..whole(true_placements(), &["b"]) };
-    assert_false(submit(&SENT, vec![Outcome::Batch(saved)]).await, "count of transactions");
+    assert_false(submit(&SENT, vec![Outcome::Batch(saved)]).await, "header's length");
 }
 
 #[tokio::test]

@@ -22,16 +22,20 @@ fn commit_to(
     header: &mut Header,
     chunks: &[Bytes],
 ) -> Vec<Option<VerifiedChunk>> {
-    let tree = Tree::new(chunks.iter().map(|chunk| merkle::leaf(chunk)).collect());
+    let layout = Layout::new(thresholds, header.length);
+    let tree = chunk_tree(&layout, &chunks.iter().map(|it| &it[..]).collect::<Vec<_>>());
     header.root = tree.root();
-    let chunk =
-        |id: ValidatorId| Chunk { data: chunks[id.index()].clone(), path: tree.path(id.index()) };
+    let chunk = |id: ValidatorId| Chunk {
+        data: chunks[id.index()].clone(),
+        path: tree.path(id.index()),
+        row_path: Vec::new(),
+    };
     thresholds.validators().map(|id| chunk(id).verify(thresholds, header, id)).collect()
 }
 
 fn chunks_of(thresholds: Thresholds, bytes: &[u8]) -> Vec<Bytes> {
     let encoding = Encoding::of(thresholds, bytes);
-    thresholds.validators().map(|id| encoding.chunk(id).data).collect()
+    thresholds.validators().map(|id| encoding.chunk_without_row_path(id).data).collect()
 }
 
 fn sizes() -> impl Strategy<Value = usize> {
@@ -113,23 +117,90 @@ proptest! {
 }
 
 #[test]
-fn bytes_that_differ_only_in_padding_do_not_pass() {
+fn two_batches_that_differ_only_in_zeros_at_the_end_have_different_roots() {
     let thresholds = Thresholds::of(7);
-    let short = Batch::of([b"pay"]).unwrap();
-    let (mut header, _) = header_of(thresholds, &short);
-    // The longer length codes to the same chunks, and rebuilding finds a stray zero at the end.
-    header.length += 1;
-    assert_eq!(check(thresholds, &header, short.bytes().clone()), Err(Invalid::Length));
-    let padded = [&short.bytes()[..], &[0]].concat();
-    assert_eq!(check(thresholds, &header, padded.into()), Err(Invalid::Transactions));
+    let short = Batch::of([b"\0\0\x01ab"]).unwrap();
+    let long = Batch::of([&b"ab\0\0\0"[..], b"\0"]).unwrap();
+    assert_eq!(chunks_of(thresholds, short.bytes()), chunks_of(thresholds, long.bytes()));
+    let [header, other] = [&short, &long].map(|batch| header_of(thresholds, batch).0);
+    assert_ne!(header.root, other.root);
+    assert_eq!(check(thresholds, &other, short.bytes().clone()), Err(Invalid::Length));
+    let other = Header { root: header.root, ..other };
+    assert_eq!(check(thresholds, &other, long.bytes().clone()), Err(Invalid::Root));
 }
 
 #[test]
-fn a_false_count_makes_a_batch_invalid() {
+fn an_impossible_length_empties_its_own_index_and_spoils_no_other() {
     let thresholds = Thresholds::of(4);
-    let batch = Batch::of(["a", "b"]).unwrap();
-    let header = Header { count: 3, ..header_of(thresholds, &batch).0 };
-    assert_eq!(check(thresholds, &header, batch.bytes().clone()), Err(Invalid::Transactions));
+    let bytes = Bytes::from_static(b"\0\0\x02\0\0\0\0\0\x01\0\0\x09abcde");
+    let commitment = Encoding::of(thresholds, &bytes).commitment();
+    let header =
+        Header::after(&Tip::none(ValidatorId(0)), &Batch::default(), commitment, Digest::ZERO);
+    let header = Header { length: 17, count: 4, ..header };
+    let batch = check(thresholds, &header, bytes.clone()).unwrap();
+    assert_eq!(Vec::from_iter(batch.transactions()), [&b"ab"[..], b"", b"c", b""]);
+    assert_eq!(Batch::parse(bytes.clone()), None);
+
+    let (contents, tree) = (Contents::of(&batch), batch.tree());
+    assert_eq!(contents.verify(2, b"c", &tree.path(2)), Ok(()));
+    assert_eq!(contents.verify(1, b"", &tree.path(1)), Err(ProofError::Path("transaction")));
+    assert_eq!(check(thresholds, &Header { count: 5, ..header }, bytes), Err(Invalid::Header));
+}
+
+#[test]
+fn a_chunk_of_a_header_with_impossible_sizes_does_not_verify() {
+    let thresholds = Thresholds::of(4);
+    let verifies = |header, encoding: &Encoding| {
+        encoding.chunk(ValidatorId(1)).verify(thresholds, &header, ValidatorId(1)).is_some()
+    };
+    let (header, encoding) = header_of(thresholds, &Batch::of(["a", "b"]).unwrap());
+    assert!(verifies(header, &encoding) && !verifies(Header { count: 3, ..header }, &encoding));
+    let (empty, encoding) = header_of(thresholds, &Batch::default());
+    assert!(verifies(empty, &encoding));
+    assert!(!verifies(Header { root: header.root, ..empty }, &encoding));
+    assert!(!verifies(Header { prints: header.prints, ..empty }, &encoding));
+}
+
+#[test]
+fn a_row_counts_only_with_its_own_path_to_the_header_s_prints() {
+    let (thresholds, id) = (Thresholds::of(7), ValidatorId(5));
+    let (header, encoding) = header_of(thresholds, &Batch::of(["pay alice 10"]).unwrap());
+    let passes = |chunk: Chunk, header| {
+        let verified = chunk.verify(thresholds, &header, id).unwrap();
+        verified.verify_row(thresholds, &header).is_some()
+    };
+    assert!(passes(encoding.chunk(id), header));
+    assert!(!passes(encoding.chunk(id).without_row_path(), header));
+    assert!(!passes(encoding.chunk(id), Header { prints: header.root, ..header }));
+    let row_path = encoding.chunk(ValidatorId(4)).row_path;
+    assert!(!passes(Chunk { row_path, ..encoding.chunk(id) }, header));
+}
+
+#[test]
+fn a_codeword_with_garbage_for_padding_is_unclean_and_is_mended_by_its_prints() {
+    let thresholds = Thresholds::of(7);
+    let batch = Batch::of(["pay alice 10"]).unwrap();
+    let (mut header, _) = header_of(thresholds, &batch);
+    let chunks = chunks_of(thresholds, &[batch.bytes(), &b"garbage"[..]].concat());
+    let verified: Vec<_> =
+        commit_to(thresholds, &mut header, &chunks).into_iter().flatten().collect();
+    assert_eq!(rebuild(thresholds, &header, &verified), Some(Err(Invalid::Root)));
+
+    let fingerprinter = Fingerprinter::new(&Layout::new(thresholds, header.length), &header.root);
+    let mut rows: Vec<_> = chunks.iter().map(|chunk| fingerprinter.row(chunk)).collect();
+    for verdict in [Ok(batch), Err(Invalid::Prints)] {
+        let tree = row_tree(&rows);
+        header.prints = tree.root();
+        let with_row = |it: &VerifiedChunk| {
+            let chunk = Chunk { row_path: tree.path(it.holder().index()), ..it.chunk().clone() };
+            chunk.verify(thresholds, &header, it.holder())?.verify_row(thresholds, &header)
+        };
+        let passed: Vec<_> = verified.iter().filter_map(with_row).collect();
+        for chosen in passed.windows(thresholds.k) {
+            assert_eq!(mend(thresholds, &header, chosen), Some(verdict.clone()));
+        }
+        rows[3][0] ^= 1;
+    }
 }
 
 #[test]
@@ -139,9 +210,21 @@ fn a_chunk_counts_only_at_its_own_index_and_size() {
     let (mut header, encoding) = header_of(thresholds, &batch);
     assert_eq!(encoding.chunk(ValidatorId(0)).verify(thresholds, &header, ValidatorId(1)), None);
     let mut chunks = chunks_of(thresholds, batch.bytes());
+    // Its pages are under the root, but there is one too many.
     chunks[3] = vec![0; 128].into();
-    let verified = commit_to(thresholds, &mut header, &chunks);
-    assert_eq!(verified.iter().map(Option::is_some).collect::<Vec<_>>(), [true, true, true, false]);
+    let layout = Layout::new(thresholds, header.length);
+    let leaf = |chunk: &Bytes| {
+        let pages = Tree::new(chunk.chunks(layout.page_bytes).map(merkle::leaf).collect());
+        merkle::leaf(&[&u64::from(header.length).to_be_bytes()[..], &pages.root().0].concat())
+    };
+    let tree = Tree::new(chunks.iter().map(leaf).collect());
+    header.root = tree.root();
+    let verifies = |id: ValidatorId| {
+        let (data, path) = (chunks[id.index()].clone(), tree.path(id.index()));
+        let chunk = Chunk { data, path, row_path: Vec::new() };
+        chunk.verify(thresholds, &header, id).is_some()
+    };
+    assert_eq!(Vec::from_iter(thresholds.validators().map(verifies)), [true, true, true, false]);
 }
 
 /// Validators use one library and clients the other, so no size of cluster may be left to chance.

@@ -1,8 +1,8 @@
-//! The erasure code, written from the text of rule F4 alone and with no coding library. That it
-//! gives the published vectors shows that the text is enough to implement the code from.
+//! The erasure code, pages and fingerprints, written from the text of rules F4 and P2 to P4 alone and
+//! with no coding library. That they give the published vectors shows that the text is enough.
 
 use tidelog_core::merkle::{self, Tree};
-use tidelog_core::{Encoding, Thresholds, ValidatorId};
+use tidelog_core::{Digest, Encoding, Thresholds, ValidatorId};
 
 const MODULUS: u32 = 0x1002D;
 const BASIS: [u16; 16] = [
@@ -37,6 +37,56 @@ impl Field {
     fn scale(&self, symbol: u16, above: usize, below: usize) -> u16 {
         let power = self.log[usize::from(symbol)] + self.log[above] + ORDER - self.log[below];
         if symbol == 0 { 0 } else { self.exp[power % ORDER] }
+    }
+
+    /// The product of two elements (rule P3).
+    fn multiply(&self, one: [u16; 8], other: [u16; 8]) -> [u16; 8] {
+        let times = |one, other: u16| if other == 0 { 0 } else { self.scale(one, other.into(), 1) };
+        let mut product = [0; 15];
+        for (i, j) in (0..64).map(|at| (at / 8, at % 8)) {
+            product[i + j] ^= times(one[i], other[j]);
+        }
+        for power in (8..15).rev() {
+            product[power - 5] ^= product[power];
+            product[power - 7] ^= product[power];
+            product[power - 8] ^= times(product[power], 0x010C);
+        }
+        std::array::from_fn(|power| product[power])
+    }
+
+    fn value(&self, page: &[u8], point: [u16; 8]) -> Vec<u8> {
+        let mut value = [0; 8];
+        for at in (0..page.len()).step_by(64).flat_map(|group| (group..group + 32).step_by(8)) {
+            value = self.multiply(value, point);
+            for (t, symbol) in value.iter_mut().enumerate() {
+                *symbol ^= u16::from_le_bytes([page[at + t], page[at + t + 32]]);
+            }
+        }
+        [0, 8].iter().flat_map(|shift| value.map(|symbol| (symbol >> shift) as u8)).collect()
+    }
+
+    /// `root` and `prints`. It fingerprints all n chunks, where the library codes k rows to n.
+    fn roots(&self, n: usize, batch: &[u8]) -> [Digest; 2] {
+        let (chunks, length) = (self.chunks(n, batch), batch.len());
+        let page_size = (6..).map(|power| 1 << power).find(|p| p * p >= 16 * length).unwrap();
+        let number = |it: usize| (it as u64).to_be_bytes();
+        let leaf = |chunk: &Vec<u8>| {
+            let pages = Tree::new(chunk.chunks(page_size).map(merkle::leaf).collect());
+            merkle::leaf(&[&number(length)[..], &pages.root().0].concat())
+        };
+        let root = Tree::new(chunks.iter().map(leaf).collect()).root();
+        let point = |i| {
+            let fields = [&b"tidelog/point/"[..], &number(n), &number(length), &root.0, &number(i)];
+            let hash = Digest::of(&fields.concat()).0;
+            std::array::from_fn(|t| u16::from_le_bytes([hash[t], hash[t + 8]]))
+        };
+        let points: Vec<_> = (0..1 + n.div_ceil(128)).map(point).collect();
+        let row = |chunk: &Vec<u8>| {
+            let pages = chunk.chunks(page_size);
+            let values = pages.flat_map(|page| points.iter().flat_map(|it| self.value(page, *it)));
+            merkle::leaf(&values.collect::<Vec<_>>())
+        };
+        [root, Tree::new(chunks.iter().map(row).collect()).root()]
     }
 
     fn chunks(&self, n: usize, batch: &[u8]) -> Vec<Vec<u8>> {
@@ -75,12 +125,8 @@ fn the_text_of_the_code_gives_the_published_vectors() {
     let (field, mut sizes) = (Field::new(), Vec::new());
     for vector in vectors["roots_of_150000_bytes_counting_mod_251"].as_array().unwrap() {
         let n = vector["n"].as_u64().unwrap() as usize;
-        let leaves = field.chunks(n, &ramp(150_000)).into_iter().map(|it| merkle::leaf(&it));
-        assert_eq!(
-            serde_json::json!(Tree::new(leaves.collect()).root()),
-            vector["root"],
-            "n = {n}"
-        );
+        let published = serde_json::json!([vector["root"], vector["prints"]]);
+        assert_eq!(serde_json::json!(field.roots(n, &ramp(150_000))), published, "n = {n}");
         sizes.push(n);
     }
     assert_eq!(sizes, [4, 5, 9, 16, 40, 128, 1000]);

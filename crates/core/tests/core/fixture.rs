@@ -19,7 +19,7 @@ pub fn cluster(n: usize, seed: u64) -> (Arc<Committee>, Vec<Keyring>) {
 pub fn header_of(thresholds: Thresholds, batch: &Batch) -> (Header, Encoding) {
     let encoding = Encoding::of(thresholds, batch.bytes());
     let parent = Header::opening(ValidatorId(2), Generation(1)).tip();
-    (Header::after(&parent, batch, encoding.root(), Digest::of(b"nonce")), encoding)
+    (Header::after(&parent, batch, encoding.commitment(), Digest::of(b"nonce")), encoding)
 }
 
 pub struct Log {

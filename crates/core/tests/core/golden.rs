@@ -10,11 +10,14 @@ use crate::fixture;
 fn the_formats_are_those_of_the_published_vectors() {
     let log = fixture::log();
     let chunk = |id| {
-        let Chunk { data, path } = log.encoding.chunk(id);
-        json!({ "data": hex::encode(data), "path": path })
+        let Chunk { data, path, row_path } = log.encoding.chunk(id);
+        json!({ "data": hex::encode(data), "path": path, "row_path": row_path })
     };
     let ramp: Vec<u8> = (0..150_000u32).map(|index| (index % 251) as u8).collect();
-    let root_of_ramp = |n| json!({ "n": n, "root": Encoding::of(Thresholds::of(n), &ramp).root() });
+    let root_of_ramp = |n| {
+        let Commitment { root, prints } = Encoding::of(Thresholds::of(n), &ramp).commitment();
+        json!({ "n": n, "root": root, "prints": prints })
+    };
     let vectors = json!({
         "charter": log.committee.charter(),
         "cluster_id": log.committee.id(),

@@ -245,9 +245,11 @@ pub async fn receipt(
     // It is the disk that such a request costs, and the answer is small.
     permit.pace_read(entry.header.length as usize).await;
     let batch = entry.batch.unwrap_or_default();
-    let Some(transaction) = batch.transactions().nth(index as usize) else {
-        let count = batch.count();
-        return Err(Rejection::NotFound(format!("slot {slot} holds {count} transactions")));
+    let Some(transaction) = batch.transactions().nth(index as usize).filter(|it| !it.is_empty())
+    else {
+        let count = batch.transactions().filter(|it| !it.is_empty()).count();
+        let why = format!("slot {slot} holds {count} transactions, and none at index {index}");
+        return Err(Rejection::NotFound(why));
     };
     let transaction = Bytes::copy_from_slice(transaction);
     let (path, _charge) = off_runtime(move || (batch.tree().path(index as usize), charge)).await?;

@@ -77,7 +77,7 @@ impl LogStores {
         else {
             return None;
         };
-        let batch = if leaf.contents.is_some() { Some(Batch::parse(bytes)?) } else { None };
+        let batch = leaf.contents.map(|_| Batch::framed(&header, bytes)).transpose().ok()?;
         Some(Entry { header, leaf, batch, evidence: None, downloaded: 0 })
     }
 
@@ -130,7 +130,7 @@ impl LogStores {
         if owner == self.me
             && let Some(chunk) = or_later(self.store.chunk(header, slot))
         {
-            return Holding::Chunk(chunk);
+            return Holding::Chunk(chunk.without_row_path());
         }
         if or_later(self.store.log().leaf(slot)).is_some_and(|leaf| leaf.contents.is_none()) {
             return Holding::Invalid;
@@ -139,10 +139,7 @@ impl LogStores {
         let Some(bytes) = may_code.then(|| self.whole(slot, header)).flatten() else {
             return Holding::Missing;
         };
-        let mut chunk = Encoding::of(self.thresholds, &bytes).chunk(owner);
-        // Otherwise it would keep all n alive while it waits to be sent.
-        chunk.data = chunk.data.to_vec().into();
-        Holding::Chunk(chunk)
+        Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
     }
 
     fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {

@@ -147,8 +147,7 @@ impl State {
         self.useful_download_bytes += entry.downloaded as u64;
         match &entry.batch {
             Some(batch) => {
-                let lengths = batch.count() as usize * tidelog_core::Batch::LENGTH_BYTES;
-                self.bytes_read += (batch.bytes().len() - lengths) as u64;
+                self.bytes_read += batch.transactions().map(<[u8]>::len).sum::<usize>() as u64;
             }
             None => self.invalid_batches += 1,
         }

@@ -7,10 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::merkle::{self, Tree};
 use tidelog_core::{
-    Batch, Chunk, Committee, Digest, Encoding, FullBlock, Header, Keyring, Rules, Slot, Thresholds,
-    ValidatorId, deal,
+    Batch, Chunk, Commitment, Committee, Digest, Encoding, Fingerprinter, FullBlock, Header,
+    Keyring, Layout, Rules, Slot, Thresholds, ValidatorId, chunk_tree, deal, row_tree,
 };
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::Input;
@@ -90,7 +89,7 @@ impl Cluster {
         self.rng.fill_bytes(&mut random);
         let batch = Batch::of(random.chunks(5000)).unwrap();
         let encoding = Encoding::of(self.thresholds, batch.bytes());
-        let header = Header::after(&self.tips[lane], &batch, encoding.root(), Digest::ZERO);
+        let header = Header::after(&self.tips[lane], &batch, encoding.commitment(), Digest::ZERO);
         let chunks = self.thresholds.validators().map(|id| encoding.chunk(id)).collect();
         self.hand_out(header, Some(batch), chunks)
     }
@@ -99,14 +98,23 @@ impl Cluster {
     pub fn disperse_garbage(&mut self, lane: usize) -> Slot {
         let mut random = vec![0; self.thresholds.n * 1024];
         self.rng.fill_bytes(&mut random);
-        let tree = Tree::new(random.chunks(1024).map(merkle::leaf).collect());
-        let chunk = |(i, data)| Chunk { data: Bytes::copy_from_slice(data), path: tree.path(i) };
-        let header = Header {
-            length: self.thresholds.k as u32 * 1024,
-            count: 1,
-            ..Header::after(&self.tips[lane], &Batch::default(), tree.root(), Digest::ZERO)
+        let layout = Layout::new(self.thresholds, self.thresholds.k as u32 * 1024);
+        let chunks: Vec<_> = random.chunks(1024).collect();
+        let tree = chunk_tree(&layout, &chunks);
+        let fingerprinter = Fingerprinter::new(&layout, &tree.root());
+        let rows = row_tree(&chunks.iter().map(|it| fingerprinter.row(it)).collect::<Vec<_>>());
+        let chunk = |(i, data)| Chunk {
+            data: Bytes::copy_from_slice(data),
+            path: tree.path(i),
+            row_path: rows.path(i),
         };
-        self.hand_out(header, None, random.chunks(1024).enumerate().map(chunk).collect())
+        let commitment = Commitment { root: tree.root(), prints: rows.root() };
+        let header = Header {
+            length: layout.length,
+            count: 1,
+            ..Header::after(&self.tips[lane], &Batch::default(), commitment, Digest::ZERO)
+        };
+        self.hand_out(header, None, chunks.into_iter().enumerate().map(chunk).collect())
     }
 
     fn hand_out(&mut self, header: Header, batch: Option<Batch>, chunks: Vec<Chunk>) -> Slot {

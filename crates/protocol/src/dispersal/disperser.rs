@@ -53,7 +53,7 @@ impl Disperser {
         self.batches.retain(|id, _| *id > last);
     }
 
-    /// Sends `peer` its chunk, and returns the bytes of the chunk and its path.
+    /// Sends `peer` its chunk, and returns the bytes of the chunk and its paths.
     pub fn offer(&mut self, cx: &mut Context, id: BatchId, peer: ValidatorId) -> usize {
         let Some(Dispersing { signed, bytes, encoding, rounds, .. }) = self.batches.get_mut(&id)
         else {
@@ -62,7 +62,8 @@ impl Disperser {
         let chunk =
             encoding.get_or_insert_with(|| Encoding::of(cx.thresholds(), bytes)).chunk(peer);
         let as_of = rounds.open_to(&self.fences, peer).next().unwrap_or(self.fences.newest());
-        let size = chunk.data.len() + size_of_val(&chunk.path[..]);
+        let size =
+            chunk.data.len() + size_of_val(&chunk.path[..]) + size_of_val(&chunk.row_path[..]);
         cx.send(peer, DispersalMessage::Offer(Box::new(Offer { signed: *signed, chunk, as_of })));
         size
     }

@@ -273,7 +273,7 @@ impl Owner {
         };
         let nonce = contents.barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
         let encoding = Encoding::of(cx.thresholds(), contents.batch.bytes());
-        let header = Header::after(&parent, &contents.batch, encoding.root(), nonce);
+        let header = Header::after(&parent, &contents.batch, encoding.commitment(), nonce);
         self.seal(cx, head, header, encoding, contents);
         Some(Launch::Sealed(header))
     }

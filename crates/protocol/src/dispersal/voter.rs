@@ -1,4 +1,4 @@
-//! Voting on one lane (rules L3 and L7).
+//! Voting on one lane (rules L3, L7 and P6).
 //!
 //! A vote says only that this validator holds its chunk of that one batch, so a voter may skip
 //! batches. An offer beyond the lane's quota waits in a short queue, for time or for a block to
@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{
-    BatchId, BlockNumber, Header, Height, Statement, Tip, VerifiedChunk, Vote, chunk_size,
+    BatchId, BlockNumber, FingerprintedChunk, Header, Height, Statement, Tip, Vote, chunk_size,
 };
 
 use crate::context::Context;
@@ -40,7 +40,7 @@ struct Voted {
 
 struct Waiting {
     signed: SignedHeader,
-    chunk: VerifiedChunk,
+    chunk: FingerprintedChunk,
     as_of: BlockNumber,
 }
 
@@ -110,7 +110,8 @@ impl Voter {
             };
         let chunk = (well_formed && signed.verify(&*cx.verifier))
             .then(|| chunk.verify(cx.thresholds(), &header, cx.me()))
-            .flatten();
+            .flatten()
+            .and_then(|chunk| chunk.verify_row(cx.thresholds(), &header));
         let Some(chunk) = chunk else {
             cx.env.ignore(lane, "a false offer");
             return false;

@@ -54,7 +54,7 @@ impl Channel {
     /// No honest validator sends a larger message on it. Each liar can make a validator hold one
     /// this large, so it is no larger than the cluster needs.
     pub fn largest_message(self, thresholds: Thresholds, quota: Quota) -> usize {
-        const HEADER_BYTES: usize = 160;
+        const HEADER_BYTES: usize = 192;
         const PROOF_BYTES: usize = 4096;
         match self {
             // A block with all that every lane may have unordered, twice over, and its tips.

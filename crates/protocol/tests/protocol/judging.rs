@@ -1,6 +1,6 @@
 //! From chunks or bytes to an entry of the log (rules R1 to R3 and F6).
 
-use tidelog_core::{Header, Slot, ValidatorId};
+use tidelog_core::{Slot, ValidatorId};
 use tidelog_protocol::retrieval::Event;
 use tidelog_protocol::wire::retrieval::{Answer, Form, Holding, Message, Question};
 
@@ -49,16 +49,16 @@ fn its_own_chunk_or_batch_is_used_first() {
 
 #[test]
 fn chunks_that_fail_the_check_make_a_batch_invalid_and_are_the_evidence() {
-    let stored = Stored::of(b"pay alice 10");
-    let mut reader = Reader::new(Header { count: 2, ..stored.header });
-    reader.run(SECOND, holding(|peer, form| stored.chunk(form.owner(peer))));
+    let (header, chunk) = Stored::unclean();
+    let mut reader = Reader::new(header);
+    reader.run(SECOND, holding(|peer, form| chunk(form.owner(peer))));
     let entry = reader.entry().unwrap();
     assert_eq!((&entry.batch, entry.leaf.contents), (&None, None));
 
     let mut evidence = entry.evidence.clone().unwrap();
     assert!(evidence.holds(THRESHOLDS));
-    evidence.header = stored.header;
-    assert!(!evidence.holds(THRESHOLDS), "the same chunks are true under a true header");
+    evidence.header = Stored::of(b"pay alice 10").header;
+    assert!(!evidence.holds(THRESHOLDS), "the same bytes are true under a true header");
     (evidence.header, _) = (entry.header, evidence.chunks.pop());
     assert!(!evidence.holds(THRESHOLDS), "fewer than k prove nothing");
 }

@@ -164,7 +164,7 @@ fn offer_rival(
     let parent = forks.iter().find(follows).map_or(parent, |fork| fork.tip());
     let batch = Batch::of([digest.0]).expect("32 bytes are a transaction");
     let encoding = Encoding::of(cx.thresholds, batch.bytes());
-    let header = Header::after(&parent, &batch, encoding.root(), digest);
+    let header = Header::after(&parent, &batch, encoding.commitment(), digest);
     for peer in recipients(cx, &digest).iter() {
         if to.contains(peer) {
             to.remove(peer);

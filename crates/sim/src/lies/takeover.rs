@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Chunk, Digest, Encoding, Generation, Header,
+    Batch, BatchId, BlockNumber, Chunk, Commitment, Digest, Encoding, Generation, Header,
     MAX_TRANSACTION_BYTES, Statement, Tip, ValidatorId, ValidatorSet, Vote,
 };
 use tidelog_protocol::wire::{
@@ -94,8 +94,8 @@ impl Takeover {
         let mut bytes = vec![0_u8; (length - length / (each + 1) * Batch::LENGTH_BYTES).max(1)];
         cx.rng.fill(&mut bytes[..]);
         let batch = Batch::of(bytes.chunks(each)).expect("sizes within limits");
-        let (root, chunks) = self.code(cx, &batch);
-        let header = Header::after(&parent, &batch, root, Digest::ZERO);
+        let (commitment, chunks) = self.code(cx, &batch);
+        let header = Header::after(&parent, &batch, commitment, Digest::ZERO);
         let as_of = cx.fences.newest();
         let (statement, pool) = (Statement::Batch { tip: header.tip(), as_of }, cx.pool.lock());
         let votes = pool.signers.iter().map(|(id, liar)| (*id, liar.vote(&statement))).collect();
@@ -116,15 +116,15 @@ impl Takeover {
         honest.into_iter().collect()
     }
 
-    fn code(&self, cx: &mut Context, batch: &Batch) -> (Digest, Vec<Chunk>) {
+    fn code(&self, cx: &mut Context, batch: &Batch) -> (Commitment, Vec<Chunk>) {
         let holders = cx.thresholds.validators();
         if self.aim == Aim::BadEncoding {
             let spoiled = ValidatorId(cx.rng.random_range(0..cx.thresholds.n as u16));
             let coding = Miscoding::of(cx.thresholds, batch, spoiled);
-            return (coding.root(), holders.map(|holder| coding.chunk(holder)).collect());
+            return (coding.commitment(), holders.map(|holder| coding.chunk(holder)).collect());
         }
         let coding = Encoding::of(cx.thresholds, batch.bytes());
-        (coding.root(), holders.map(|holder| coding.chunk(holder)).collect())
+        (coding.commitment(), holders.map(|holder| coding.chunk(holder)).collect())
     }
 
     fn offer(&self, cx: &mut Context, flight: &Flight) {

@@ -15,7 +15,7 @@ fn squat(cluster: &mut Cluster, liar: u16, voters: std::ops::Range<u16>) {
     for height in 0..40 {
         let batch = Batch::of([vec![height; BATCH_BYTES - Batch::LENGTH_BYTES]]).unwrap();
         let encoding = Encoding::of(cluster.verifier().thresholds(), batch.bytes());
-        let header = Header::after(&parent, &batch, encoding.root(), Digest::ZERO);
+        let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         let (signed, as_of) = (SignedHeader::new(header, &*cluster.signer(liar)), BlockNumber(0));
         for voter in voters.clone() {
             let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(voter)), as_of };
@@ -58,7 +58,7 @@ fn a_full_chunk_store_still_gives_the_votes_that_void_its_chunks() {
         cluster.run_for(MOMENT).overhear().iter().any(Listen::is_lane_vote)
     };
     assert!(!gets_vote(
-        Header::after(&opening(2, 1).tip(), &batch, payment.root(), Digest::ZERO),
+        Header::after(&opening(2, 1).tip(), &batch, payment.commitment(), Digest::ZERO),
         &payment
     ));
     assert!(gets_vote(opening(1, 2), &nothing));

@@ -36,7 +36,8 @@ fn hide_certificate(before: impl FnOnce(&mut Cluster)) -> (Cluster, Availability
     cluster.overhear();
     let batch = Batch::of([b"sleeper"]).unwrap();
     let encoding = Encoding::of(cluster.verifier().thresholds(), batch.bytes());
-    let header = Header::after(&opening(LIAR, 1).tip(), &batch, encoding.root(), Digest::ZERO);
+    let header =
+        Header::after(&opening(LIAR, 1).tip(), &batch, encoding.commitment(), Digest::ZERO);
     let (signed, as_of) = (SignedHeader::new(header, &*cluster.signer(LIAR)), BlockNumber(0));
     for voter in 0..4 {
         let offer = Offer { signed, chunk: encoding.chunk(ValidatorId(voter)), as_of };

@@ -90,7 +90,7 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     let batch = Batch::of(["pay alice 10"]).unwrap();
     // Only the liar's own chunk is spoiled, so any k of the honest chunks decode to the payment.
     let coding = Miscoding::of(thresholds, &batch, ValidatorId(3));
-    let header = Header::after(&opening(3, 1).tip(), &batch, coding.root(), Digest::ZERO);
+    let header = Header::after(&opening(3, 1).tip(), &batch, coding.commitment(), Digest::ZERO);
     let signed = SignedHeader::new(header, &*cluster.signer(3));
     let as_of = tidelog_core::BlockNumber(0);
 

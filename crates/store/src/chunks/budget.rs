@@ -10,12 +10,15 @@
 //! Only unordered chunks cannot be evicted, so the budget must hold every lane's allowance of them.
 //! Then no lane, honest or not, can take the room of another.
 
-use tidelog_core::{Quota, chunk_size};
+use tidelog_core::{Digest, Quota, Thresholds, chunk_size};
 
 use crate::{Settings, format::Draft};
 
-/// A stored chunk is at most this much more than its share of the batch: padding, header and path.
-const OVERHEAD: u64 = 700;
+/// A stored chunk is at most this much more than its share of the batch: padding, header and paths.
+fn overhead(thresholds: Thresholds) -> u64 {
+    let path = size_of::<Digest>() as u64 * u64::from(thresholds.n.next_power_of_two().ilog2());
+    420 + 2 * path
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct Budget {
@@ -53,7 +56,7 @@ impl Settings {
     /// Whether the chunk store can take another chunk while every lane fills its `quota`.
     pub fn has_room_for(&self, quota: Quota) -> bool {
         let (budget, thresholds) = (Budget::of(self), self.thresholds);
-        let overhead = budget.charge(OVERHEAD);
+        let overhead = budget.charge(overhead(thresholds));
         let lane = quota.unordered_bytes.div_ceil(thresholds.k as u64)
             + (quota.unordered_batches() as u64 + 1) * overhead;
         // Eviction may leave up to a segment of ordered chunks behind.

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Chunk, Encoding, Header, Leaf, Slot};
 
@@ -54,9 +53,7 @@ impl Archived {
 }
 
 fn own_chunk(batch: &[u8], settings: &Settings) -> Chunk {
-    let chunk = Encoding::of(settings.thresholds, batch).chunk(settings.me);
-    // A copy, or it would keep the other n − 1 in memory.
-    Chunk { data: Bytes::copy_from_slice(&chunk.data), ..chunk }
+    Encoding::of(settings.thresholds, batch).chunk_without_row_path(settings.me)
 }
 
 impl WholeLog {

@@ -93,6 +93,7 @@ fn the_chunk_of_an_invalid_batch_is_kept_until_it_is_released() {
 
     voter.store.release(Slot(1));
     voter.run(Voter::retrieve);
+    tidy(&voter.store).unwrap();
     assert!(!voter.has(&invalid, 0));
 }
 

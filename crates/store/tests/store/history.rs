@@ -52,23 +52,23 @@ impl History {
     }
 
     pub fn disperse(&mut self, lane: usize, size: usize) -> Dispersed {
-        self.disperse_claiming(lane, size, 1)
-    }
-
-    /// A batch whose header lies about its count.
-    pub fn disperse_invalid(&mut self, lane: usize, size: usize) -> Dispersed {
-        self.disperse_claiming(lane, size, 2)
-    }
-
-    fn disperse_claiming(&mut self, lane: usize, size: usize, count: u32) -> Dispersed {
         let parent = self.proposed[lane];
         let transaction: Vec<u8> = parent.digest.0.into_iter().cycle().take(size).collect();
         let batch = Batch::of([transaction]).unwrap();
         let encoding = Encoding::of(thresholds(), batch.bytes());
-        let header =
-            Header { count, ..Header::after(&parent, &batch, encoding.root(), Digest::ZERO) };
+        let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         self.proposed[lane] = header.tip();
-        Dispersed { header, bytes: batch.bytes().clone(), chunk: encoding.chunk(ME) }
+        Dispersed {
+            header,
+            bytes: batch.bytes().clone(),
+            chunk: encoding.chunk_without_row_path(ME),
+        }
+    }
+
+    /// A batch whose chunks decode to bytes that fail the check.
+    pub fn disperse_invalid(&mut self, lane: usize, size: usize) -> Dispersed {
+        let dispersed = self.disperse(lane, size);
+        Dispersed { bytes: dispersed.bytes.iter().map(|byte| !byte).collect(), ..dispersed }
     }
 
     /// Voids what `lane` has not had ordered, as soon as its next batch is.

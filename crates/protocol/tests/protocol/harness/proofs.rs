@@ -29,7 +29,7 @@ pub fn signed(header: Header) -> SignedHeader {
 pub fn offer_after(parent: &Tip, transaction: &[u8]) -> Offer {
     let batch = Batch::of([transaction]).unwrap();
     let encoding = Encoding::of(THRESHOLDS, batch.bytes());
-    let header = Header::after(parent, &batch, encoding.root(), Digest::ZERO);
+    let header = Header::after(parent, &batch, encoding.commitment(), Digest::ZERO);
     Offer { signed: signed(header), chunk: encoding.chunk(ValidatorId(0)), as_of: BlockNumber(0) }
 }
 
@@ -41,7 +41,7 @@ pub fn empty_offer(header: Header) -> Offer {
 
 /// The header of an empty batch after `parent`.
 pub fn child(parent: &Header) -> Header {
-    Header::after(&parent.tip(), &Batch::default(), Digest::ZERO, Digest::ZERO)
+    Header::after(&parent.tip(), &Batch::default(), tidelog_core::Commitment::EMPTY, Digest::ZERO)
 }
 
 /// The first `length` batches of a generation.

@@ -26,12 +26,27 @@ impl Stored {
     pub fn of(transaction: &[u8]) -> Self {
         let batch = Batch::of([transaction]).unwrap();
         let encoding = Encoding::of(THRESHOLDS, batch.bytes());
-        let header = Header::after(&opening(1, 1).tip(), &batch, encoding.root(), Digest::ZERO);
+        let header =
+            Header::after(&opening(1, 1).tip(), &batch, encoding.commitment(), Digest::ZERO);
         Self { header, batch, encoding }
     }
 
+    /// Chunks of a longer batch under a header that cuts it short, so that its padding is not zeros.
+    pub fn unclean() -> (Header, impl Fn(ValidatorId) -> Holding) {
+        let Self { header, encoding, .. } = Self::of(b"pay alice 10");
+        let chunks = Vec::from_iter(THRESHOLDS.validators().map(|id| encoding.chunk(id).data));
+        let layout = tidelog_core::Layout::new(THRESHOLDS, header.length - 1);
+        let tree =
+            tidelog_core::chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it[..])));
+        let header = Header { length: layout.length, root: tree.root(), ..header };
+        (header, move |id| {
+            let (data, path) = (chunks[id.index()].clone(), tree.path(id.index()));
+            Holding::Chunk(tidelog_core::Chunk { data, path, row_path: Vec::new() })
+        })
+    }
+
     pub fn chunk(&self, holder: ValidatorId) -> Holding {
-        Holding::Chunk(self.encoding.chunk(holder))
+        Holding::Chunk(self.encoding.chunk_without_row_path(holder))
     }
 
     /// The leaf that says that it is valid.

@@ -1,0 +1,92 @@
+//! The field of fingerprints (rule P3): GF(2¹⁶)[y] / (y⁸ + y³ + y + 0x010C), which has 2¹²⁸ elements.
+//!
+//! It is built on the erasure code's own field, so that multiplying an element by one of the code's
+//! coefficients is the same as multiplying each of its eight symbols. That is what lets fingerprints
+//! be coded like chunks. Another representation of GF(2¹²⁸), such as GHASH's, would not.
+
+use reed_solomon_simd::engine::tables::{self, ExpLog};
+
+use crate::layout::GROUP_BYTES;
+
+/// The bytes of an element: the low bytes of its symbols, constant term first, and then the high.
+pub(crate) const ELEMENT_BYTES: usize = 16;
+const DEGREE: usize = 8;
+/// y⁸ = y³ + y + this symbol.
+const CONSTANT_TERM: u16 = 0x010C;
+
+/// An element, as its 16 bytes read little-endian. Elements are added by xor.
+pub(crate) type Element = u128;
+
+/// The four elements in a group of the code's layout, which has 32 low bytes and then 32 high.
+pub(crate) fn elements(group: &[u8; GROUP_BYTES]) -> [Element; 4] {
+    let half = |at: usize| u128::from(u64::from_le_bytes(group.as_chunks().0[at]));
+    std::array::from_fn(|at| half(at) | half(4 + at) << 64)
+}
+
+/// The inverse of [`elements`]. Elements that are missing from the end are zero.
+pub(crate) fn group(elements: &[Element]) -> [u8; GROUP_BYTES] {
+    let mut group = [0; GROUP_BYTES];
+    let halves = group.as_chunks_mut().0;
+    for (at, element) in elements.iter().enumerate() {
+        halves[at] = (*element as u64).to_le_bytes();
+        halves[4 + at] = ((element >> 64) as u64).to_le_bytes();
+    }
+    group
+}
+
+/// Multiplies by one element. That is linear in the bits of the other, so it is a sum of one table
+/// entry for each of its bytes.
+pub(crate) struct Multiplier(Vec<[Element; 256]>);
+
+impl Multiplier {
+    pub fn new(factor: Element) -> Self {
+        let ExpLog { exp, log } = tables::get_exp_log();
+        let times = |symbol, other: u16| tables::mul(symbol, log[usize::from(other)], exp, log);
+        let mut tables = vec![[0; 256]; ELEMENT_BYTES];
+        let mut shifted = symbols(factor);
+        for power in 0..DEGREE {
+            for bit in 0..16 {
+                let product = element(shifted.map(|symbol| times(symbol, 1 << bit)));
+                let (without, with) = tables[power + bit / 8 * DEGREE].split_at_mut(1 << (bit % 8));
+                with.iter_mut().zip(without).for_each(|(with, without)| *with = *without ^ product);
+            }
+            shifted.rotate_right(1);
+            let overflow = shifted[0];
+            shifted[0] = times(overflow, CONSTANT_TERM);
+            shifted[1] ^= overflow;
+            shifted[3] ^= overflow;
+        }
+        Self(tables)
+    }
+
+    pub fn times(&self, other: Element) -> Element {
+        let entries = other.to_le_bytes().into_iter().zip(&self.0[..ELEMENT_BYTES]);
+        entries.fold(0, |sum, (byte, table)| sum ^ table[usize::from(byte)])
+    }
+}
+
+fn symbols(element: Element) -> [u16; DEGREE] {
+    let bytes = element.to_le_bytes();
+    std::array::from_fn(|at| u16::from_le_bytes([bytes[at], bytes[DEGREE + at]]))
+}
+
+fn element(symbols: [u16; DEGREE]) -> Element {
+    let byte = |at: usize| symbols[at % DEGREE].to_le_bytes()[at / DEGREE];
+    Element::from_le_bytes(std::array::from_fn(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If y^(q⁸) = y, every factor of the modulus has a degree that divides 8, and none is repeated.
+    /// If also y^(q⁴) ≠ y, one of them has degree 8. The proof of soundness needs a field.
+    #[test]
+    fn the_modulus_is_irreducible() {
+        let y = element([0, 1, 0, 0, 0, 0, 0, 0]);
+        let square = |it: Element, _| Multiplier::new(it).times(it);
+        let frobenius = |times: usize| (0..16 * times).fold(y, square);
+        assert_eq!(frobenius(8), y);
+        assert_ne!(frobenius(4), y);
+    }
+}

@@ -1,0 +1,82 @@
+//! Homomorphic fingerprints of pages (rules P3 to P5), after Hendricks, Ganger and Reiter.
+//!
+//! A page is read as a polynomial, and its fingerprint is the value at a few points that follow from
+//! the batch's root. That is linear, so the fingerprints of a codeword of chunks are a codeword too,
+//! and whoever has those of the k data chunks can compute the rest without seeing any chunk.
+//!
+//! A fingerprint is no hash. Once the points are known, it is easy to find bytes with any given one.
+//! It means something only for a page that is under the root.
+
+use crate::erasure::parity;
+use crate::field::{self, ELEMENT_BYTES, Element, Multiplier};
+use crate::layout::GROUP_BYTES;
+use crate::merkle::{self, Tree};
+use crate::{Digest, Hasher, Layout, Thresholds};
+
+/// The fingerprints of one chunk's pages, joined.
+pub type Row = Vec<u8>;
+
+/// The bytes of one page's fingerprint. A liar can choose among almost 2ⁿ sets of voters after it has
+/// seen the points, so there is one more point for every 128 validators.
+pub(crate) fn fingerprint_bytes(thresholds: Thresholds) -> usize {
+    (1 + thresholds.n.div_ceil(128)) * ELEMENT_BYTES
+}
+
+/// Takes the fingerprints of one batch.
+pub struct Fingerprinter {
+    page_bytes: usize,
+    points: Vec<Multiplier>,
+}
+
+impl Fingerprinter {
+    /// For the batch whose chunks have `root`.
+    pub fn new(layout: &Layout, root: &Digest) -> Self {
+        let point = |index| Multiplier::new(point(layout, root, index));
+        let count = fingerprint_bytes(layout.thresholds) / ELEMENT_BYTES;
+        Self { page_bytes: layout.page_bytes, points: (0..count).map(point).collect() }
+    }
+
+    /// The row of a chunk. Of a single page, this is its fingerprint.
+    pub fn row(&self, chunk: &[u8]) -> Row {
+        let mut row = Row::new();
+        for page in chunk.chunks(self.page_bytes) {
+            for point in &self.points {
+                let elements = page.as_chunks().0.iter().flat_map(field::elements);
+                let value = elements.fold(0, |value, element| point.times(value) ^ element);
+                row.extend(value.to_le_bytes());
+            }
+        }
+        row
+    }
+}
+
+pub(crate) fn point(layout: &Layout, root: &Digest, index: usize) -> Element {
+    let hasher = Hasher::new(b"tidelog/point/").number(layout.thresholds.n as u64);
+    let hash = hasher.number(layout.length).digest(root).number(index as u64).finish();
+    Element::from_le_bytes(hash.0.as_chunks().0[0])
+}
+
+/// All n rows, from the k rows of the data chunks (rule P5).
+///
+/// # Panics
+///
+/// Unless those are k rows of one size, which is not zero.
+pub fn code_rows(thresholds: Thresholds, mut rows: Vec<Row>) -> Vec<Row> {
+    let row_bytes = rows[0].len();
+    let to_groups = |row: &Row| {
+        let elements = row.as_chunks().0.iter().map(|bytes| Element::from_le_bytes(*bytes));
+        elements.collect::<Vec<_>>().chunks(4).flat_map(field::group).collect::<Vec<u8>>()
+    };
+    let data: Vec<_> = rows.iter().map(to_groups).collect();
+    let size = row_bytes.next_multiple_of(GROUP_BYTES);
+    parity(thresholds, size, data.iter().map(Vec::as_slice), |groups| {
+        let elements = groups.as_chunks().0.iter().flat_map(field::elements);
+        rows.push(elements.flat_map(Element::to_le_bytes).take(row_bytes).collect());
+    });
+    rows
+}
+
+/// The tree over n rows, whose root is a header's `prints` (rule P4).
+pub fn row_tree(rows: &[Row]) -> Tree {
+    Tree::new(rows.iter().map(|row| merkle::leaf(row)).collect())
+}

@@ -1,0 +1,88 @@
+//! Judging a batch (rule F6), in a way that gives every validator the same result.
+
+use bytes::Bytes;
+
+use crate::{Batch, Encoding, Header, Thresholds};
+#[cfg(feature = "validator")]
+use crate::{FingerprintedChunk, Layout, VerifiedChunk, coding::codeword_rows, erasure, row_tree};
+
+/// Why bytes are not the batch that a header names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    /// No honest validator votes for such a header, so it is in no log.
+    #[error("the batch's header is not well formed")]
+    Header,
+    /// Too few or too many bytes.
+    #[error("the batch does not have its header's length")]
+    Length,
+    /// The bytes code to other chunks.
+    #[error("the batch does not code to its header's root")]
+    Root,
+    /// The header's `prints` is not over a codeword of rows.
+    #[error("the batch does not have its header's fingerprints")]
+    Prints,
+}
+
+/// What the log holds at a slot: the batch, or the mark that it is invalid and empty.
+pub type Verdict = Result<Batch, Invalid>;
+
+/// Whether `bytes` are the clean batch that `header` names. It takes no fingerprints.
+///
+/// At most one string of bytes passes for a header. A failure proves the *header* unclean only if
+/// the bytes were decoded from its chunks, which is what [`rebuild`] does.
+pub fn check(thresholds: Thresholds, header: &Header, bytes: Bytes) -> Verdict {
+    let batch = Batch::framed(header, bytes)?;
+    let is_clean = Encoding::of(thresholds, batch.bytes()).root() == header.root;
+    is_clean.then_some(batch).ok_or(Invalid::Root)
+}
+
+/// The batch if `header` is clean, and otherwise an error, whichever k of its chunks are given. `None`
+/// with fewer than k different ones. A header of length zero needs none.
+#[cfg(feature = "validator")]
+pub fn rebuild<'a>(
+    thresholds: Thresholds,
+    header: &Header,
+    chunks: impl IntoIterator<Item = &'a VerifiedChunk>,
+) -> Option<Verdict> {
+    let mut bytes = decode(&Layout::new(thresholds, header.length), header, chunks)?;
+    bytes.truncate(header.length as usize);
+    Some(check(thresholds, header, bytes.into()))
+}
+
+/// The verdict on a `header` that [`rebuild`] has found unclean, whichever k of its chunks are given:
+/// the decoded bytes if they have its `prints`. `None` with fewer than k different chunks.
+#[cfg(feature = "validator")]
+pub fn mend<'a>(
+    thresholds: Thresholds,
+    header: &Header,
+    chunks: impl IntoIterator<Item = &'a FingerprintedChunk>,
+) -> Option<Verdict> {
+    let layout = Layout::new(thresholds, header.length);
+    let chunks = chunks.into_iter().filter(|chunk| chunk.prints == header.prints);
+    let mut bytes = decode(&layout, header, chunks.map(FingerprintedChunk::verified))?;
+    // The padding is as it was decoded. A liar's need not be zeros, and its voters' rows cover it.
+    if header.length > 0
+        && row_tree(&codeword_rows(&layout, &header.root, &bytes)).root() != header.prints
+    {
+        return Some(Err(Invalid::Prints));
+    }
+    bytes.truncate(header.length as usize);
+    Some(Batch::framed(header, bytes.into()))
+}
+
+/// The data chunks of the codeword through k of `chunks`. Those of another header do not count.
+#[cfg(feature = "validator")]
+fn decode<'a>(
+    layout: &Layout,
+    header: &Header,
+    chunks: impl IntoIterator<Item = &'a VerifiedChunk>,
+) -> Option<Vec<u8>> {
+    if layout.length == 0 {
+        return Some(Vec::new());
+    }
+    let mut held: Vec<Option<&[u8]>> = vec![None; layout.thresholds.n];
+    for verified in chunks.into_iter().filter(|chunk| chunk.is_under(layout, header)) {
+        *held.get_mut(verified.holder().index())? = Some(&verified.chunk().data);
+    }
+    erasure::decode(layout.thresholds, layout.chunk_bytes, &held)
+}
