@@ -16,7 +16,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use crate::audit::{Auditor, Claim, Proven};
 use crate::connection::Stub;
 use crate::error::Lie;
-use crate::routing::{Command, Roaming, Router, Run};
+use crate::routing::{Command, Router, Run};
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{Error, Receipts, Saved};
 
@@ -67,14 +67,7 @@ impl Driver {
     ) -> Self {
         let (now, home) = (Instant::now(), validators.options.home);
         let router = if validators.options.failover {
-            let roaming = if validators.options.remote { Roaming::REMOTE } else { Roaming::NEARBY };
-            Router::roaming(
-                now,
-                home,
-                validators.committee.thresholds().n as u16,
-                roaming,
-                &mut rand::rng(),
-            )
+            Router::roaming(now, home, validators.committee.thresholds().n as u16, &mut rand::rng())
         } else {
             Router::pinned(now, home)
         };
@@ -99,7 +92,7 @@ impl Driver {
             for command in self.router.poll(now) {
                 self.perform(now, command, &reporter);
             }
-            let deadline = self.router.deadline(now);
+            let deadline = self.router.deadline();
             tokio::select! {
                 run = submitted.recv(), if submitting => match run {
                     Some(run) => self.router.submit(Instant::now(), run),
@@ -204,8 +197,15 @@ impl Driver {
         let Some(stream) = self.streams.get_mut(&validator) else { return Ok(()) };
         match outcome {
             Outcome::Refused(refused) => {
-                self.router.refused(now, validator, present(refused.numbers, "numbers")?.range());
+                self.router.refused(validator, present(refused.numbers, "numbers")?.range());
                 *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
+            }
+            Outcome::Window(window) => {
+                self.router.window(now, validator, window);
+                if window.bytes == 0 {
+                    let why = "it is starting, recovering or halted";
+                    *self.trouble.lock() = Some(Error::unavailable(validator, why));
+                }
             }
             Outcome::Accepted(numbers) => self.router.accepted(now, validator, numbers.range()),
             Outcome::Compact(saved) => {

@@ -241,6 +241,8 @@ pub struct Summary {
     pub height: Height,
     /// Submitted bytes that are not yet in a batch.
     pub queued_bytes: usize,
+    /// How many may be, before submissions are refused (rule D5).
+    pub queue_limit_bytes: usize,
     /// The chunk bytes that it holds for batches that are not yet ordered.
     pub unordered_chunk_bytes: usize,
     /// How long it has had something to order without a new block. Zero when idle.

@@ -1,112 +1,125 @@
-//! When to stop counting on a validator for a transaction that it may have taken.
+//! When to send elsewhere what a validator may have taken. This is the only source of repeats.
 //!
-//! Age alone is no reason: if the whole cluster stalls, sending everything again only doubles the
-//! load and fills the log with repeats. So, like TCP's RACK, this waits for evidence. A transaction
-//! is *overtaken* once one that was sent well after it has been saved, and is sent elsewhere if it
-//! stays so for a while, which gives every validator time to answer when a stall ends. Where
-//! nothing at all is being saved, a single transaction, the *tail probe*, goes elsewhere to get
-//! that evidence.
+//! Age alone is no reason: if the whole cluster is slow, sending everything again only doubles the
+//! load. So, like TCP's RACK, this waits for evidence. A validator is *overtaken* while it owes a
+//! transaction that was sent well before one that has been saved. What it owes is *abandoned*, and
+//! so sent elsewhere, at once if it is also down. If it is up, it has a grace, which starts again
+//! whenever it delivers the oldest that it owes.
+//!
+//! Retries have a budget, which saved transactions fill. So even if all this evidence misleads,
+//! they add little to the load. Only what has waited for [`LONGEST_WAIT`] goes without it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
+use super::choice::needs_probe;
+use super::parameters::*;
 use super::route::{Attempt, Stream};
-use super::state::{Command, State};
-
-/// A transaction is overtaken only by one that was sent at least this much later.
-const HEAD_START: Duration = Duration::from_secs(1);
-/// How long it may stay overtaken.
-const GRACE: Duration = Duration::from_secs(1);
-/// The least time without any receipt after which a tail probe is sent.
-const SILENCE: Duration = Duration::from_secs(2);
-const LONGEST_SILENCE: Duration = Duration::from_secs(8);
-/// An honest validator accepts or refuses far sooner. After this its stream is opened afresh.
-const UNANSWERED: Duration = Duration::from_secs(20);
-/// Bounds what is kept for a validator that never answers what others have saved long since.
-const ABANDONED: Duration = Duration::from_secs(30);
-/// A stream that is not used for this long is closed.
-const IDLE: Duration = Duration::from_secs(30);
+use super::run::Run;
+use super::state::{HOME, State};
 
 pub(super) struct LossDetection {
-    /// When the youngest saved transaction had been sent.
-    youngest_saved: Instant,
-    /// When something was last saved, or a tail probe sent.
-    heard: Instant,
-    tail_probes: u32,
+    /// Whoever owes a transaction that was sent before this is overtaken.
+    horizon: Option<Instant>,
+    budget_bytes: usize,
 }
 
 impl LossDetection {
-    pub fn new(now: Instant) -> Self {
-        Self { youngest_saved: now, heard: now, tail_probes: 0 }
+    pub fn new() -> Self {
+        Self { horizon: None, budget_bytes: RETRY_BUDGET_BYTES.0 }
     }
 
-    pub fn saved(&mut self, now: Instant, sent: Instant) {
-        *self = Self { youngest_saved: self.youngest_saved.max(sent), heard: now, tail_probes: 0 };
-    }
-
-    pub fn give_up_on_overdue(&mut self, state: &mut State, now: Instant) {
-        if state.routes.len() == 1 {
+    pub fn saved(&mut self, now: Instant, run: &Run, attempt: Attempt) {
+        if attempt.abandoned {
             return;
         }
-        let best = state.best_delay();
+        // The slower the cluster is, the more its validators differ.
+        let delay = now - attempt.sent;
+        self.horizon = self.horizon.max(attempt.sent.checked_sub(LATE.max(delay)));
+        let earned = run.bytes() / SAVED_PER_RETRY;
+        self.budget_bytes = (self.budget_bytes + earned).min(RETRY_BUDGET_BYTES.1);
+    }
+
+    pub fn review(&mut self, state: &mut State, now: Instant) {
+        if state.is_pinned() {
+            return;
+        }
         for rank in 0..state.routes.len() {
-            let mut overdue = Vec::new();
-            for (run, attempt) in state.routes[rank].owed.iter_mut() {
-                let overtaken = self.youngest_saved > attempt.sent + HEAD_START.max(best);
-                if overtaken && !attempt.abandoned {
-                    attempt.abandoned = now - *attempt.overtaken.get_or_insert(now) >= GRACE;
-                    overdue.extend(attempt.abandoned.then(|| (run.numbers(), attempt.sent)));
-                }
+            let (validator, route) = (state.validators[rank], &mut state.routes[rank]);
+            let before = route.overtaken.is_some();
+            route.review(now, self.horizon);
+            match (before, route.overtaken.is_some()) {
+                (false, true) => tracing::info!(%validator, "a validator has been overtaken"),
+                (true, false) => tracing::info!(%validator, "a validator has caught up"),
+                _ => {}
             }
-            for (numbers, sent) in overdue {
-                state.routes[rank].penalise(now);
-                state.requeue(numbers, sent);
-            }
+            self.abandon_overdue(state, now, rank);
         }
-        self.send_tail_probe(state, now, best);
+        if state.waiting.is_empty() && needs_probe(state, now) {
+            repeat_as_probe(state, now);
+        }
     }
 
-    fn send_tail_probe(&mut self, state: &mut State, now: Instant, best: Duration) {
-        let silence = (SILENCE * (1 + self.tail_probes)).min(LONGEST_SILENCE).max(3 * best);
-        if now - self.heard < silence {
-            return;
+    fn abandon_overdue(&mut self, state: &mut State, now: Instant, rank: usize) {
+        let route = &mut state.routes[rank];
+        let Some(since) = route.overtaken else { return };
+        let lost = route.is_down(now) || now - since >= route.grace();
+        if !lost && route.oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
+            // It delivers just enough to keep its grace.
+            route.ban_for(now, LONGEST_BAN);
         }
-        let owed = state.routes.iter().enumerate().flat_map(|(rank, route)| {
-            route.owed.iter().map(move |(run, attempt)| (rank, run, *attempt))
-        });
-        let oldest = owed
-            .filter(|(.., attempt)| !attempt.abandoned && now - attempt.sent >= silence)
-            .min_by_key(|(.., attempt)| attempt.sent);
-        let Some((rank, run, attempt)) = oldest else { return };
-        let probe = run.head(0);
-        state.requeue(probe.numbers(), now);
-        state.routes[rank].owed.insert(probe, Attempt { abandoned: true, ..attempt });
-        self.heard = now;
-        self.tail_probes += 1;
+        let mut overdue = Vec::new();
+        for (run, attempt) in route.owed.iter_mut().filter(|(_, attempt)| !attempt.abandoned) {
+            if (lost && run.bytes() <= self.budget_bytes) || now - attempt.sent >= LONGEST_WAIT {
+                self.budget_bytes = self.budget_bytes.saturating_sub(run.bytes());
+                attempt.abandoned = true;
+                overdue.push(run.numbers());
+            }
+        }
+        if !overdue.is_empty() {
+            let transactions: u64 = overdue.iter().map(|it| it.end - it.start).sum();
+            let validator = state.validators[rank];
+            tracing::info!(%validator, transactions, "sending elsewhere what a validator owes");
+        }
+        overdue.into_iter().for_each(|numbers| state.requeue(numbers));
     }
 }
 
-/// Reopens streams on which answers are owed, and closes those that are stuck or unused.
+/// Where no new transaction comes to serve as a probe, abandons one old one for the purpose.
+fn repeat_as_probe(state: &mut State, now: Instant) {
+    let mut used = state.routes.iter().filter_map(|route| route.used);
+    if used.any(|used| now - used < 2 * LATE) {
+        return;
+    }
+    let probe = state.routes.iter_mut().find_map(|route| {
+        let (run, attempt) = route.owed.iter().find(|(_, attempt)| !attempt.abandoned)?;
+        let (probe, attempt) = (run.head(0), Attempt { abandoned: true, ..*attempt });
+        route.owed.insert(probe.clone(), attempt);
+        Some(probe)
+    });
+    probe.into_iter().for_each(|probe| state.requeue(probe.numbers()));
+}
+
+/// Keeps streams open to home and to whoever is awaited, and closes those that are stuck or unused.
 pub(super) fn tend_streams(state: &mut State, now: Instant) {
     for rank in 0..state.routes.len() {
-        let route = &mut state.routes[rank];
-        let Stream::Open { since, used } = route.stream else {
-            route.drop_abandoned();
-            if !route.owed.is_empty() && route.may_open(now) {
-                state.open(now, rank);
+        let route = &state.routes[rank];
+        let needed = rank == HOME || route.is_awaited();
+        match route.stream {
+            Stream::Open { since } => {
+                // An honest validator accepts or refuses far sooner, and is asked again. This also
+                // bounds what is kept for one that never answers what others have saved long since.
+                let stuck = now - since > LONGEST_WAIT
+                    && route.owed.iter().any(|(_, attempt)| {
+                        now - attempt.sent > LONGEST_WAIT
+                            && (attempt.abandoned || !attempt.accepted)
+                    });
+                let idle = now - since.max(route.used.unwrap_or(since)) > IDLE;
+                if stuck || (idle && !needed) {
+                    state.close(rank, now);
+                }
             }
-            continue;
-        };
-        let stuck = route.owed.iter().any(|(_, attempt)| {
-            let age = now - attempt.sent.max(since);
-            if attempt.abandoned {
-                age > ABANDONED
-            } else {
-                attempt.accepted.is_none() && age > UNANSWERED
-            }
-        });
-        if stuck || (route.owed.is_empty() && now - used > IDLE) {
-            route.close(now);
-            state.commands.push(Command::Close(state.validators[rank]));
+            _ if needed && route.may_open(now) => state.open(now, rank),
+            _ => {}
         }
     }
 }

@@ -1,28 +1,29 @@
 //! Which validator gets which transaction, and when one is sent again.
 //!
+//! **The rule.** Each validator tells a client how many bytes it may send, and transactions go to
+//! the home validator within that window. What home has no room for goes to another validator that
+//! has room to spare and is not on a thin link, or else it waits (`choice`). A validator gets
+//! nothing while it is *down*, which is to say unreachable, silent or caught lying, or while it is
+//! *overtaken*: it owes a transaction that is much older than one that has been saved. What an
+//! overtaken validator owes is sent elsewhere if it is down or has stopped delivering, within a
+//! budget (`loss_detection`). Nothing else can put a transaction in the log twice.
+//!
+//! So a validator's word decides only where there is room. Whether it is to be trusted with more
+//! is decided by verified receipts, and a slow cluster, in which nobody is overtaken, moves nothing.
+//!
 //! [`Router`] is a pure state machine: it is told what validators answered and what time it is,
-//! and says what to send. [`Client::pipeline`](crate::Client::pipeline) drives it over gRPC.
-//!
-//! 1. Transactions go to the home validator while it takes them and is about as quick as the
-//!    quickest one known. The rest is spread over a few others that have been quick (`choice`).
-//! 2. A refused transaction is certainly not in the log, so it is routed afresh at once, and the
-//!    validator that refused it is sent less (`send_limit`).
-//! 3. Any other transaction may be in the log already. After a broken stream it goes to the same
-//!    validator again, which recognises it. It goes to another only once transactions sent much
-//!    later have been saved, so a stall of the whole cluster causes no repeats (`loss_detection`).
-//! 4. Every transaction is reported saved exactly once.
-//!
-//! A pinned router knows one validator, and so only holds back and retries.
+//! and says what to send. [`Client::pipeline`](crate::Client::pipeline) drives it over gRPC. It
+//! reports every transaction saved exactly once. A pinned router knows one validator, and so only
+//! waits and retries.
 
 mod choice;
 mod loss_detection;
+mod parameters;
 mod route;
 mod router;
 mod run;
-mod send_limit;
 mod state;
 
-pub use self::choice::Roaming;
 pub use self::router::Router;
 pub use self::run::Run;
 pub use self::state::Command;

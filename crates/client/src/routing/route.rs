@@ -1,15 +1,12 @@
-//! What a client knows of one validator: its stream, what it owes, and how quick it has been.
+//! What a client knows of one validator: its stream, its window, what it owes, and its record.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::run::{Run, Runs};
-use super::send_limit::SendLimit;
+use tidelog_api::Window;
 
-/// A measurement this old says nothing about a link any more.
-const FORGET_AFTER: Duration = Duration::from_secs(30);
-const FIRST_RETRY: Duration = Duration::from_millis(50);
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
+use super::parameters::{FIRST_FLIGHT_BYTES, GRACE_DELAYS, LATE, LONGEST_BAN, RECONNECT};
+use super::run::{Run, Runs};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stream {
@@ -17,12 +14,9 @@ pub(super) enum Stream {
     Closed {
         until: Instant,
     },
-    Opening {
-        since: Instant,
-    },
+    Opening,
     Open {
         since: Instant,
-        used: Instant,
     },
 }
 
@@ -30,173 +24,185 @@ pub(super) enum Stream {
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
     pub sent: Instant,
-    pub accepted: Option<Instant>,
-    /// Since when it has been clear that much younger transactions are being saved.
-    pub overtaken: Option<Instant>,
-    /// The run has been sent elsewhere too. It is kept because a late receipt omits its bytes.
+    pub accepted: bool,
+    /// The run is no longer expected from here, and is to be sent elsewhere. The validator still
+    /// owes it, and stays overtaken until it has answered.
     pub abandoned: bool,
-}
-
-impl Attempt {
-    pub fn new(sent: Instant) -> Self {
-        Self { sent, accepted: None, overtaken: None, abandoned: false }
-    }
-}
-
-/// How long saving has been taking, smoothed.
-#[derive(Clone, Copy)]
-struct Measure {
-    since_sent: Duration,
-    since_accepted: Duration,
-    at: Instant,
 }
 
 pub(super) struct Route {
     pub stream: Stream,
+    /// The latest window on this stream.
+    pub window: Option<Window>,
+    /// It has refused something since then.
+    pub refusing: bool,
+    /// When it last sent one, unless its stream has failed since.
+    pub heard: Option<Instant>,
+    /// When it was last sent a transaction.
+    pub used: Option<Instant>,
+    /// Whether it has saved anything on this stream.
+    pub proven: bool,
+    /// How long the latest transaction that it saved took.
+    delay: Duration,
     pub owed: Runs<Attempt>,
-    /// Counts all of `owed` that is not accepted.
-    pub send_limit: SendLimit,
-    /// When the oldest of `owed` was sent, and the oldest that is not accepted. Refreshed by
-    /// `review`, because that takes a scan.
-    oldest: Option<Instant>,
-    oldest_unaccepted: Option<Instant>,
-    measured: Option<Measure>,
-    retry: Duration,
-    pub failing: bool,
-    /// From 0 to 1: a cap on its share of the load, so that a validator that was slow gets that
-    /// back gradually.
-    pub credit: f64,
+    /// When the oldest of `owed` was sent. `review` refreshes it, because that takes a scan.
+    pub oldest: Option<Instant>,
+    /// While it is overtaken: since when it has been, without answering for the oldest of `owed`.
+    pub overtaken: Option<Instant>,
+    /// The bytes of `owed` that are not accepted.
+    unaccepted: usize,
+    /// The bytes that it had accepted by then, each fading over about a second.
+    accepted: (f64, Instant),
+    /// When its latest ban ends, and how long that is.
+    ban: (Instant, Duration),
+    pause: Duration,
 }
 
 impl Route {
-    /// After a refusal, it is sent nothing for `pause`.
-    pub fn new(now: Instant, pause: Duration) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             stream: Stream::Closed { until: now },
+            window: None,
+            refusing: false,
+            heard: None,
+            used: None,
+            delay: Duration::ZERO,
+            proven: false,
             owed: Runs::default(),
-            send_limit: SendLimit::new(pause),
             oldest: None,
-            oldest_unaccepted: None,
-            measured: None,
-            retry: FIRST_RETRY,
-            failing: false,
-            credit: 1.0,
+            overtaken: None,
+            unaccepted: 0,
+            accepted: (0.0, now),
+            ban: (now, Duration::ZERO),
+            pause: RECONNECT.0,
         }
-    }
-
-    pub fn is_open(&self) -> bool {
-        matches!(self.stream, Stream::Open { .. })
     }
 
     pub fn may_open(&self, now: Instant) -> bool {
         matches!(self.stream, Stream::Closed { until } if until <= now)
     }
 
-    pub fn review(&mut self) {
-        let attempts = || self.owed.iter().map(|(_, attempt)| attempt);
-        self.oldest = attempts().map(|attempt| attempt.sent).min();
-        let unaccepted = attempts().filter(|attempt| attempt.accepted.is_none());
-        self.oldest_unaccepted = unaccepted.map(|attempt| attempt.sent).min();
-    }
-
-    pub fn forget_if_stale(&mut self, now: Instant) {
-        self.measured.take_if(|measure| now - measure.at > FORGET_AFTER);
-    }
-
-    pub fn measured_at(&self) -> Option<Instant> {
-        self.measured.map(|measure| measure.at)
-    }
-
-    /// How long saving has been taking here.
-    pub fn usual_delay(&self) -> Option<Duration> {
-        self.measured.map(|measure| measure.since_sent)
-    }
-
-    /// How long saving should be expected to take here, if `assumed` holds where nothing is known.
-    /// A queue shows in late acceptances well before it shows in late receipts.
-    pub fn delay(&self, now: Instant, assumed: Duration) -> Duration {
-        let age = |sent: Option<Instant>| sent.map_or(Duration::ZERO, |sent| now - sent);
-        let expected = self.measured.map_or(assumed, |measure| {
-            measure.since_sent.max(age(self.oldest_unaccepted) / 2 + measure.since_accepted)
-        });
-        // The oldest of a batch always waits longer than the average, which is what is compared.
-        expected.max(age(self.oldest) * 4 / 5)
-    }
-
-    /// Notes that `attempt` is saved. The older the last measurement, the less it counts, so that
-    /// one probe can clear a validator that was slow a while ago.
-    pub fn measure(&mut self, now: Instant, attempt: Attempt) {
-        let mut new = Measure {
-            since_sent: now - attempt.sent,
-            since_accepted: now - attempt.accepted.unwrap_or(now),
-            at: now,
-        };
-        if let Some(old) = self.measured {
-            let kept = (-(now - old.at).as_secs_f64()).exp().min(0.8);
-            let blend = |old: Duration, new: Duration| old.mul_f64(kept) + new.mul_f64(1.0 - kept);
-            new.since_sent = blend(old.since_sent, new.since_sent);
-            new.since_accepted = blend(old.since_accepted, new.since_accepted);
-        }
-        self.measured = Some(new);
-        self.retry = FIRST_RETRY;
-        self.review();
-    }
-
-    /// Records the present wait as its delay, after a transaction was given up on here. Only a new
-    /// measurement lowers that.
-    pub fn penalise(&mut self, now: Instant) {
-        let since_sent = self.delay(now, Duration::ZERO);
-        self.measured = Some(Measure { since_sent, since_accepted: Duration::ZERO, at: now });
-    }
-
-    /// Notes that the stream ended or never opened. Returns the pause before the next try.
-    pub fn fail(&mut self) -> Duration {
-        self.failing = true;
-        let pause = self.retry;
-        self.retry = (pause * 2).min(LONGEST_RETRY);
-        pause
+    pub fn open(&mut self, now: Instant) {
+        self.stream = Stream::Opening;
+        // It gets time to answer, unless it has failed before.
+        self.heard = (self.pause == RECONNECT.0).then_some(now);
     }
 
     pub fn close(&mut self, until: Instant) {
-        self.stream = Stream::Closed { until };
-        self.drop_abandoned();
+        (self.stream, self.window, self.heard) = (Stream::Closed { until }, None, None);
+        self.proven = false;
+        // No late receipt can come now. One abandoned transaction is kept for the next stream, or
+        // a validator could clear its record by hanging up.
+        let abandoned = self.owed.iter().filter(|(_, attempt)| attempt.abandoned);
+        let mut abandoned: Vec<_> = abandoned.map(|(run, _)| run.numbers()).collect();
+        if let Some(kept) = abandoned.first_mut() {
+            kept.start += 1;
+        }
+        abandoned.into_iter().for_each(|numbers| _ = self.settle(numbers));
     }
 
-    /// With no stream, no late receipt can come for them.
-    pub fn drop_abandoned(&mut self) {
-        let abandoned = self.owed.iter().filter(|(_, attempt)| attempt.abandoned);
-        for numbers in abandoned.map(|(run, _)| run.numbers()).collect::<Vec<_>>() {
-            self.settle(numbers);
+    /// Closes a stream that has failed, for a pause that doubles until something is saved here.
+    pub fn fail(&mut self, now: Instant) {
+        self.close(now + self.pause);
+        self.pause = (2 * self.pause).min(RECONNECT.1);
+    }
+
+    pub fn is_down(&self, now: Instant) -> bool {
+        self.heard.is_none_or(|heard| now - heard > LATE)
+    }
+
+    /// Whether it may be sent new transactions.
+    pub fn is_working(&self, now: Instant) -> bool {
+        !self.is_down(now) && self.overtaken.is_none()
+    }
+
+    /// Whether it has owed something for a suspiciously long time.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.oldest.is_some_and(|sent| now - sent > LATE)
+    }
+
+    /// How long it can be expected to take, at the very most.
+    pub fn grace(&self) -> Duration {
+        GRACE_DELAYS * self.delay.max(LATE / 2)
+    }
+
+    pub fn is_banned(&self, now: Instant) -> bool {
+        now < self.ban.0
+    }
+
+    /// Whether any transaction is still expected from it.
+    pub fn is_awaited(&self) -> bool {
+        self.owed.iter().any(|(_, attempt)| !attempt.abandoned)
+    }
+
+    pub fn owes_part_of(&self, run: &Run) -> bool {
+        self.owed.get(run.numbers()).next().is_some()
+    }
+
+    /// How many more bytes fit the `part` of its window.
+    pub fn room(&self, part: impl FnOnce(Window) -> u64) -> usize {
+        let window = self.window.filter(|_| !self.refusing).map_or(0, part);
+        usize::try_from(window).unwrap_or(usize::MAX).saturating_sub(self.unaccepted)
+    }
+
+    /// How many more bytes the path to it should carry within a second.
+    pub fn room_on_path(&self, now: Instant) -> usize {
+        (FIRST_FLIGHT_BYTES + self.recently_accepted(now) as usize).saturating_sub(self.unaccepted)
+    }
+
+    fn recently_accepted(&self, now: Instant) -> f64 {
+        let (bytes, at) = self.accepted;
+        bytes * (-(now - at).as_secs_f64()).exp()
+    }
+
+    /// Finds out whether it is overtaken, which it is if it owes anything from before `horizon`.
+    pub fn review(&mut self, now: Instant, horizon: Option<Instant>) {
+        let oldest = self.owed.iter().map(|(_, attempt)| attempt.sent).min();
+        let advanced = std::mem::replace(&mut self.oldest, oldest) != oldest;
+        if oldest.is_none() || oldest >= horizon {
+            self.overtaken = None;
+            return;
         }
+        let (end, mut length) = self.ban;
+        if self.overtaken.is_none() {
+            length = if now > end + LONGEST_BAN { LATE } else { 2 * length };
+        }
+        // The ban runs from when it has caught up.
+        self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
+        self.overtaken = self.overtaken.filter(|_| !advanced).or(Some(now));
+    }
+
+    pub fn ban_for(&mut self, now: Instant, length: Duration) {
+        self.ban = (now + length, length);
+    }
+
+    pub fn sent(&mut self, now: Instant, run: Run) {
+        self.used = Some(now);
+        self.unaccepted += run.bytes();
+        self.owed.insert(run, Attempt { sent: now, accepted: false, abandoned: false });
+    }
+
+    pub fn accepted(&mut self, now: Instant, numbers: Range<u64>) {
+        let before = self.unaccepted;
+        for (run, attempt) in self.settle(numbers) {
+            self.owed.insert(run, Attempt { accepted: true, ..attempt });
+        }
+        self.accepted = (self.recently_accepted(now) + (before - self.unaccepted) as f64, now);
+    }
+
+    /// Removes and returns what is owed of `numbers`.
+    pub fn saved(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
+        let attempts = self.settle(numbers);
+        self.delay = attempts.first().map_or(self.delay, |(_, attempt)| now - attempt.sent);
+        (self.proven, self.pause) = (true, RECONNECT.0);
+        attempts
     }
 
     /// Removes and returns what is owed of `numbers`.
     pub fn settle(&mut self, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
         let attempts = self.owed.take(numbers);
-        self.send_limit.forget(unaccepted_bytes(&attempts));
+        let unaccepted = attempts.iter().filter(|(_, attempt)| !attempt.accepted);
+        self.unaccepted -= unaccepted.map(|(run, _)| run.bytes()).sum::<usize>();
         attempts
     }
-
-    pub fn accepted(&mut self, now: Instant, numbers: Range<u64>) {
-        let attempts = self.owed.take(numbers);
-        self.send_limit.accepted(now, unaccepted_bytes(&attempts));
-        for (run, attempt) in attempts {
-            self.owed.insert(run, Attempt { accepted: attempt.accepted.or(Some(now)), ..attempt });
-        }
-    }
-
-    /// Removes and returns what is owed of `numbers`.
-    pub fn refused(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
-        let attempts = self.owed.take(numbers);
-        self.send_limit.refused(now, unaccepted_bytes(&attempts));
-        attempts
-    }
-}
-
-fn unaccepted_bytes(attempts: &[(Run, Attempt)]) -> usize {
-    attempts
-        .iter()
-        .filter(|(_, attempt)| attempt.accepted.is_none())
-        .map(|(run, _)| run.bytes())
-        .sum()
 }

@@ -1,22 +1,19 @@
 //! The router's inputs and outputs.
 
-use super::choice::{Choice, Roaming};
-use super::loss_detection::{LossDetection, tend_streams};
-use super::route::{Route, Stream};
-use super::run::Run;
-use super::state::{Command, State};
-use rand::seq::SliceRandom;
-use rand::{Rng, RngExt};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidelog_api::Window;
 use tidelog_core::ValidatorId;
 
-/// How often overdue transactions are looked for.
-const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// How often transactions that no validator would take are offered again.
-const OFFER_EVERY: Duration = Duration::from_millis(10);
-/// How long a validator that was caught lying gets nothing, where there are others to turn to.
-const IGNORE_LIAR: Duration = Duration::from_secs(60);
+use super::choice::Choice;
+use super::loss_detection::{LossDetection, tend_streams};
+use super::parameters::{LONGEST_BAN, REVIEW_EVERY};
+use super::route::Stream;
+use super::run::Run;
+use super::state::{Command, State};
 
 /// The submission policy of one client.
 pub struct Router {
@@ -29,32 +26,26 @@ pub struct Router {
 impl Router {
     /// A router that keeps to one validator, however slow.
     pub fn pinned(now: Instant, home: ValidatorId) -> Self {
-        Self::new(now, vec![home], Choice::new(now, Roaming::NEARBY, 0))
+        Self::new(now, vec![home])
     }
 
-    /// A router that prefers `home` among `n` validators. Each client ranks the others at random,
-    /// so that the clients of one failed validator do not all move to the same place.
-    pub fn roaming(
-        now: Instant,
-        home: ValidatorId,
-        n: u16,
-        roaming: Roaming,
-        rng: &mut impl Rng,
-    ) -> Self {
+    /// A router that prefers `home` among `n` validators. Each client tries the others in a random
+    /// order, so that the clients of one failed validator do not all move to the same place.
+    pub fn roaming(now: Instant, home: ValidatorId, n: u16, rng: &mut impl Rng) -> Self {
         let mut validators: Vec<_> = (0..n).map(ValidatorId).filter(|id| *id != home).collect();
         validators.shuffle(rng);
         validators.insert(0, home);
-        Self::new(now, validators, Choice::new(now, roaming, rng.random()))
+        Self::new(now, validators)
     }
 
-    fn new(now: Instant, validators: Vec<ValidatorId>, choice: Choice) -> Self {
-        let (state, loss_detection) = (State::new(now, validators), LossDetection::new(now));
-        Self { state, choice, loss_detection, next_review: now }
+    fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
+        let (state, choice) = (State::new(now, validators), Choice::new(now));
+        Self { state, choice, loss_detection: LossDetection::new(), next_review: now }
     }
 
     /// Takes on transactions whose numbers are new. They are sent in no larger runs than this.
     pub fn submit(&mut self, now: Instant, run: Run) {
-        self.state.unsaved.insert(run.clone(), ());
+        self.state.unsaved.insert(run.clone(), now);
         self.state.waiting.insert(run, now);
     }
 
@@ -63,35 +54,41 @@ impl Router {
         self.state.unsaved.is_empty()
     }
 
-    /// The stream to `validator` is open.
+    /// The stream to `validator` is open. It is sent again what it owes, which it will recognise.
     pub fn opened(&mut self, now: Instant, validator: ValidatorId) {
         let Some(route) = self.state.route(validator) else { return };
-        route.stream = Stream::Open { since: now, used: now };
-        route.failing = false;
-        route.drop_abandoned();
+        route.stream = Stream::Open { since: now };
         let again: Vec<_> = route.owed.iter().map(|(run, _)| run.clone()).collect();
         self.state.commands.extend(again.into_iter().map(|run| Command::Send(validator, run)));
     }
 
     /// The stream to `validator` ended, or could not be opened.
     pub fn broken(&mut self, now: Instant, validator: ValidatorId) {
-        let Some(route) = self.state.route(validator) else { return };
-        let pause = route.fail();
-        route.close(now + pause);
+        if let Some(route) = self.state.route(validator) {
+            route.fail(now);
+        }
     }
 
-    /// `validator` sent something that no honest validator sends.
+    /// `validator` sent something that no honest validator sends. Such proof needs no budget.
     pub fn lied(&mut self, now: Instant, validator: ValidatorId) {
-        let pinned = self.state.routes.len() == 1;
-        let Some(route) = self.state.route(validator) else { return };
-        let pause = route.fail();
-        route.close(now + if pinned { pause } else { IGNORE_LIAR });
-        if !pinned {
-            for (run, attempt) in route.settle(0..u64::MAX) {
-                self.state.requeue(run.numbers(), attempt.sent);
-            }
+        let Some(rank) = self.state.rank(validator) else { return };
+        if self.state.is_pinned() {
+            self.state.routes[rank].fail(now);
+            return self.state.commands.push(Command::Close(validator));
         }
-        self.state.commands.push(Command::Close(validator));
+        let route = &mut self.state.routes[rank];
+        route.ban_for(now, LONGEST_BAN);
+        for (run, _) in route.settle(0..u64::MAX).iter().filter(|it| !it.1.abandoned) {
+            self.state.requeue(run.numbers());
+        }
+        self.state.close(rank, now + LONGEST_BAN);
+    }
+
+    /// `validator` says how much it may be sent, and so that it is alive.
+    pub fn window(&mut self, now: Instant, validator: ValidatorId, window: Window) {
+        if let Some(route) = self.state.route(validator) {
+            (route.window, route.heard, route.refusing) = (Some(window), Some(now), false);
+        }
     }
 
     /// `validator` says that it has these transactions on disk.
@@ -101,12 +98,13 @@ impl Router {
         }
     }
 
-    /// `validator` will not put these transactions in the log.
-    pub fn refused(&mut self, now: Instant, validator: ValidatorId, numbers: Range<u64>) {
+    /// `validator` will not put these transactions in the log. It is sent nothing more until its
+    /// next window.
+    pub fn refused(&mut self, validator: ValidatorId, numbers: Range<u64>) {
         let Some(route) = self.state.route(validator) else { return };
-        let refused = route.refused(now, numbers);
-        for (run, attempt) in refused.into_iter().filter(|(_, attempt)| !attempt.abandoned) {
-            self.state.requeue(run.numbers(), attempt.sent);
+        route.refusing = true;
+        for (run, _) in route.settle(numbers).iter().filter(|it| !it.1.abandoned) {
+            self.state.requeue(run.numbers());
         }
     }
 
@@ -127,17 +125,13 @@ impl Router {
         numbers: impl IntoIterator<Item = Range<u64>>,
     ) -> Vec<Run> {
         let Some(rank) = self.state.rank(validator) else { return Vec::new() };
-        let (mut news, mut attempts) = (Vec::new(), Vec::new());
+        let mut news = Vec::new();
         for numbers in numbers {
-            let settled = self.state.routes[rank].settle(numbers.clone());
-            attempts.extend(settled.into_iter().map(|(_, attempt)| attempt));
+            for (run, attempt) in self.state.routes[rank].saved(now, numbers.clone()) {
+                self.loss_detection.saved(now, &run, attempt);
+            }
             self.state.waiting.take(numbers.clone());
-            news.extend(self.state.unsaved.take(numbers).into_iter().map(|(run, ())| run));
-        }
-        attempts.sort_by_key(|attempt| attempt.sent);
-        if let Some(newest) = attempts.last() {
-            self.state.routes[rank].measure(now, attempts[attempts.len() / 2]);
-            self.loss_detection.saved(now, newest.sent);
+            news.extend(self.state.unsaved.take(numbers).into_iter().map(|(run, _)| run));
         }
         news
     }
@@ -146,20 +140,15 @@ impl Router {
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            self.state.routes.iter_mut().for_each(Route::review);
-            // Home is probed instead: forgetting that it was bad would send it the whole load.
-            self.state.routes[1..].iter_mut().for_each(|route| route.forget_if_stale(now));
-            self.choice.update_credits(&mut self.state, now);
-            self.loss_detection.give_up_on_overdue(&mut self.state, now);
+            self.loss_detection.review(&mut self.state, now);
             tend_streams(&mut self.state, now);
         }
         self.choice.dispatch(&mut self.state, now);
         std::mem::take(&mut self.state.commands)
     }
 
-    /// When [`poll`](Self::poll), last called at `now`, is next due.
-    pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        let next = if self.state.waiting.is_empty() { self.next_review } else { now + OFFER_EVERY };
-        (!self.is_done()).then_some(next)
+    /// When [`poll`](Self::poll) is next due.
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.is_done()).then_some(self.next_review)
     }
 }

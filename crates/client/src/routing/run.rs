@@ -68,7 +68,7 @@ impl Run {
 }
 
 /// Runs that do not overlap, in the order of their numbers, each with a note.
-pub(super) struct Runs<T = ()>(BTreeMap<u64, (Run, T)>);
+pub(super) struct Runs<T>(BTreeMap<u64, (Run, T)>);
 
 impl<T> Default for Runs<T> {
     fn default() -> Self {

@@ -7,7 +7,7 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
     CompactReceipt, Page, ReadRequest, ReceiptRequest, Status, StatusRequest, SubmitRequest,
-    SubmitResponse,
+    SubmitResponse, Window,
 };
 use tidelog_client::{Client, Options};
 use tonic::transport::Server;
@@ -50,6 +50,8 @@ impl Tidelog for Script {
             missing = missing.wrapping_sub(request.map_or(0, |it| it.transactions.len()));
             stream::iter(if missing == 0 { outcomes.clone() } else { Vec::new() })
         });
+        let window = Outcome::Window(Window { bytes: 1 << 20, ..Window::default() });
+        let answers = stream::iter([window]).chain(answers);
         let answers = answers.map(|outcome| Ok(SubmitResponse { outcome: Some(outcome) }));
         Ok(Response::new(answers.boxed()))
     }

@@ -1,119 +1,92 @@
-//! A router among make-believe validators, on a clock that moves in steps.
+//! Routers among make-believe validators, on a clock that moves in steps.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_client::routing::{Command, Roaming, Router, Run};
+use tidelog_client::routing::{Command, Router, Run};
 use tidelog_core::ValidatorId;
 
-const STEP_MS: u64 = 10;
-/// A validator refuses when it has this much work queued.
-const QUEUE_MS: f64 = 300.0;
+use crate::validator::{Answer, Manner, STEP_MS, TRANSACTION_BYTES, Validator};
+
+/// The home of the first gateway. Gateway `i` is at home at validator `i`.
 pub const HOME: usize = 0;
-static TRANSACTION: Bytes = Bytes::from_static(&[7; 250]);
-
-#[derive(Clone)]
-pub struct Validator {
-    pub delay_ms: u64,
-    pub per_second: u64,
-    /// It opens streams, takes transactions, and does nothing with them.
-    pub drops: bool,
-    pub down: bool,
-    pub streams_opened: usize,
-    pub refused: u64,
-    open: bool,
-    busy_until: f64,
-    /// When it will accept what, and when it will have saved what.
-    queue: VecDeque<(u64, Range<u64>)>,
-    answers: VecDeque<(u64, Range<u64>)>,
-}
-
-impl Validator {
-    fn hang_up(&mut self) {
-        self.open = false;
-        self.queue.clear();
-        self.answers.clear();
-    }
-}
+static TRANSACTION: Bytes = Bytes::from_static(&[7; TRANSACTION_BYTES as usize]);
 
 /// What became of one transaction.
 #[derive(Clone, Default)]
 pub struct Fate {
-    pub due_ms: u64,
-    pub saved: Option<(u64, usize)>,
-    /// Each of these puts it in the log once.
-    pub taken_by: Vec<usize>,
+    due_ms: u64,
+    gateway: usize,
+    saved: Option<(u64, usize)>,
+    /// Each of these may put it in the log once.
+    accepted_by: Vec<usize>,
 }
 
 pub struct World {
     pub validators: Vec<Validator>,
-    /// No validator answers anything.
+    /// Nothing is saved anywhere.
     pub stalled: bool,
-    pub fates: BTreeMap<u64, Fate>,
-    pub router: Router,
+    pub gateways: Vec<Router>,
+    fates: Vec<Fate>,
     start: Instant,
     ms: u64,
 }
 
 impl World {
+    /// One gateway that may fail over, among `n` validators.
     pub fn roaming(n: u16) -> Self {
-        Self::roaming_as(Roaming::NEARBY, n)
+        Self::with_gateways(n, 1)
     }
 
-    pub fn roaming_as(roaming: Roaming, n: u16) -> Self {
-        let rng = &mut ChaCha8Rng::seed_from_u64(1);
-        Self::new(n, |now| Router::roaming(now, ValidatorId(0), n, roaming, rng))
+    pub fn with_gateways(n: u16, gateways: u16) -> Self {
+        let (rng, now) = (&mut ChaCha8Rng::seed_from_u64(1), Instant::now());
+        let router = |home| Router::roaming(now, ValidatorId(home), n, rng);
+        Self::new(now, n, (0..gateways).map(router).collect())
     }
 
     pub fn pinned(n: u16) -> Self {
-        Self::new(n, |now| Router::pinned(now, ValidatorId(0)))
+        let now = Instant::now();
+        Self::new(now, n, vec![Router::pinned(now, ValidatorId(0))])
     }
 
-    fn new(n: u16, router: impl FnOnce(Instant) -> Router) -> Self {
-        let validator = Validator {
-            delay_ms: 800,
-            per_second: 100_000,
-            drops: false,
-            down: false,
-            streams_opened: 0,
-            refused: 0,
-            open: false,
-            busy_until: 0.0,
-            queue: VecDeque::new(),
-            answers: VecDeque::new(),
-        };
-        let (start, validators) = (Instant::now(), vec![validator; n.into()]);
-        Self {
-            validators,
-            stalled: false,
-            fates: BTreeMap::new(),
-            router: router(start),
-            start,
-            ms: 0,
-        }
+    fn new(start: Instant, n: u16, gateways: Vec<Router>) -> Self {
+        let validators = vec![Validator::new(); n.into()];
+        Self { validators, stalled: false, gateways, fates: Vec::new(), start, ms: 0 }
     }
 
     pub fn now(&self) -> Instant {
         self.start + Duration::from_millis(self.ms)
     }
 
-    pub fn submit(&mut self, count: u64) -> Range<u64> {
-        let run = Run::new(self.fates.len() as u64, vec![TRANSACTION.clone(); count as usize]);
-        let (numbers, fate) = (run.numbers(), Fate { due_ms: self.ms, ..Fate::default() });
-        self.fates.extend(numbers.clone().map(|number| (number, fate.clone())));
-        self.router.submit(self.now(), run);
-        numbers
+    pub fn home(&mut self) -> &mut Validator {
+        &mut self.validators[HOME]
     }
 
-    /// Offers `per_second` transactions for `seconds`, and returns their numbers.
+    pub fn change_all(&mut self, change: impl Fn(&mut Validator)) {
+        self.validators.iter_mut().for_each(change);
+    }
+
+    /// Gives each gateway `count` transactions, and returns their numbers.
+    pub fn submit(&mut self, count: u64) -> Range<u64> {
+        let (first, now) = (self.fates.len() as u64, self.now());
+        for (gateway, router) in self.gateways.iter_mut().enumerate().filter(|_| count > 0) {
+            let run = Run::new(self.fates.len() as u64, vec![TRANSACTION.clone(); count as usize]);
+            let fate = Fate { due_ms: self.ms, gateway, ..Fate::default() };
+            self.fates.resize(run.numbers().end as usize, fate);
+            router.submit(now, run);
+        }
+        first..self.fates.len() as u64
+    }
+
+    /// Offers each gateway `per_second` transactions for `seconds`, and returns their numbers.
     pub fn offer(&mut self, per_second: u64, seconds: u64) -> Range<u64> {
         let first = self.fates.len() as u64;
-        for _ in 0..seconds * 1000 / STEP_MS {
-            self.submit(per_second * STEP_MS / 1000);
+        let due = |step| per_second * step * STEP_MS / 1000;
+        for step in 0..seconds * 1000 / STEP_MS {
+            self.submit(due(step + 1) - due(step));
             self.step();
         }
         first..self.fates.len() as u64
@@ -121,7 +94,7 @@ impl World {
 
     pub fn settle(&mut self) {
         let limit = self.ms + 300_000;
-        while !self.router.is_done() {
+        while !self.gateways.iter().all(Router::is_done) {
             assert!(self.ms < limit, "some transactions are never saved");
             self.step();
         }
@@ -129,85 +102,96 @@ impl World {
 
     pub fn step(&mut self) {
         self.ms += STEP_MS;
-        for index in 0..self.validators.len() {
-            self.answer(index);
-        }
-        for command in self.router.poll(self.now()) {
-            self.obey(command);
-        }
-    }
-
-    fn answer(&mut self, index: usize) {
-        let (now, id) = (self.now(), ValidatorId(index as u16));
-        let validator = &mut self.validators[index];
-        if validator.down && validator.open {
-            validator.hang_up();
-            self.router.broken(now, id);
-        }
-        let due = |(at, _): &mut (u64, _)| !self.stalled && *at <= self.ms;
-        while let Some((_, numbers)) = validator.queue.pop_front_if(due) {
-            self.router.accepted(now, id, numbers);
-        }
-        while let Some((_, numbers)) = validator.answers.pop_front_if(due) {
-            assert!(self.router.owed(id, numbers.clone()).is_some(), "the bytes must be at hand");
-            for number in self.router.saved(now, id, [numbers]).iter().flat_map(Run::numbers) {
-                let earlier = self.fates.get_mut(&number).unwrap().saved.replace((self.ms, index));
-                assert_eq!(earlier, None, "{number} is reported saved twice");
-            }
-        }
-    }
-
-    fn obey(&mut self, command: Command) {
         let now = self.now();
-        match command {
-            Command::Open(id) if self.validators[id.index()].down => self.router.broken(now, id),
-            Command::Open(id) => {
-                self.validators[id.index()].open = true;
-                self.validators[id.index()].streams_opened += 1;
-                self.router.opened(now, id);
+        for index in 0..self.validators.len() {
+            let validator = &mut self.validators[index];
+            if validator.manner == Manner::Dead {
+                for gateway in validator.streams.clone() {
+                    validator.hang_up(gateway);
+                    self.gateways[gateway].broken(now, ValidatorId(index as u16));
+                }
             }
-            Command::Close(id) => self.validators[id.index()].hang_up(),
-            Command::Send(id, run) => {
-                let (validator, count) = (&mut self.validators[id.index()], run.numbers().count());
-                if validator.drops || !validator.open {
-                    return;
-                }
-                if validator.busy_until > self.ms as f64 + QUEUE_MS {
-                    validator.refused += count as u64;
-                    return self.router.refused(now, id, run.numbers());
-                }
-                let work = 1000.0 * count as f64 / validator.per_second as f64;
-                validator.busy_until = validator.busy_until.max(self.ms as f64) + work;
-                let done = validator.busy_until as u64 + validator.delay_ms;
-                validator.answers.push_back((done, run.numbers()));
-                validator.queue.push_back((validator.busy_until as u64, run.numbers()));
-                for (_, fate) in self.fates.range_mut(run.numbers()) {
-                    if !fate.taken_by.contains(&id.index()) {
-                        fate.taken_by.push(id.index());
+            for (gateway, answer) in validator.step(self.ms, self.stalled) {
+                self.hear(gateway, index, answer);
+            }
+        }
+        for gateway in 0..self.gateways.len() {
+            for command in self.gateways[gateway].poll(now) {
+                self.obey(gateway, command);
+            }
+        }
+    }
+
+    fn hear(&mut self, gateway: usize, index: usize, answer: Answer) {
+        let (now, id) = (self.now(), ValidatorId(index as u16));
+        let router = &mut self.gateways[gateway];
+        match answer {
+            Answer::Window(window) => router.window(now, id, window),
+            Answer::Refused(numbers) => router.refused(id, numbers),
+            Answer::Accepted(numbers) => {
+                router.accepted(now, id, numbers.clone());
+                for number in numbers {
+                    let accepted_by = &mut self.fates[number as usize].accepted_by;
+                    if !accepted_by.contains(&index) {
+                        accepted_by.push(index);
                     }
                 }
             }
+            Answer::Saved(numbers) => {
+                assert!(router.owed(id, numbers.clone()).is_some(), "the bytes must be at hand");
+                for number in router.saved(now, id, [numbers]).iter().flat_map(Run::numbers) {
+                    let earlier = self.fates[number as usize].saved.replace((self.ms, index));
+                    assert_eq!(earlier, None, "{number} is reported saved twice");
+                }
+            }
         }
     }
 
-    pub fn share(&self, numbers: &Range<u64>, of: impl Fn(&Fate) -> bool) -> f64 {
-        let matching = self.fates.range(numbers.clone()).filter(|(_, fate)| of(fate)).count();
-        matching as f64 / (numbers.end - numbers.start) as f64
+    fn obey(&mut self, gateway: usize, command: Command) {
+        let now = self.now();
+        match command {
+            Command::Open(id) if self.validators[id.index()].manner == Manner::Dead => {
+                self.gateways[gateway].broken(now, id);
+            }
+            Command::Open(id) => {
+                self.validators[id.index()].streams.insert(gateway);
+                self.validators[id.index()].streams_opened += 1;
+                self.gateways[gateway].opened(now, id);
+            }
+            Command::Close(id) => self.validators[id.index()].hang_up(gateway),
+            Command::Send(id, run) => {
+                self.validators[id.index()].receive(self.ms, gateway, run.numbers());
+            }
+        }
     }
 
-    pub fn share_saved_by(&self, numbers: &Range<u64>, validator: usize) -> f64 {
-        self.share(numbers, |fate| fate.saved.is_some_and(|(_, by)| by == validator))
+    fn share(&self, numbers: &Range<u64>, of: impl Fn(&Fate) -> bool) -> f64 {
+        let fates = &self.fates[numbers.start as usize..numbers.end as usize];
+        fates.iter().filter(|fate| of(fate)).count() as f64 / fates.len() as f64
+    }
+
+    pub fn share_at_home(&self, numbers: &Range<u64>) -> f64 {
+        self.share(numbers, |fate| fate.saved.is_some_and(|(_, by)| by == fate.gateway))
     }
 
     pub fn share_within(&self, numbers: &Range<u64>, ms: u64) -> f64 {
         self.share(numbers, |fate| fate.saved.is_some_and(|(at, _)| at - fate.due_ms <= ms))
     }
 
-    pub fn repeats(&self) -> usize {
-        self.fates.values().filter(|fate| fate.taken_by.len() > 1).count()
+    pub fn saved(&self) -> u64 {
+        self.fates.iter().filter(|fate| fate.saved.is_some()).count() as u64
     }
 
-    pub fn validators_used(&self) -> usize {
-        self.validators.iter().filter(|validator| validator.streams_opened > 0).count()
+    /// How many more copies have been accepted than there are transactions.
+    pub fn repeats(&self) -> u64 {
+        self.fates.iter().map(|fate| fate.accepted_by.len().saturating_sub(1) as u64).sum()
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.validators.iter().map(|validator| validator.refused).sum()
+    }
+
+    pub fn streams_opened(&self) -> usize {
+        self.validators.iter().map(|validator| validator.streams_opened).sum()
     }
 }

@@ -96,6 +96,7 @@ impl Port {
             store,
             receipts.clone(),
             self.shared.metrics.clone(),
+            self.shared.status.clone(),
         );
         *self.shared.services.write() = Some(Arc::new(Services { submissions, receipts, log }));
     }

@@ -46,8 +46,13 @@ impl Session {
         let mut mailbox = Some(mailbox);
         let mut pending = FuturesUnordered::new();
         let mut wish = ReceiptWish::default();
+        let mut windows = self.services.submissions.windows();
         loop {
             tokio::select! {
+                Ok(()) = windows.changed(), if mailbox.is_some() => {
+                    let window = *windows.borrow_and_update();
+                    self.send(Outcome::Window(self.permit.narrow(window))).await;
+                }
                 request = requests.next(), if mailbox.is_some() => match (request, &mailbox) {
                     (Some(message), Some(mailbox)) => self.admit(mailbox, message?, &mut wish).await?,
                     _ => mailbox = None,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::http::Extensions;
 use parking_lot::Mutex;
+use tidelog_api::Window;
 use tidelog_net::RateLimiter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -152,6 +153,17 @@ impl Permit {
             return Err(over("is above its rate of submission"));
         }
         Ok(room)
+    }
+
+    /// No more of `window` than the client's rate allows in half a burst.
+    pub fn narrow(&self, window: Window) -> Window {
+        let Some(rate) = self.client.entry().submit_bytes_per_s else { return window };
+        let most = (rate as f64 * BURST.as_secs_f64() / 2.0).ceil() as u64;
+        Window {
+            bytes: window.bytes.min(most),
+            spare_bytes: window.spare_bytes.min(most),
+            ..window
+        }
     }
 
     /// Waits until the client's rate allows it to be sent `bytes` of the log.

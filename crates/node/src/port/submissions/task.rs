@@ -4,17 +4,19 @@ use super::barriers::{Barrier, Barriers};
 use super::notice::Mailbox;
 use super::retry_cache::{Id, RetryCache};
 use super::tracker::{Group, Tracker};
-use crate::port::metrics::Metrics;
+use super::window::WINDOW_EVERY;
+use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
 use crate::port::storage::off_runtime;
 use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
+use tidelog_api::Window;
 use tidelog_core::Digest;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
 use tidelog_store::Store;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 /// Requests that may wait for the task. Beyond that, sessions stop reading from their clients.
@@ -28,7 +30,10 @@ enum Request {
 }
 
 /// A handle on the task.
-pub struct Submissions(mpsc::Sender<Request>);
+pub struct Submissions {
+    requests: mpsc::Sender<Request>,
+    windows: watch::Receiver<Window>,
+}
 
 impl Submissions {
     /// Starts the task, which works until `events` closes.
@@ -38,8 +43,10 @@ impl Submissions {
         store: Arc<Store>,
         receipts: Arc<Receipts>,
         metrics: Arc<Metrics>,
+        status: StatusSource,
     ) -> Self {
         let (submissions, requests) = mpsc::channel(INBOX);
+        let (window, windows) = watch::channel(Window::default());
         tokio::spawn(async move {
             // With part of the retry cache unread, a retry would be taken for new and saved twice.
             let retry_cache = loop {
@@ -51,10 +58,18 @@ impl Submissions {
                 }
             };
             let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
-            let task = Task { tracker, barriers, receipts, store, inputs, tickets: 0 };
+            let task =
+                Task { tracker, barriers, receipts, store, inputs, status, window, tickets: 0 };
             task.run(requests, events).await
         });
-        Self(submissions)
+        Self { requests: submissions, windows }
+    }
+
+    /// Yields the present window at once, and then each new one.
+    pub fn windows(&self) -> watch::Receiver<Window> {
+        let mut windows = self.windows.clone();
+        windows.mark_changed();
+        windows
     }
 
     /// Hands in transactions of legal sizes, with one permit of `room` for each.
@@ -68,24 +83,24 @@ impl Submissions {
         // Hashed here, so that sessions share the work.
         let transactions = transactions.into_iter().map(|bytes| (Id::of(&bytes), bytes)).collect();
         let group = Group { mailbox: mailbox.clone(), first, transactions, room };
-        self.0.send(Request::Submit(group)).await.map_err(|_| Rejection::away())
+        self.requests.send(Request::Submit(group)).await.map_err(|_| Rejection::away())
     }
 
     /// Waits until a batch that is made after this call, from `challenge`, has been ordered.
     pub async fn barrier(&self, challenge: &[u8]) -> Result<Barrier, Rejection> {
         let (reply, barrier) = oneshot::channel();
         let request = Request::Barrier(tidelog_core::merkle::leaf(challenge), reply);
-        self.0.send(request).await.map_err(|_| Rejection::away())?;
+        self.requests.send(request).await.map_err(|_| Rejection::away())?;
         barrier.await.map_err(|_| Rejection::away())?
     }
 
     /// Completes when the task has stopped.
     pub async fn closed(&self) {
-        self.0.closed().await;
+        self.requests.closed().await;
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.is_closed()
+        self.requests.is_closed()
     }
 }
 
@@ -95,6 +110,8 @@ struct Task {
     receipts: Arc<Receipts>,
     store: Arc<Store>,
     inputs: mpsc::Sender<Input>,
+    status: StatusSource,
+    window: watch::Sender<Window>,
     tickets: u64,
 }
 
@@ -107,12 +124,17 @@ impl Task {
     ) -> Option<()> {
         let mut reminder = tokio::time::interval(ASK_AGAIN);
         reminder.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut windows = tokio::time::interval(WINDOW_EVERY);
+        windows.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 // Events first: they free memory, and nothing else bounds their queue.
                 biased;
                 event = events.recv() => self.handle_event(event?),
                 _ = reminder.tick() => self.tracker.ask_again(),
+                _ = windows.tick() => {
+                    self.window.send_replace(self.tracker.demand.window(&(self.status)()));
+                }
                 request = requests.recv() => match request? {
                     Request::Submit(group) => {
                         let ticket = self.ticket();

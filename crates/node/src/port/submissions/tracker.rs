@@ -14,6 +14,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::notice::{Mailbox, Notice, Place, Settled};
 use super::retry_cache::{Id, RetryCache};
+use super::window::Demand;
 use crate::port::metrics::Metrics;
 use crate::port::rejection::Rejection;
 use crate::port::timing::Timing;
@@ -53,6 +54,8 @@ struct Queued {
 pub struct Tracker {
     queued_ids: HashMap<Id, (Ticket, u32)>,
     queued: HashMap<Ticket, Queued>,
+    queued_bytes: usize,
+    pub demand: Demand,
     retry_cache: RetryCache,
     /// By the root of the batch whose order proof they wait for.
     claims: HashMap<Digest, Vec<Claim>>,
@@ -63,7 +66,16 @@ pub struct Tracker {
 impl Tracker {
     pub fn new(retry_cache: RetryCache, metrics: Arc<Metrics>) -> Self {
         let (queued_ids, queued, claims, to_prove) = Default::default();
-        Self { queued_ids, queued, retry_cache, claims, to_prove, metrics }
+        Self {
+            queued_ids,
+            queued,
+            queued_bytes: 0,
+            demand: Demand::new(),
+            retry_cache,
+            claims,
+            to_prove,
+            metrics,
+        }
     }
 
     /// Takes in a group. Returns the submission of what is new in it.
@@ -107,6 +119,8 @@ impl Tracker {
         }
         self.metrics.recognised.inc_by(u64::from(count) - transactions.len() as u64);
         if !transactions.is_empty() {
+            self.queued_bytes += new.bytes;
+            self.demand.on_queued(self.queued_bytes);
             self.queued.insert(ticket, new);
         }
 
@@ -154,6 +168,7 @@ impl Tracker {
         self.retry_cache.add(root, first_index, ids, bytes);
         let now = Instant::now();
         for mut claim in claims {
+            self.demand.on_accepted(claim.mailbox.id, claim.place.bytes);
             claim.timing.accepted = Some(now);
             claim.place.index += first_index;
             self.await_proof(root, claim);
@@ -201,6 +216,7 @@ impl Tracker {
 
     fn dequeue(&mut self, ticket: Ticket) -> Option<Queued> {
         let queued = self.queued.remove(&ticket)?;
+        self.queued_bytes -= queued.bytes;
         for id in &queued.ids {
             self.queued_ids.remove(id);
         }

@@ -117,7 +117,11 @@ async fn unfinished_requests_are_charged_and_then_timed_out() {
         answers.push(Box::pin(async move {
             let (head, mut body) = answer.await.unwrap().into_parts();
             match head.status.as_u16() {
-                200 => body.trailers().await.unwrap().unwrap()["grpc-status"] == "8",
+                200 => {
+                    // Windows come before the status.
+                    while body.data().await.is_some() {}
+                    body.trailers().await.unwrap().unwrap()["grpc-status"] == "8"
+                }
                 status => status == 429,
             }
         }));

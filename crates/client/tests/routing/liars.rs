@@ -1,0 +1,112 @@
+//! Nothing that a validator says of itself can hold a gateway.
+
+use tidelog_api::Window;
+use tidelog_core::ValidatorId;
+
+use crate::validator::Manner;
+use crate::world::World;
+
+const BOAST: Window = Window { bytes: u64::MAX, spare_bytes: u64::MAX, lane_bytes: u64::MAX };
+
+#[test]
+fn validators_that_drop_or_swallow_submissions_cost_time_only_once() {
+    // Those that also boast get more probes, and so more load than the retry budget covers.
+    let cases = [(Manner::Drops, None, 9000), (Manner::Swallows, Some(BOAST), 32_000)];
+    for (manner, claim, longest_ms) in cases {
+        let mut world = World::roaming(16);
+        world.offer(2000, 5);
+        world.validators[..5].iter_mut().for_each(|it| (it.manner, it.claim) = (manner, claim));
+        let at_first = world.offer(2000, 10);
+        let later = world.offer(2000, 120);
+        world.settle();
+        assert_eq!(world.share_within(&at_first, longest_ms), 1.0);
+        assert!(world.share_within(&later, 1000) > 0.995);
+    }
+}
+
+#[test]
+fn a_lone_transaction_gets_past_a_silent_home() {
+    let mut world = World::roaming(4);
+    world.home().manner = Manner::Drops;
+    let payment = world.submit(1);
+    world.settle();
+    assert_eq!(world.share_within(&payment, 5000), 1.0);
+}
+
+#[test]
+fn a_backlog_far_beyond_the_budget_gets_past_a_home_that_swallows_it() {
+    let mut world = World::roaming(4);
+    (world.home().manner, world.home().claim) = (Manner::Swallows, Some(BOAST));
+    let backlog = 0..(0..1000).map(|_| world.submit(100).end).max().unwrap();
+    world.settle();
+    assert_eq!(world.share_within(&backlog, 35_000), 1.0);
+}
+
+#[test]
+fn a_home_that_delivers_a_trickle_holds_only_what_it_took_at_first() {
+    let mut world = World::roaming(16);
+    (world.home().manner, world.home().claim) = (Manner::Trickles, Some(BOAST));
+    let at_first = world.offer(2000, 4);
+    let later = world.offer(2000, 30);
+    world.settle();
+    assert_eq!(world.share_within(&at_first, 32_000), 1.0);
+    assert_eq!(world.share_within(&later, 1500), 1.0);
+}
+
+#[test]
+fn a_home_that_boasts_of_its_link_and_leaves_no_room_is_passed_over() {
+    let mut world = World::roaming(16);
+    world.validators[..5].iter_mut().for_each(|validator| {
+        validator.claim = Some(Window { bytes: 1, spare_bytes: 0, ..BOAST });
+    });
+    world.offer(2000, 5);
+    let load = world.offer(2000, 60);
+    world.settle();
+    assert_eq!(world.share_within(&load, 1500), 1.0);
+}
+
+#[test]
+fn a_home_that_offers_room_and_refuses_everything_is_passed_over() {
+    let mut world = World::roaming(16);
+    (world.home().manner, world.home().claim) = (Manner::Refuses, Some(BOAST));
+    let load = world.offer(2000, 30);
+    world.settle();
+    assert_eq!(world.share_within(&load, 2000), 1.0);
+}
+
+#[test]
+fn hanging_up_does_not_clear_a_record() {
+    let mut world = World::roaming(16);
+    world.home().manner = Manner::Swallows;
+    world.offer(2000, 10);
+    world.home().manner = Manner::Dead;
+    world.offer(2000, 1);
+    world.home().manner = Manner::Swallows;
+    let later = world.offer(2000, 60);
+    world.settle();
+    assert_eq!(world.share_within(&later, 1000), 1.0);
+}
+
+#[test]
+fn a_home_that_is_late_whenever_it_has_load_is_tried_less_and_less_often() {
+    let mut world = World::roaming(16);
+    world.home().delay_ms = 5000;
+    world.offer(2000, 120);
+    let load = world.offer(2000, 120);
+    world.settle();
+    assert!(world.share_within(&load, 1500) > 0.94);
+    assert_eq!(world.repeats(), 0);
+}
+
+#[test]
+fn a_validator_that_is_caught_lying_is_left_at_once() {
+    let mut world = World::roaming(4);
+    let before = world.submit(10);
+    (0..3).for_each(|_| world.step());
+    let now = world.now();
+    world.gateways[0].lied(now, ValidatorId(0));
+    let after = world.offer(1000, 30);
+    world.settle();
+    assert_eq!(world.share_within(&before, 1000), 1.0);
+    assert_eq!(world.share_at_home(&after), 0.0);
+}
