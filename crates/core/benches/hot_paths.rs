@@ -43,6 +43,22 @@ fn check_offer(bencher: Bencher, bytes: usize) {
 }
 
 #[divan::bench(args = SIZES)]
+fn make_page_proof(bencher: Bencher, bytes: usize) {
+    let (_, batch, _) = batch(bytes);
+    let pages = Pages::of(Thresholds::of(N), &batch);
+    bencher.bench(|| pages.prove([batch.count() / 2]).unwrap());
+}
+
+/// Of one transaction of 600, and of all.
+#[divan::bench(args = [1, 600])]
+fn verify_page_proof(bencher: Bencher, count: u32) {
+    let ((header, batch, _), thresholds) = (batch(150_000), Thresholds::of(N));
+    let proof = Pages::of(thresholds, &batch).prove(0..count).unwrap();
+    bencher
+        .bench(|| proof.verify(thresholds, &header, (0..count).zip(batch.transactions())).unwrap());
+}
+
+#[divan::bench(args = SIZES)]
 fn hash_transactions(bencher: Bencher, bytes: usize) {
     let (_, batch, _) = batch(bytes);
     bencher.bench(|| Contents::of(&batch));

@@ -15,9 +15,11 @@ use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId};
 /// that checking a batch against its root does not pay for them.
 #[derive(Clone, Debug)]
 pub struct Encoding {
-    layout: Layout,
+    pub(crate) layout: Layout,
     chunks: Bytes,
-    tree: Tree,
+    /// Over the pages of each data chunk.
+    pub(crate) page_trees: Vec<Tree>,
+    pub(crate) tree: Tree,
     rows: OnceLock<(Vec<Row>, Tree)>,
 }
 
@@ -29,7 +31,7 @@ impl Encoding {
         if size == 0 {
             let tree = Tree::new(vec![Digest::ZERO]);
             let rows = OnceLock::from((Vec::new(), tree.clone()));
-            return Self { layout, chunks: Bytes::new(), tree, rows };
+            return Self { layout, chunks: Bytes::new(), page_trees: Vec::new(), tree, rows };
         }
         let mut chunks = Vec::with_capacity(thresholds.n * size);
         chunks.extend_from_slice(bytes);
@@ -39,8 +41,10 @@ impl Encoding {
         parity(thresholds, size, data.chunks(size), |chunk| {
             rest.next().expect("there is room for n − k").copy_from_slice(chunk);
         });
-        let tree = chunk_tree(&layout, &chunks.chunks(size).collect::<Vec<_>>());
-        Self { layout, chunks: chunks.into(), tree, rows: OnceLock::new() }
+        let mut page_trees = page_trees(&layout, &chunks.chunks(size).collect::<Vec<_>>());
+        let tree = tree_above(&layout, &page_trees);
+        page_trees.truncate(thresholds.k);
+        Self { layout, chunks: chunks.into(), page_trees, tree, rows: OnceLock::new() }
     }
 
     /// The root of its chunks. For an empty batch it is [`Digest::ZERO`].
@@ -72,7 +76,12 @@ impl Encoding {
         if self.layout.length == 0 { Vec::new() } else { tree.path(holder.index()) }
     }
 
-    fn data(&self, chunk: usize) -> &[u8] {
+    /// The rows of the data chunks, joined.
+    pub(crate) fn data_rows(&self) -> Vec<u8> {
+        self.rows().0[..self.page_trees.len()].concat()
+    }
+
+    pub(crate) fn data(&self, chunk: usize) -> &[u8] {
         &self.chunks[chunk * self.layout.chunk_bytes..][..self.layout.chunk_bytes]
     }
 
@@ -94,12 +103,15 @@ pub(crate) fn codeword_rows(layout: &Layout, root: &Digest, data: &[u8]) -> Vec<
 
 /// The tree whose root is a header's `root`, over any n chunks of the layout's size.
 pub fn chunk_tree(layout: &Layout, chunks: &[&[u8]]) -> Tree {
-    let leaf = |pages: &Tree| layout.chunk_leaf(&pages.root());
-    Tree::new(page_trees(layout, chunks).iter().map(leaf).collect())
+    tree_above(layout, &page_trees(layout, chunks))
+}
+
+fn tree_above(layout: &Layout, page_trees: &[Tree]) -> Tree {
+    Tree::new(page_trees.iter().map(|pages| layout.chunk_leaf(&pages.root())).collect())
 }
 
 /// The tree over the pages of each of `chunks`.
-pub(crate) fn page_trees(layout: &Layout, chunks: &[&[u8]]) -> Vec<Tree> {
+fn page_trees(layout: &Layout, chunks: &[&[u8]]) -> Vec<Tree> {
     // Pages at one place in their chunks have one size, and so can be hashed side by side.
     let column = |page| chunks.iter().map(move |chunk| &chunk[layout.span(page)]);
     let leaves = merkle::leaves((0..layout.width).flat_map(column));

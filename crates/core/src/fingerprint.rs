@@ -50,7 +50,11 @@ impl Fingerprinter {
     }
 }
 
-pub(crate) fn point(layout: &Layout, root: &Digest, index: usize) -> Element {
+fn point(layout: &Layout, root: &Digest, index: usize) -> Element {
+    #[cfg(test)]
+    if crate::forgery::TINY_POINTS.get() {
+        return root.0[0].into();
+    }
     let hasher = Hasher::new(b"tidelog/point/").number(layout.thresholds.n as u64);
     let hash = hasher.number(layout.length).digest(root).number(index as u64).finish();
     Element::from_le_bytes(hash.0.as_chunks().0[0])

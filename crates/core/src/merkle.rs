@@ -88,40 +88,49 @@ impl Tree {
     }
 }
 
-/// The part of a tree that lies above consecutive leaves. It has the path of each of them.
+/// The part of a tree that lies above some of its leaves. It has the path of each of them.
 #[derive(Clone, Debug)]
 pub struct Branch {
-    /// Leaves first: the index of a level's first known node, and its known nodes.
-    levels: Vec<(usize, Vec<Digest>)>,
+    /// Leaves first, and without the root: a level's known nodes, by rising index.
+    levels: Vec<Vec<(usize, Digest)>>,
+    size: usize,
     root: Digest,
 }
 
 impl Branch {
     /// The branch over `leaves`, which start at index `first` of a tree of `size`, if `path` has
     /// the one length that [`Tree::range_path`] gives for them.
-    pub fn new(
-        mut first: usize,
-        leaves: Vec<Digest>,
-        mut size: usize,
-        path: &[Digest],
+    pub fn new(first: usize, leaves: Vec<Digest>, size: usize, path: &[Digest]) -> Option<Self> {
+        let (indices, mut path) = (first..first.checked_add(leaves.len())?, path.iter());
+        Self::over(indices.zip(leaves), size, &mut path).filter(|_| path.next().is_none())
+    }
+
+    /// The branch over `leaves`, each with its index in a tree of `size`, which must rise. It takes
+    /// their [joint path](Self::joint_path) from the start of `path`.
+    pub fn over<'a>(
+        leaves: impl IntoIterator<Item = (usize, Digest)>,
+        size: usize,
+        path: &mut impl Iterator<Item = &'a Digest>,
     ) -> Option<Self> {
-        if leaves.is_empty() || first.checked_add(leaves.len())? > size {
+        let (mut known, mut levels, mut width) = (Vec::from_iter(leaves), Vec::new(), size);
+        if known.last()?.0 >= size || !known.is_sorted_by(|one, next| one.0 < next.0) {
             return None;
         }
-        let (mut level, mut levels, mut siblings) = (leaves, Vec::new(), path.iter());
-        while size > 1 {
-            if first % 2 == 1 {
-                level.insert(0, *siblings.next()?);
-                first -= 1;
+        while width > 1 {
+            let (mut level, mut above) = (Vec::with_capacity(known.len() + 2), Vec::new());
+            for pair in known.chunk_by(|one, next| one.0 / 2 == next.0 / 2) {
+                let (start, (index, _)) = (level.len(), pair[0]);
+                level.extend_from_slice(pair);
+                if pair.len() == 1 && index ^ 1 < width {
+                    level.insert(start + (index ^ 1) % 2, (index ^ 1, *path.next()?));
+                }
+                let (left, right) = (level[start].1, level.get(start + 1));
+                above.push((index / 2, right.map_or(left, |(_, right)| node(&left, right))));
             }
-            if level.len() % 2 == 1 && first + level.len() < size {
-                level.push(*siblings.next()?);
-            }
-            let above = parents(&level);
-            levels.push((first, level));
-            (level, first, size) = (above, first / 2, size.div_ceil(2));
+            levels.push(level);
+            (known, width) = (above, width.div_ceil(2));
         }
-        siblings.next().is_none().then(|| Self { levels, root: level[0] })
+        Some(Self { levels, size, root: known[0].1 })
     }
 
     /// The root of the whole tree.
@@ -131,10 +140,33 @@ impl Branch {
 
     /// The ordinary path of leaf `index` of the whole tree, which must be one of the branch's.
     pub fn path(&self, index: usize) -> Vec<Digest> {
-        let sibling = |(height, (first, level)): (usize, &(usize, Vec<Digest>))| {
-            level.get(((index >> height) ^ 1).checked_sub(*first)?).copied()
-        };
-        self.levels.iter().enumerate().filter_map(sibling).collect()
+        self.joint_path([index]).unwrap_or_default()
+    }
+
+    /// One path for the leaves at `indices`, which rise: level by level from the leaves up, and from left
+    /// to right, each sibling that cannot be computed from them. `None` if the branch lacks one.
+    pub fn joint_path(&self, indices: impl IntoIterator<Item = usize>) -> Option<Vec<Digest>> {
+        let (mut known, mut path, mut width) = (Vec::from_iter(indices), Vec::new(), self.size);
+        for level in &self.levels {
+            for pair in known.chunk_by(|one, next| one / 2 == next / 2) {
+                if pair.len() == 1 && pair[0] ^ 1 < width {
+                    let found = level.binary_search_by_key(&(pair[0] ^ 1), |(index, _)| *index);
+                    path.push(level[found.ok()?].1);
+                }
+            }
+            known.iter_mut().for_each(|index| *index /= 2);
+            known.dedup();
+            width = width.div_ceil(2);
+        }
+        Some(path)
+    }
+}
+
+impl From<&Tree> for Branch {
+    fn from(tree: &Tree) -> Self {
+        let below_root = tree.levels.iter().filter(|level| level.len() > 1);
+        let levels = below_root.map(|level| level.iter().copied().enumerate().collect()).collect();
+        Self { levels, size: tree.levels[0].len(), root: tree.root() }
     }
 }
 

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    CheckpointProof, Digest, Invalid, OrderProof, Position, Slot, ValidatorId, Verifier, check,
+    CheckpointProof, Digest, Invalid, OrderProof, PageProof, Position, Slot, ValidatorId, Verifier,
+    check,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -37,6 +38,13 @@ pub enum Proof {
         #[serde(with = "blob")]
         batch: Bytes,
     },
+    /// The verifier checks a few pages against the header, so no validator need have downloaded it.
+    Pages {
+        /// That the batch's header has the slot.
+        order: OrderProof,
+        /// That the transaction is in that header's batch.
+        pages: PageProof,
+    },
     /// f + 1 validators have judged the batch, so the proof is small.
     Compact {
         /// What the slot holds.
@@ -63,6 +71,9 @@ pub enum ProofError {
     /// A Merkle path does not lead to its root.
     #[error("the path of the {0} does not lead to the signed root")]
     Path(&'static str),
+    /// A part is shorter or longer than the header calls for.
+    #[error("its {0} do not have the size that the header calls for")]
+    Size(&'static str),
     /// The bytes fail the check.
     #[error(transparent)]
     Batch(#[from] Invalid),
@@ -83,7 +94,7 @@ impl Receipt {
     /// The acks that it rests on.
     pub fn acks(&self) -> &[crate::Ack] {
         match &self.proof {
-            Proof::Batch { order, .. } => &order.acks,
+            Proof::Batch { order, .. } | Proof::Pages { order, .. } => &order.acks,
             Proof::Compact { log, .. } => &log.acks,
         }
     }
@@ -98,6 +109,12 @@ impl Receipt {
                 order.slot == self.slot
                     && found == Some(&self.transaction)
                     && !self.transaction.is_empty()
+            }
+            Proof::Pages { order, pages } => {
+                order.verify(verifier)?;
+                let claim = (self.index, &self.transaction[..]);
+                pages.verify(verifier.thresholds(), &order.header, [claim])?;
+                order.slot == self.slot
             }
             Proof::Compact { log, path } => {
                 log.verify(verifier)?;

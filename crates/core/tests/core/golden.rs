@@ -6,6 +6,15 @@ use tidelog_core::*;
 
 use crate::fixture;
 
+/// Transaction i is 1 + 37·i mod 400 bytes, each of the value i. The proof is of three of them.
+fn page_proof(n: usize) -> serde_json::Value {
+    let (thresholds, indices) = (Thresholds::of(n), [97, 98, 199]);
+    let batch = Batch::of((0..200).map(|i| vec![i as u8; 1 + 37 * i % 400])).unwrap();
+    let (header, _) = fixture::header_of(thresholds, &batch);
+    let pages = Pages::of(thresholds, &batch).prove(indices);
+    json!({ "n": n, "header": header, "indices": indices, "pages": pages })
+}
+
 #[test]
 fn the_formats_are_those_of_the_published_vectors() {
     let log = fixture::log();
@@ -30,6 +39,8 @@ fn the_formats_are_those_of_the_published_vectors() {
         "block_hash": log.block.block.hash(),
         "order_ack_message": hex::encode(log.committee.message(&log.block.block.statement())),
         "batch_receipt": log.batch_receipt,
+        "page_receipt": log.page_receipt,
+        "page_proofs_in_200_transactions": ([4, 16, 40, 128].map(page_proof)),
         "compact_receipt": log.compact_receipt,
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");

@@ -6,6 +6,7 @@ mod committee;
 mod erasure_code;
 mod fixture;
 mod golden;
+mod pages;
 mod receipts;
 mod signing;
 mod validator_set;
