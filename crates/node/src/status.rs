@@ -238,6 +238,7 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
+    status.link_bytes_per_s = summary.link_bytes_per_s as u64;
     status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.state {
         VotingState::Checking => State::Starting,

@@ -21,7 +21,7 @@ pub(super) struct Choice {
     /// Where the search for spares goes on, and when.
     cursor: usize,
     next_search: Instant,
-    /// The usual lane, as the latest sample that was large enough had it.
+    /// The usual link, as the latest sample that was large enough had it.
     sampled: u64,
 }
 
@@ -89,10 +89,10 @@ impl Choice {
     ) -> Option<(usize, usize)> {
         let home = &state.routes[HOME];
         let homeless = !home.is_working(now) || home.window.is_some_and(|it| it.bytes == 0);
-        let at_home = home.window.filter(|_| !homeless).map_or(u64::MAX, |it| it.lane_bytes);
-        let least = self.usual_lane_bytes(state, now).min(at_home) / THIN;
+        let at_home = home.window.filter(|_| !homeless).map_or(u64::MAX, |it| it.link_bytes_per_s);
+        let least = self.usual_link(state, now).min(at_home) / THIN;
         let spares = state.routes.iter().enumerate().skip(1).filter_map(|(rank, route)| {
-            let thick = route.window.is_some_and(|it| it.lane_bytes >= least);
+            let thick = route.window.is_some_and(|it| it.link_bytes_per_s >= least);
             let usable = thick && route.is_working(now) && !route.is_banned(now) && suitable(route);
             let room = route.room(|it| if homeless { it.bytes } else { it.spare_bytes });
             let room = if usable { room.min(route.room_on_path(now)) } else { 0 };
@@ -101,11 +101,12 @@ impl Choice {
         spares.max().map(|(_, room, rank)| (rank, room))
     }
 
-    /// What over a third of the working validators claim that their lanes take. If links were
+    /// What over a third of the working validators claim that their links carry. If links were
     /// compared with home's alone, a home that boasted could make all others look thin.
-    fn usual_lane_bytes(&mut self, state: &State, now: Instant) -> u64 {
+    fn usual_link(&mut self, state: &State, now: Instant) -> u64 {
         let working = state.routes.iter().filter(|route| route.is_working(now));
-        let mut claims: Vec<_> = working.filter_map(|it| Some(it.window?.lane_bytes)).collect();
+        let mut claims: Vec<_> =
+            working.filter_map(|it| Some(it.window?.link_bytes_per_s)).collect();
         claims.sort_unstable_by_key(|claim| Reverse(*claim));
         // The latest good sample is kept, because the streams that are not used get closed.
         match claims.len() {

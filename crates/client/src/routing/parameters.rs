@@ -16,7 +16,7 @@ pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// up to this. One that was caught lying is avoided for this long at once.
 pub const LONGEST_BAN: Duration = Duration::from_secs(60);
 
-/// A validator's link is thin if its lane takes this many times less than the usual one. Estimates
+/// A validator's link is thin if it carries this many times less than the usual one. Estimates
 /// of equal links differ by less.
 pub const THIN: u64 = 2;
 /// The fewest validators whose claims say what is usual, whatever one of them claims.

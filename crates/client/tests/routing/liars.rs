@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 use crate::validator::Manner;
 use crate::world::World;
 
-const BOAST: Window = Window { bytes: u64::MAX, spare_bytes: u64::MAX, lane_bytes: u64::MAX };
+const BOAST: Window = Window { bytes: u64::MAX, spare_bytes: u64::MAX, link_bytes_per_s: u64::MAX };
 
 #[test]
 fn validators_that_drop_or_swallow_submissions_cost_time_only_once() {

@@ -129,7 +129,11 @@ impl Validator {
         let busy: BTreeSet<_> = self.queue.iter().map(|entry| entry.1).collect();
         let shares = busy.len().max(1) as u64;
         let unused = (limit / 2).saturating_sub(self.queued() * TRANSACTION_BYTES);
-        Window { bytes: limit * 3 / 4 / shares, spare_bytes: unused / shares, lane_bytes: limit }
+        Window {
+            bytes: limit * 3 / 4 / shares,
+            spare_bytes: unused / shares,
+            link_bytes_per_s: 5 * limit,
+        }
     }
 }
 

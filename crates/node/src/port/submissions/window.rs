@@ -61,7 +61,7 @@ impl Demand {
         Window {
             bytes: (FILLED * limit * self.share).ceil() as u64,
             spare_bytes: (spare * self.share).max(0.0) as u64,
-            lane_bytes: status.queue_limit_bytes,
+            link_bytes_per_s: status.link_bytes_per_s,
         }
     }
 }
