@@ -6,7 +6,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, ValidatorId};
 
-use crate::{Ack, Block, CheckpointProof, Contents, Header, Numbers, OrderProof};
+use crate::slot_proof::Body;
+use crate::{
+    Ack, Block, ChainLink, ChainProof, CheckpointProof, Contents, Header, Numbers, OrderProof,
+    SlotProof,
+};
 
 /// A message lacks a part, or has one of the wrong size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -98,19 +102,40 @@ impl TryFrom<Header> for core::Header {
     }
 }
 
+impl From<&core::Block> for Block {
+    fn from(block: &core::Block) -> Self {
+        Self {
+            number: block.number.0,
+            parent: bytes(&block.parent),
+            first_slot: block.first_slot.0,
+            slot_count: block.slot_count,
+            slots_root: bytes(&block.slots_root),
+            tips_root: bytes(&block.tips_root),
+            cut: bytes(&block.cut),
+        }
+    }
+}
+
+impl TryFrom<Block> for core::Block {
+    type Error = Malformed;
+
+    fn try_from(block: Block) -> Result<Self, Malformed> {
+        Ok(Self {
+            number: BlockNumber(block.number),
+            parent: digest(&block.parent)?,
+            first_slot: Slot(block.first_slot),
+            slot_count: block.slot_count,
+            slots_root: digest(&block.slots_root)?,
+            tips_root: digest(&block.tips_root)?,
+            cut: digest(&block.cut)?,
+        })
+    }
+}
+
 impl From<&core::OrderProof> for OrderProof {
     fn from(proof: &core::OrderProof) -> Self {
-        let block = Block {
-            number: proof.block.number.0,
-            parent: bytes(&proof.block.parent),
-            first_slot: proof.block.first_slot.0,
-            slot_count: proof.block.slot_count,
-            slots_root: bytes(&proof.block.slots_root),
-            tips_root: bytes(&proof.block.tips_root),
-            cut: bytes(&proof.block.cut),
-        };
         Self {
-            block: Some(block),
+            block: Some((&proof.block).into()),
             acks: write_acks(&proof.acks),
             slot: proof.slot.0,
             header: Some((&proof.header).into()),
@@ -123,18 +148,8 @@ impl TryFrom<OrderProof> for core::OrderProof {
     type Error = Malformed;
 
     fn try_from(proof: OrderProof) -> Result<Self, Malformed> {
-        let block = present(proof.block, "block")?;
-        let block = core::Block {
-            number: BlockNumber(block.number),
-            parent: digest(&block.parent)?,
-            first_slot: Slot(block.first_slot),
-            slot_count: block.slot_count,
-            slots_root: digest(&block.slots_root)?,
-            tips_root: digest(&block.tips_root)?,
-            cut: digest(&block.cut)?,
-        };
         Ok(Self {
-            block,
+            block: present(proof.block, "block")?.try_into()?,
             acks: read_acks(proof.acks)?,
             slot: Slot(proof.slot),
             header: present(proof.header, "header")?.try_into()?,
@@ -176,6 +191,58 @@ impl TryFrom<CheckpointProof> for core::CheckpointProof {
                 contents: proof.contents.map(contents).transpose()?,
             },
             path: digests(&proof.path)?,
+        })
+    }
+}
+
+impl From<&core::ChainProof> for ChainProof {
+    fn from(chain: &core::ChainProof) -> Self {
+        let link = |link: &core::ChainLink| ChainLink {
+            block: Some((&link.block).into()),
+            headers: path(&link.headers),
+        };
+        Self { links: chain.links.iter().map(link).collect(), acks: write_acks(&chain.acks) }
+    }
+}
+
+impl TryFrom<ChainProof> for core::ChainProof {
+    type Error = Malformed;
+
+    fn try_from(chain: ChainProof) -> Result<Self, Malformed> {
+        let link = |link: ChainLink| {
+            let block = present(link.block, "block")?.try_into()?;
+            Ok(core::ChainLink { block, headers: digests(&link.headers)? })
+        };
+        let links = chain.links.into_iter().map(link).collect::<Result<_, _>>()?;
+        Ok(Self { links, acks: read_acks(chain.acks)? })
+    }
+}
+
+impl From<&core::SlotProof> for SlotProof {
+    fn from(proof: &core::SlotProof) -> Self {
+        let body = match &proof.body {
+            core::Body::Batch(bytes) => Body::Batch(bytes.clone()),
+            core::Body::Invalid(log) => Body::Invalid(log.into()),
+        };
+        Self {
+            chain: proof.chain.as_ref().map(Into::into),
+            header: Some((&proof.header).into()),
+            body: Some(body),
+        }
+    }
+}
+
+impl TryFrom<SlotProof> for core::SlotProof {
+    type Error = Malformed;
+
+    fn try_from(proof: SlotProof) -> Result<Self, Malformed> {
+        Ok(Self {
+            chain: proof.chain.map(TryInto::try_into).transpose()?,
+            header: present(proof.header, "header")?.try_into()?,
+            body: match present(proof.body, "batch")? {
+                Body::Batch(bytes) => core::Body::Batch(bytes),
+                Body::Invalid(log) => core::Body::Invalid(log.try_into()?),
+            },
         })
     }
 }

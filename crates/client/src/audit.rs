@@ -1,4 +1,4 @@
-//! Verifies what validators send (rule F11). Nothing reaches the caller without passing here.
+//! Verifies what validators send (rules F11 and O7). Nothing reaches the caller without passing here.
 //!
 //! Signatures are the expensive part, so the acks of a block or checkpoint are verified once, and
 //! then stand in for whatever acks a later proof about the same statement brings along.
@@ -11,11 +11,12 @@ use bytes::Bytes;
 use tidelog_api::{self as api, Malformed, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, Batch, CheckpointProof, Committee, Contents, Digest, Header, Invalid, OrderProof,
-    Position, Proof, ProofError, Receipt, Slot, Statement, Verifier, check, verify_acks,
+    Ack, Batch, Body, ChainProof, CheckpointProof, Committee, Digest, Header, Invalid, OrderProof,
+    Position, Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, check, verify_acks,
 };
 
 use crate::error::Lie;
+use crate::page::SlotContent;
 use crate::routing::Run;
 use crate::saved::Evidence;
 
@@ -42,11 +43,13 @@ pub type Proven = (Slot, Vec<Arc<Evidence>>);
 pub struct Auditor {
     committee: Arc<Committee>,
     verified: VecDeque<(Statement, Vec<Ack>)>,
+    /// The last chain of a read, verified.
+    chain: Option<ChainProof>,
 }
 
 impl Auditor {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, verified: VecDeque::new() }
+        Self { committee, verified: VecDeque::new(), chain: None }
     }
 
     /// Verifies claims against a checkpoint.
@@ -55,7 +58,7 @@ impl Auditor {
         log: Option<api::CheckpointProof>,
         claims: &[Claim],
     ) -> Result<Proven, Lie> {
-        let log = Arc::new(self.checkpoint(log)?);
+        let log = Arc::new(self.checkpoint(present(log, "checkpoint proof")?.try_into()?)?);
         let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
         let verify = |claim: &Claim| {
             let leaves = claim.transactions().map(|bytes| merkle::leaf(bytes)).collect();
@@ -75,9 +78,7 @@ impl Auditor {
         others: Bytes,
         claims: &[Claim],
     ) -> Result<Proven, Lie> {
-        let mut order = OrderProof::try_from(present(order, "order proof")?)?;
-        order.verify_path()?;
-        self.acks(order.block.statement(), &mut order.acks)?;
+        let order = self.order(order)?;
         let others = Batch::parse(others).ok_or(Malformed("batch"))?;
         let bytes = assemble(&order.header, &others, claims)?.bytes().clone();
         check(self.committee.thresholds(), &order.header, bytes.clone())
@@ -87,31 +88,51 @@ impl Auditor {
         Ok((slot, vec![evidence; claims.len()]))
     }
 
-    /// Verifies that a slot of the log holds exactly what `content` says.
-    pub fn slot(&mut self, content: &mut api::SlotContent) -> Result<(), Lie> {
-        let leaf = self.checkpoint(content.proof.take())?.leaf;
-        let leaves = content.transactions.iter().map(|bytes| merkle::leaf(bytes)).collect();
-        let count = content.transactions.len() as u32;
-        let shown = Contents { count, root: merkle::Tree::new(leaves).root() };
-        let holds = leaf.slot.0 == content.slot
-            && leaf.header.0 == content.header[..]
-            && leaf.contents == content.valid.then_some(shown)
-            && (content.valid || count == 0);
-        Ok(holds.then_some(()).ok_or(ProofError::Elsewhere)?)
+    /// What `proof` shows to be at `slot`.
+    pub fn slot(&mut self, slot: Slot, proof: api::SlotProof) -> Result<SlotContent, Lie> {
+        let SlotProof { chain, header, body } = proof.try_into()?;
+        if let Some(mut chain) = chain {
+            self.acks(chain.verify_links()?, &mut chain.acks)?;
+            self.chain = Some(chain);
+        }
+        let digest = header.digest();
+        if self.chain.as_ref().and_then(|chain| chain.header(slot)) != Some(digest) {
+            return Err(ProofError::Elsewhere.into());
+        }
+        let batch = match body {
+            Body::Batch(bytes) => {
+                Some(check(self.committee.thresholds(), &header, bytes).map_err(ProofError::from)?)
+            }
+            Body::Invalid(log) => {
+                let leaf = self.checkpoint(log)?.leaf;
+                if leaf.slot != slot || leaf.contents.is_some() {
+                    return Err(ProofError::Elsewhere.into());
+                }
+                None
+            }
+        };
+        let transactions = batch.iter().flat_map(|batch| {
+            batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
+        });
+        Ok(SlotContent::new(slot, digest, batch.is_some(), transactions.collect()))
     }
 
     /// A slot that was ordered after `challenge` was drawn.
     pub fn barrier(&mut self, proof: api::BarrierProof, challenge: &[u8]) -> Result<Slot, Lie> {
-        let header = Header::try_from(present(proof.header, "barrier header")?)?;
-        let leaf = self.checkpoint(proof.log)?.leaf;
+        let order = self.order(proof.order)?;
         let (index, count, path) = (proof.index.into(), proof.count.into(), digests(&proof.path)?);
         let nonce = merkle::root_from_path(merkle::leaf(challenge), index, count, &path);
-        let fresh = nonce == Some(header.nonce) && leaf.header == header.digest();
-        fresh.then_some(leaf.slot).ok_or(Lie::Stale)
+        (nonce == Some(order.header.nonce)).then_some(order.slot).ok_or(Lie::Stale)
     }
 
-    fn checkpoint(&mut self, proof: Option<api::CheckpointProof>) -> Result<CheckpointProof, Lie> {
-        let mut proof = CheckpointProof::try_from(present(proof, "checkpoint proof")?)?;
+    fn order(&mut self, proof: Option<api::OrderProof>) -> Result<OrderProof, Lie> {
+        let mut proof = OrderProof::try_from(present(proof, "order proof")?)?;
+        proof.verify_path()?;
+        self.acks(proof.block.statement(), &mut proof.acks)?;
+        Ok(proof)
+    }
+
+    fn checkpoint(&mut self, mut proof: CheckpointProof) -> Result<CheckpointProof, Lie> {
         proof.verify_path()?;
         self.acks(proof.checkpoint.statement(), &mut proof.acks)?;
         Ok(proof)

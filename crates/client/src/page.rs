@@ -46,6 +46,11 @@ pub struct SlotContent {
 }
 
 impl SlotContent {
+    /// A whole slot.
+    pub(crate) fn new(slot: Slot, header: Digest, valid: bool, transactions: Vec<Bytes>) -> Self {
+        Self { slot, header, valid, first_index: 0, transactions, repeats: Vec::new() }
+    }
+
     /// Every transaction with its position. Empty indices are left out.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
         let position = |index| Position { slot: self.slot, index };

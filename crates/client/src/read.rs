@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_api::{self as api, ReadRequest, digest};
+use tidelog_api::{self as api, ReadRequest, digest, present};
 use tidelog_core::{Position, Slot, ValidatorId};
 use tonic::Streaming;
 
@@ -184,18 +184,15 @@ impl Reader {
     }
 
     fn accept(&mut self, mut page: api::Page, challenge: &[u8]) -> Result<Page, Lie> {
-        if self.read.verify {
-            self.verify(&mut page, challenge)?;
-        }
-        let headers = page.slots.iter().map(|content| digest(&content.header));
-        let headers = headers.collect::<Result<Vec<_>, _>>()?;
+        let contents = if self.read.verify {
+            self.verify(&mut page, challenge)?
+        } else {
+            page.slots.drain(..).map(unverified).collect::<Result<_, _>>()?
+        };
         // Nothing fails from here on, so a page is taken whole or not at all.
         let mut slots = Vec::new();
-        for (content, header) in page.slots.into_iter().zip(headers) {
-            let api::SlotContent { slot, valid, transactions, .. } = content;
-            let (slot, repeats) = (Slot(slot), Vec::new());
-            let mut content =
-                SlotContent { slot, header, valid, first_index: 0, transactions, repeats };
+        for mut content in contents {
+            let slot = content.slot;
             if let Some(repeats) = &mut self.repeats {
                 repeats.mark(&mut content);
             }
@@ -219,7 +216,7 @@ impl Reader {
         })
     }
 
-    fn verify(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<(), Lie> {
+    fn verify(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<Vec<SlotContent>, Lie> {
         if self.must_be_current() {
             let barrier = match self.barrier {
                 Some(slot) => slot,
@@ -230,14 +227,18 @@ impl Reader {
                 return Err(Lie::Stale);
             }
         }
-        let mut expected = self.next;
-        for content in &mut page.slots {
-            if content.slot != expected.0 {
+        let verify = |(offset, content): (u64, api::SlotContent)| {
+            let slot = self.next.plus(offset);
+            if content.slot != slot.0 {
                 return Err(Lie::Gap);
             }
-            self.auditor.slot(content)?;
-            expected = expected.next();
-        }
-        Ok(())
+            self.auditor.slot(slot, present(content.proof, "proof of a slot")?)
+        };
+        (0..).zip(page.slots.drain(..)).map(verify).collect()
     }
+}
+
+fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
+    let api::SlotContent { slot, header, valid, transactions, .. } = content;
+    Ok(SlotContent::new(Slot(slot), digest(&header)?, valid, transactions))
 }

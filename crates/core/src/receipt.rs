@@ -74,6 +74,9 @@ pub enum ProofError {
     /// A part is shorter or longer than the header calls for.
     #[error("its {0} do not have the size that the header calls for")]
     Size(&'static str),
+    /// A block of a chain is not the parent of the next, or there is none.
+    #[error("its blocks do not form a chain")]
+    BrokenChain,
     /// The bytes fail the check.
     #[error(transparent)]
     Batch(#[from] Invalid),

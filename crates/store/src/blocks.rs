@@ -261,7 +261,8 @@ impl Blocks {
         Some(BlockNumber(gap.start)..BlockNumber(gap.end))
     }
 
-    pub(crate) fn newest_number(&self) -> Option<BlockNumber> {
+    /// The highest number of a held block.
+    pub fn newest_number(&self) -> Option<BlockNumber> {
         self.held.lock().last().map(|range| BlockNumber(range.end - 1))
     }
 

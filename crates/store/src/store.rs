@@ -182,6 +182,11 @@ impl Store {
         })
     }
 
+    /// Whose it is.
+    pub fn validator(&self) -> ValidatorId {
+        self.settings.me
+    }
+
     /// The decided blocks.
     pub fn blocks(&self) -> &Blocks {
         &self.blocks

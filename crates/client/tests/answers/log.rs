@@ -1,5 +1,6 @@
 //! A log of six slots in a cluster of four, with true proofs of all that is in it.
 
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -13,6 +14,9 @@ pub const SLOTS: [&[&str]; 6] =
     [&[], &["a", "b", "c", "d", "e"], &[], &["f", "a", "g"], &[], &["h"]];
 pub const INVALID: usize = 2;
 pub const BARRIER: usize = 4;
+
+/// The slots of each block.
+const BLOCKS: [Range<usize>; 3] = [0..3, 3..3, 3..6];
 
 /// That of the published vectors, with signing keys whose secrets are known here.
 pub static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
@@ -58,11 +62,26 @@ impl Log {
         Self { headers: (0..SLOTS.len()).map(header).collect() }
     }
 
+    fn blocks(&self) -> Vec<FullBlock> {
+        let mut head = FullBlock::genesis(COMMITTEE.thresholds());
+        let child = |slots: Range<usize>| {
+            let (headers, tips) = (self.headers[slots].to_vec(), head.tips.clone());
+            head = head.child(Digest::ZERO, headers, tips, Bytes::new());
+            head.clone()
+        };
+        BLOCKS.map(child).into()
+    }
+
     pub fn order_proof(&self, slot: usize) -> api::OrderProof {
-        let genesis = FullBlock::genesis(COMMITTEE.thresholds());
-        let full =
-            genesis.child(Digest::ZERO, self.headers.clone(), genesis.tips.clone(), Bytes::new());
-        (&full.prove(Slot(slot as u64), acks(full.block.statement())).unwrap()).into()
+        let prove = |full: &FullBlock| full.prove(Slot(slot as u64), acks(full.block.statement()));
+        (&self.blocks().iter().find_map(prove).unwrap()).into()
+    }
+
+    /// The chain of some of the three blocks.
+    pub fn chain(&self, blocks: Range<usize>) -> api::ChainProof {
+        let links: Vec<_> = self.blocks()[blocks].iter().map(ChainLink::of).collect();
+        let acks = acks(links.last().unwrap().block.statement());
+        (&ChainProof { links, acks }).into()
     }
 
     /// The proof of `slot` by the checkpoint of the first `slots`.
@@ -79,16 +98,21 @@ impl Log {
 
     /// The rest of the log from slot `from` on.
     pub fn page(&self, from: u64) -> api::Page {
+        let proof = |slot: usize| api::SlotProof {
+            chain: (slot as u64 == from).then(|| self.chain(0..BLOCKS.len())),
+            header: Some((&self.headers[slot]).into()),
+            body: Some(match slot {
+                INVALID => api::slot_proof::Body::Invalid(self.checkpoint_proof(slot, SLOTS.len())),
+                _ => api::slot_proof::Body::Batch(batch(slot).bytes().clone()),
+            }),
+        };
         let content = |slot: usize| api::SlotContent {
             slot: slot as u64,
-            header: self.headers[slot].digest().0.to_vec().into(),
-            valid: slot != INVALID,
-            transactions: bytes(SLOTS[slot]),
-            proof: Some(self.checkpoint_proof(slot, SLOTS.len())),
+            proof: Some(proof(slot)),
+            ..Default::default()
         };
         let barrier = api::BarrierProof {
-            header: Some((&self.headers[BARRIER]).into()),
-            log: Some(self.checkpoint_proof(BARRIER, SLOTS.len())),
+            order: Some(self.order_proof(BARRIER)),
             index: 0,
             count: 1,
             path: Vec::new(),

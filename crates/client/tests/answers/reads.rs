@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidelog_api::slot_proof::Body;
 use tidelog_api::{self as api, ReadRequest};
 use tidelog_client::{Client, Error, Page, Read};
-use tidelog_core::Position;
+use tidelog_core::{Batch, Position};
 use tonic::Status;
 
 use crate::assert_false;
@@ -56,6 +57,18 @@ fn at(position: &str) -> Position {
     position.parse().unwrap()
 }
 
+fn proof(page: &mut api::Page, slot: usize) -> &mut api::SlotProof {
+    page.slots[slot].proof.as_mut().unwrap()
+}
+
+fn chain(page: &mut api::Page) -> &mut api::ChainProof {
+    proof(page, 0).chain.as_mut().unwrap()
+}
+
+fn body(transactions: &[&str]) -> Option<Body> {
+    Some(Body::Batch(Batch::of(transactions).unwrap().bytes().clone()))
+}
+
 fn current() -> Read {
     Read { current: true, ..Read::default() }
 }
@@ -83,18 +96,66 @@ async fn a_repeat_is_marked_though_its_first_copy_is_before_the_read() {
 }
 
 #[tokio::test]
-async fn a_slot_must_hold_exactly_what_its_proof_says() {
-    let changes: [fn(&mut api::Page); 6] = [
-        |page| page.slots[1].transactions.swap(0, 1),
-        |page| page.slots[1].header = page.slots[3].header.clone(),
-        |page| page.slots[0].valid = false,
-        |page| page.slots[INVALID].valid = true,
-        |page| page.slots[INVALID].transactions = bytes(&["x"]),
-        |page| page.slots[1] = api::SlotContent { slot: 1, ..page.slots[3].clone() },
+async fn a_batch_must_pass_the_check_for_its_header() {
+    let changes: [fn(&mut api::Page); 4] = [
+        |page| proof(page, 1).body = body(&["b", "a", "c", "d", "e"]),
+        |page| proof(page, 1).body = body(&["a", "b", "c", "d"]),
+        |page| proof(page, 1).body = body(&[]),
+        |page| proof(page, INVALID).body = body(&["x"]),
+    ];
+    for change in changes {
+        assert_false(read_changed(Read::default(), change).await, "its header's");
+    }
+}
+
+#[tokio::test]
+async fn a_header_must_be_the_one_that_a_chain_lists_at_its_slot() {
+    let changes: [fn(&mut api::Page); 4] = [
+        |page| page.slots[1].proof = page.slots[3].proof.clone(),
+        |page| proof(page, 0).chain = None,
+        |page| proof(page, 0).chain = Some(Log::new(&[]).chain(0..1)),
+        |page| proof(page, 0).chain = Some(Log::new(&[]).chain(2..3)),
     ];
     for change in changes {
         assert_false(read_changed(Read::default(), change).await, "other bytes");
     }
+}
+
+#[tokio::test]
+async fn a_valid_batch_cannot_be_called_invalid() {
+    let changes: [fn(&mut api::Page); 2] = [
+        |page| proof(page, 1).body = proof(page, INVALID).body.clone(),
+        |page| proof(page, 1).body = Some(Body::Invalid(Log::new(&[]).checkpoint_proof(1, 2))),
+    ];
+    for change in changes {
+        assert_false(read_changed(Read::default(), change).await, "other bytes");
+    }
+}
+
+#[tokio::test]
+async fn the_transactions_come_from_the_proof_whatever_is_sent_beside_it() {
+    let read = read_changed(Read::default(), |page| page.slots[1].transactions = bytes(&["x"]));
+    assert_eq!(text(&read.await.unwrap()), ALL);
+    let bare = read_changed(Read::default(), |page| page.slots[1].proof = None);
+    assert_false(bare.await, "missing");
+}
+
+#[tokio::test]
+async fn acks_on_the_last_block_prove_only_the_headers_that_hash_to_it() {
+    let reordered = read_changed(Read::default(), |page| chain(page).links[0].headers.swap(0, 1));
+    assert_false(reordered.await, "path of the header");
+    let changes: [fn(&mut api::Page); 3] = [
+        |page| chain(page).links[0].block.as_mut().unwrap().first_slot += 1,
+        |page| drop(chain(page).links.remove(1)),
+        |page| chain(page).links.clear(),
+    ];
+    for change in changes {
+        assert_false(read_changed(Read::default(), change).await, "do not form a chain");
+    }
+    let cut_short = read_changed(Read::default(), |page| chain(page).links.truncate(1));
+    assert_false(cut_short.await, "not its signature");
+    let too_few = read_changed(Read::default(), |page| chain(page).acks.truncate(1));
+    assert_false(too_few.await, "1 acks");
 }
 
 #[tokio::test]
@@ -111,15 +172,14 @@ async fn a_slot_may_be_neither_skipped_nor_repeated_and_only_the_first_page_may_
 }
 
 #[tokio::test]
-async fn verified_acks_stand_in_for_those_of_the_same_checkpoint_and_of_no_other() {
-    fn strip(content: &mut api::SlotContent) {
-        content.proof.as_mut().unwrap().acks.clear();
-    }
-    let same = read_changed(Read::default(), |page| page.slots[1..].iter_mut().for_each(strip));
+async fn verified_acks_stand_in_for_those_of_the_same_block_and_of_no_other() {
+    let same = read_changed(Read::default(), |page| {
+        proof(page, 3).chain = Some(api::ChainProof { acks: Vec::new(), ..chain(page).clone() });
+    });
     assert_eq!(text(&same.await.unwrap()), ALL);
     let other = read_changed(Read::default(), |page| {
-        page.slots[1].proof = Some(Log::new(&[]).checkpoint_proof(1, 2));
-        strip(&mut page.slots[1]);
+        let chain = api::ChainProof { acks: Vec::new(), ..Log::new(&[]).chain(0..1) };
+        proof(page, 1).chain = Some(chain);
     });
     assert_false(other.await, "0 acks");
 }
@@ -130,11 +190,16 @@ async fn a_current_read_needs_a_barrier_that_was_made_from_its_challenge_and_is_
     let changes: [fn(&mut api::Page); 3] = [
         |page| page.barrier = None,
         |page| *page = Log::new(b"an earlier challenge").page(0),
-        |page| page.barrier.as_mut().unwrap().log = page.slots[0].proof.clone(),
+        |page| page.barrier.as_mut().unwrap().order = Some(Log::new(&[]).order_proof(0)),
     ];
     for change in changes {
         assert_false(read_changed(current(), change).await, "old log");
     }
+    fn order(page: &mut api::Page) -> &mut api::OrderProof {
+        page.barrier.as_mut().unwrap().order.as_mut().unwrap()
+    }
+    assert_false(read_changed(current(), |page| order(page).slot -= 1).await, "path");
+    assert_false(read_changed(current(), |page| order(page).acks.clear()).await, "0 acks");
 }
 
 #[tokio::test]
@@ -157,7 +222,7 @@ async fn only_a_raw_read_takes_the_validators_word() {
     let raw = read_changed(Read { verify: false, ..current() }, |page| {
         page.barrier = None;
         page.slots.truncate(1);
-        page.slots[0].transactions = bytes(&["x"]);
+        (page.slots[0].header, page.slots[0].transactions) = (vec![0; 32].into(), bytes(&["x"]));
     });
     let raw = raw.await.unwrap();
     assert!(raw[0].current && text(&raw) == "0.0=x");

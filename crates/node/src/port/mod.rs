@@ -4,6 +4,7 @@
 //! listener ──▶ grpc, http ──┬─▶ session ──▶ submissions ──▶ the orderer
 //!                           │       └─────▶ receipts ─────▶ batch_cache
 //!                           └─▶ read_stream ──────────────▶ the retrieved log
+//!                                   └─────▶ order_proofs ─▶ order_acks ─▶ the orderer
 //! ```
 //!
 //! `listener` also bounds what a caller can tie up, with the charges of `budget`.
@@ -20,6 +21,8 @@ mod http;
 mod listener;
 mod messages;
 mod metrics;
+mod order_acks;
+mod order_proofs;
 mod read_stream;
 mod receipts;
 mod rejection;

@@ -3,6 +3,9 @@
 //! A read that does not follow ends with the prefix that was retrieved when it began. A current
 //! read begins only once a barrier of its own is ordered and retrieved.
 //!
+//! With proofs, each slot also waits for a chain of blocks that covers it (rule O7). That takes
+//! order acks, and no other validator's download.
+//!
 //! Nothing is fetched before the client's budget for answers has room for it. So a client that does
 //! not take its pages makes only its own reads wait.
 
@@ -11,12 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
-use tidelog_core::{Checkpoint, CheckpointProof, Digest, MAX_BATCH_BYTES, Position, Slot};
+use tidelog_core::{Body, CheckpointProof, Digest, MAX_BATCH_BYTES, Position, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
 use super::budget::Charge;
 use super::listener::Permit;
+use super::order_proofs::{Span, Wanted};
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{entry, off_runtime, retrieved, wait_until_retrieved};
@@ -26,15 +30,17 @@ const PAGE_BYTES: usize = 512 << 10;
 const PAGE_SLOTS: usize = 256;
 /// The most that the batches of a page can weigh, which is not known before they are read.
 const FETCH_BYTES: usize = PAGE_BYTES + MAX_BATCH_BYTES;
-/// What a transaction takes beyond its bytes, and a slot with its proof, while an answer is built.
+/// What a transaction takes beyond its bytes, a slot with its proof, and a slot of a chain with its
+/// share of a block, while an answer is built.
 const TRANSACTION_BYTES: usize = 128;
 const SLOT_BYTES: usize = 2048;
+const LISTED_BYTES: usize = 256;
 /// With more lag than this, a current read is refused without sending a barrier.
 const FAR_BEHIND: Duration = Duration::from_secs(8);
-/// How long a current read or a request for a receipt may wait.
+/// How long a request may wait for a barrier or a proof, unless it follows.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a read that does not follow waits for a checkpoint, before it ends short.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a request for a receipt waits for a slot that is not ordered here.
+const UNORDERED_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct ReadStream {
     services: Arc<Services>,
@@ -47,8 +53,10 @@ pub struct ReadStream {
     remaining: u64,
     first: bool,
     barrier: Option<BarrierProof>,
-    /// The checkpoint whose acks were sent last.
-    sent: Option<Checkpoint>,
+    /// The end of the last chain.
+    chained: Slot,
+    /// That chain, until it is sent.
+    unsent: Option<Span>,
 }
 
 impl ReadStream {
@@ -67,7 +75,8 @@ impl ReadStream {
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
             first: true,
             barrier,
-            sent: None,
+            chained: Slot(0),
+            unsent: None,
             services,
             permit,
         })
@@ -105,10 +114,8 @@ impl ReadStream {
 
     /// The entries of the next page. If there are none, the read is over.
     async fn fetch(&mut self, wait: bool) -> Result<Option<(Vec<Entry>, Charge)>, Rejection> {
-        let until = self.servable().await?.min(self.end.unwrap_or(Slot(u64::MAX)));
-        if self.next >= until {
-            return Ok(None);
-        }
+        let until = self.servable().await?;
+        let listed = self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0);
         let (budget, mut allowed) = (self.permit.answers(), FETCH_BYTES);
         loop {
             let charge =
@@ -117,7 +124,7 @@ impl ReadStream {
             let mut entries = self.services.log.read(self.next, PAGE_BYTES).await?;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
-            let needed = entries.iter().map(weight).sum();
+            let needed = entries.iter().map(weight).sum::<usize>() + LISTED_BYTES * listed as usize;
             if charge.try_resize(needed) {
                 return Ok(Some((entries, charge)));
             }
@@ -132,17 +139,10 @@ impl ReadStream {
             if self.remaining == 0 {
                 break;
             }
-            let mut content = content(&entry);
-            if self.proofs {
-                let mut proof = self.services.log.prove(entry.slot()).await?;
-                if self.sent.replace(proof.checkpoint) == Some(proof.checkpoint) {
-                    proof.acks.clear();
-                }
-                content.proof = Some((&proof).into());
-            }
+            let content = if self.proofs { self.proven(&entry).await? } else { content(&entry) };
             bytes += entry.header.length as usize;
             self.next = entry.slot().next();
-            self.remaining = self.remaining.saturating_sub(content.transactions.len() as u64);
+            self.remaining = self.remaining.saturating_sub(count(&entry) as u64);
             slots.push(content);
         }
         if !slots.is_empty() {
@@ -151,25 +151,50 @@ impl ReadStream {
         Ok(slots)
     }
 
-    /// Waits until the next slot can be served, and returns the first that cannot.
-    async fn servable(&self) -> Result<Slot, Rejection> {
-        let log = &self.services.log;
-        let retrieved = wait_until_retrieved(log, self.next).await?;
-        if !self.proofs {
-            return Ok(retrieved);
-        }
-        let longest_wait = if self.end.is_some() { CHECKPOINT_TIMEOUT } else { Duration::MAX };
-        if let Ok(certified) = timeout(longest_wait, log.certified(self.next)).await {
-            certified?;
-        }
-        Ok(log.progress().borrow().certified)
+    async fn proven(&mut self, entry: &Entry) -> Result<SlotContent, Rejection> {
+        let chain = match self.unsent.take() {
+            Some(span) => Some(self.services.order.chain(span).await?),
+            None => None,
+        };
+        let body = match &entry.batch {
+            Some(batch) => Body::Batch(batch.bytes().clone()),
+            None => Body::Invalid(self.in_time(self.services.log.prove(entry.slot())).await??),
+        };
+        let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
+        Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }
+
+    /// Waits until the next slot can be served, and returns the first that cannot.
+    async fn servable(&mut self) -> Result<Slot, Rejection> {
+        let retrieved = wait_until_retrieved(&self.services.log, self.next).await?;
+        let until = self.end.unwrap_or(retrieved);
+        if !self.proofs {
+            return Ok(until);
+        }
+        if self.next >= self.chained {
+            let (from, follow) = (self.next, self.end.is_none());
+            let wanted = Wanted { from, until, transactions: self.remaining, follow };
+            let span = self.in_time(self.services.order.span(wanted, &self.permit)).await??;
+            (self.chained, self.unsent) = (span.end(), Some(span));
+        }
+        Ok(until.min(self.chained))
+    }
+
+    /// Waits for a proof that other validators must sign.
+    async fn in_time<T>(&self, proof: impl Future<Output = T>) -> Result<T, Rejection> {
+        let longest_wait = if self.end.is_some() { TIMEOUT } else { Duration::MAX };
+        let why = || format!("too few validators answer this one to prove slot {}", self.next);
+        timeout(longest_wait, proof).await.map_err(|_| Rejection::Unavailable(why()))
+    }
+}
+
+fn count(entry: &Entry) -> usize {
+    entry.batch.as_ref().map_or(0, |batch| batch.count() as usize)
 }
 
 /// The memory that an entry takes as a part of a page: itself, its base64, and its encoded form.
 fn weight(entry: &Entry) -> usize {
-    let count = entry.batch.as_ref().map_or(0, |batch| batch.count() as usize);
-    4 * entry.header.length as usize + TRANSACTION_BYTES * count + SLOT_BYTES
+    4 * entry.header.length as usize + TRANSACTION_BYTES * count(entry) + SLOT_BYTES
 }
 
 fn content(entry: &Entry) -> SlotContent {
@@ -202,11 +227,8 @@ async fn catch_up(
         if !request.proofs {
             return Ok(None);
         }
-        services.log.certified(barrier.slot).await?;
-        let _charge = permit.answers().charge(MAX_BATCH_BYTES).await;
         Ok(Some(BarrierProof {
-            header: Some((&entry(&services.log, barrier.slot).await?.header).into()),
-            log: Some((&services.log.prove(barrier.slot).await?).into()),
+            order: Some((&services.order.slot(barrier.slot, permit).await?).into()),
             index: barrier.index,
             count: barrier.count,
             path: tidelog_api::path(&barrier.path),
@@ -226,7 +248,7 @@ pub async fn receipt(
     let (services, ordered) = (shared.services()?, Slot((shared.status)().ordered));
     let Position { slot, index } = position;
     // Another validator may have told the client of a slot that is about to reach this one.
-    let longest_wait = if slot < ordered { TIMEOUT } else { CHECKPOINT_TIMEOUT };
+    let longest_wait = if slot < ordered { TIMEOUT } else { UNORDERED_TIMEOUT };
     let find = async {
         wait_until_retrieved(&services.log, slot).await?;
         Ok::<_, Rejection>(services.log.prove(slot).await?)

@@ -4,6 +4,8 @@ use super::config::PortConfig;
 use super::error::PortError;
 use super::listener::{AccessList, Listener};
 use super::metrics::{Metrics, StatusSource};
+use super::order_acks::OrderAcks;
+use super::order_proofs::OrderProofs;
 use super::receipts::Receipts;
 use super::shared::{OverviewSource, Services, Shared};
 use super::submissions::Submissions;
@@ -26,7 +28,7 @@ pub struct Backend {
     pub events: mpsc::UnboundedReceiver<Event>,
     /// The retrieved log.
     pub log: Reader,
-    /// For the validator's own recent batches.
+    /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
 }
 
@@ -90,14 +92,18 @@ impl Port {
     pub fn attach(&self, backend: Backend) {
         let Backend { inputs, events, log, store } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
+        let acks = Arc::new(OrderAcks::new(inputs.clone()));
+        let order = OrderProofs { store: store.clone(), acks: acks.clone() };
         let submissions = Submissions::start(
             inputs,
             events,
             store,
             receipts.clone(),
+            acks,
             self.shared.metrics.clone(),
             self.shared.status.clone(),
         );
-        *self.shared.services.write() = Some(Arc::new(Services { submissions, receipts, log }));
+        *self.shared.services.write() =
+            Some(Arc::new(Services { submissions, receipts, log, order }));
     }
 }

@@ -1,6 +1,7 @@
 //! What the handlers of all requests share.
 
 use super::metrics::{Metrics, StatusSource};
+use super::order_proofs::OrderProofs;
 use super::receipts::Receipts;
 use super::rejection::Rejection;
 use super::submissions::Submissions;
@@ -23,6 +24,7 @@ pub struct Services {
     pub submissions: Submissions,
     pub receipts: Arc<Receipts>,
     pub log: Reader,
+    pub order: OrderProofs,
 }
 
 /// What all connections share.

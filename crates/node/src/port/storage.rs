@@ -14,13 +14,13 @@ pub async fn entry(log: &Reader, slot: Slot) -> Result<Entry, Rejection> {
 }
 
 pub fn retrieved(log: &Reader) -> Slot {
-    log.progress().borrow().retrieved
+    *log.retrieved().borrow()
 }
 
 pub async fn wait_until_retrieved(log: &Reader, slot: Slot) -> Result<Slot, Rejection> {
-    let mut progress = log.progress();
-    let reached = progress.wait_for(|progress| progress.retrieved > slot).await;
-    reached.map(|progress| progress.retrieved).map_err(|_| Rejection::away())
+    let mut retrieved = log.retrieved();
+    let reached = retrieved.wait_for(|retrieved| *retrieved > slot).await;
+    reached.map(|retrieved| *retrieved).map_err(|_| Rejection::away())
 }
 
 /// Runs `work` where it cannot hold up other connections. If nobody waits for it any more when its

@@ -32,7 +32,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use self::driver::Driver;
 pub use self::log_stores::LogStores;
 use self::reader::Shared;
-pub use self::reader::{Progress, Reader, ReadingStatus, Stopped};
+pub use self::reader::{Reader, ReadingStatus, Stopped};
 use self::workers::Workers;
 
 /// How many requests of readers may wait for the state machine. A reader repeats one that is dropped.

@@ -29,16 +29,6 @@ const PROOFS: NonZero<usize> = NonZero::new(1024).unwrap();
 /// How often a request is repeated.
 const REPEAT: Duration = Duration::from_millis(250);
 
-/// How far the log can be read here.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// This many slots are checked and durable.
-    pub retrieved: Slot,
-    /// This many of those are covered by a checkpoint with f + 1 acks. It moves only while somebody
-    /// waits in [`Reader::certified`] or [`Reader::prove`], and otherwise now and then.
-    pub certified: Slot,
-}
-
 /// The figures for `status` and the metrics. Counts are since the start of the process.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReadingStatus {
@@ -89,7 +79,7 @@ struct State {
 pub(super) struct Shared {
     stores: LogStores,
     requests: mpsc::Sender<Input>,
-    progress: watch::Sender<Progress>,
+    retrieved: watch::Sender<Slot>,
     /// Changes when a request may have been met.
     news: watch::Sender<()>,
     state: Mutex<State>,
@@ -108,9 +98,8 @@ impl Shared {
             invalid_batches: 0,
             accused: stores.store().accused(),
         };
-        let progress = Progress { retrieved: stores.store().log().len(), certified: Slot(0) };
-        let (progress, news) = (watch::Sender::new(progress), watch::Sender::new(()));
-        Self { stores, requests, progress, news, state: Mutex::new(state) }
+        let retrieved = watch::Sender::new(stores.store().log().len());
+        Self { stores, requests, retrieved, news: watch::Sender::new(()), state: Mutex::new(state) }
     }
 
     pub fn publish(&self, event: Event) {
@@ -134,11 +123,8 @@ impl Shared {
     }
 
     pub fn set_progress(&self, retrieved: Slot, behind_since: Option<Instant>) {
-        let mut state = self.state.lock();
-        state.behind_since = behind_since;
-        let certified = state.certified.as_ref().map_or(Slot(0), |it| it.checkpoint.slots);
-        let new = Progress { retrieved, certified: certified.min(retrieved) };
-        self.progress.send_if_modified(|progress| std::mem::replace(progress, new) != new);
+        self.state.lock().behind_since = behind_since;
+        self.retrieved.send_if_modified(|old| std::mem::replace(old, retrieved) != retrieved);
     }
 }
 
@@ -180,23 +166,9 @@ impl Reader {
         Self(shared)
     }
 
-    /// How far the log can be read, now and as it changes.
-    pub fn progress(&self) -> watch::Receiver<Progress> {
-        self.0.progress.subscribe()
-    }
-
-    /// Waits until `slot` is retrieved and covered by a checkpoint with f + 1 acks.
-    pub async fn certified(&self, slot: Slot) -> Result<Progress, Stopped> {
-        let mut progress = self.progress();
-        loop {
-            let now = *progress.borrow_and_update();
-            if now.certified > slot {
-                return Ok(now);
-            }
-            // Asking for a slot in the far future would keep acks coming long after the reader left.
-            self.request(Input::Certify(slot.min(now.retrieved)))?;
-            let _ = tokio::time::timeout(REPEAT, progress.changed()).await;
-        }
+    /// How many slots are checked and durable, now and as that changes.
+    pub fn retrieved(&self) -> watch::Receiver<Slot> {
+        self.0.retrieved.subscribe()
     }
 
     /// The entries from slot `from` on: about `max_bytes` of them, at least one, and none only at
@@ -204,7 +176,7 @@ impl Reader {
     pub async fn read(&self, from: Slot, max_bytes: usize) -> Result<Vec<Entry>, Stopped> {
         let mut news = self.0.news.subscribe();
         loop {
-            let end = self.0.progress.borrow().retrieved;
+            let end = *self.0.retrieved.borrow();
             if from >= end {
                 return Ok(Vec::new());
             }
@@ -247,7 +219,7 @@ impl Reader {
 
     /// How reading is doing. It waits for nothing.
     pub fn status(&self) -> ReadingStatus {
-        let retrieved = self.0.progress.borrow().retrieved;
+        let retrieved = *self.0.retrieved.borrow();
         let state = self.0.state.lock();
         ReadingStatus {
             retrieved,

@@ -14,7 +14,7 @@ fn validators_that_read_at_different_paces_sign_the_same_checkpoint() {
         cluster.network.down[index].mbps = 1.0 + 0.4 * index as f64;
     }
     let slot = cluster.grow(50, 50_000)[0].retrieved();
-    cluster.tell(0, Input::Certify(slot)).grow(25, 50_000);
+    cluster.tell(0, Input::Prove(slot)).grow(25, 50_000);
 
     let prefixes: Vec<_> = (0..7).map(|index| cluster[index].retrieved()).collect();
     assert!(prefixes[0] < prefixes[3] && prefixes[3] < prefixes[6] && prefixes[6] < cluster.end());
@@ -28,7 +28,7 @@ fn a_checkpoint_tells_an_invalid_batch_from_a_valid_one() {
     let mut cluster = Cluster::new(4);
     let (valid, invalid) = (cluster.disperse(0, 100), cluster.disperse_garbage(1));
     cluster.order();
-    cluster.tell(0, Input::Certify(invalid)).run_for(seconds(2));
+    cluster.tell(0, Input::Prove(invalid)).run_for(seconds(2));
 
     let prove = |slot| cluster[0].stores.prove(slot, cluster[0].certified.as_ref().unwrap());
     let (valid, mut invalid) = (prove(valid).unwrap(), prove(invalid).unwrap());
@@ -44,7 +44,7 @@ fn nothing_is_retrieved_or_signed_before_it_is_durable() {
     cluster.disperse(0, 1000);
     cluster.order();
     cluster[1].disk.set_full(true);
-    cluster.tell(0, Input::Certify(Slot(0))).run_for(seconds(5));
+    cluster.tell(0, Input::Prove(Slot(0))).run_for(seconds(5));
     assert_eq!((cluster[1].retrieved(), cluster[1].acks_sent), (Slot(0), 0));
 
     cluster[1].disk.set_full(false);
@@ -91,7 +91,7 @@ fn chunks_are_released_by_q_signers_and_no_fewer() {
 #[test]
 fn an_idle_cluster_falls_silent() {
     let mut cluster = Cluster::new(7);
-    cluster.tell(0, Input::Certify(Slot(7))).grow(2, 1000).run_for(seconds(10));
+    cluster.tell(0, Input::Prove(Slot(7))).grow(2, 1000).run_for(seconds(10));
     let before = cluster.network.messages;
     assert_eq!(cluster.run_for(seconds(60)).network.messages, before);
 }

@@ -24,8 +24,6 @@ pub enum Input {
     Connected(ValidatorId),
     /// A block is decided and in [`Storage`]. There may be a gap before it.
     Block(Arc<FullBlock>),
-    /// Somebody waits for an [`Event::Certified`] that covers this slot.
-    Certify(Slot),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
     /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.

@@ -33,7 +33,6 @@ impl Retriever {
                 }
                 self.backlog.handle_block(now, &full.block);
             }
-            Input::Certify(slot) => self.certify = self.certify.max(slot.next()),
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Recall(slot) if self.recalls.len() < RECALLS => self.recalls.push(slot),
             Input::Recall(_) => {}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_core::Slot;
 
 use super::state::Retriever;
-use crate::policy::parameters::retrieval::schedule::{INSPECTION, KEEPING_UP};
+use crate::policy::parameters::retrieval::schedule::INSPECTION;
 use crate::policy::retrieval::Grade;
 use crate::retrieval::{Check, Event, Step, Storage};
 use crate::timer::Timer;
@@ -123,14 +123,6 @@ impl Retriever {
             self.step.send(asker, Message::Ack(checkpoint, signature));
         }
         self.checkpoints.poll(ordered, retrieved, timer, &mut self.step);
-        if self.certify > self.checkpoints.announced() {
-            // The checkpoint should be one that this validator reaches soon, but has not passed.
-            let since = self.backlog.waiting_since(retrieved);
-            let behind = since.is_some_and(|since| timer.now > since + KEEPING_UP);
-            let block = behind.then(|| storage.block_of(retrieved)).flatten();
-            let boundary = block.map_or(ordered, |full| full.block.end_slot());
-            self.checkpoints.collect(boundary, timer, &mut self.step);
-        }
         self.proofs.cover(ordered, storage, &self.checkpoints);
         self.policy.fetch_leaves(self.proofs.leaves(), timer);
         self.act();

@@ -28,8 +28,6 @@ pub struct Retriever {
     pub(super) signer: CheckpointSigner,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
-    /// How much of the log somebody wants certified.
-    pub(super) certify: Slot,
     /// The slots from which readers want to read on, until the next poll.
     pub(super) recalls: Vec<Slot>,
     pub(super) inspect_at: Duration,
@@ -66,7 +64,6 @@ impl Retriever {
             signer: CheckpointSigner::new(signer),
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
-            certify: Slot(0),
             recalls: Vec::new(),
             inspect_at: Duration::ZERO,
             step: Step::default(),

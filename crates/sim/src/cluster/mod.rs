@@ -67,7 +67,6 @@ impl Cluster {
 
     /// Asks a validator for both kinds of proof of a slot. They are verified when they come.
     pub fn ask_for_proofs(&mut self, at: u16, slot: Slot) -> &mut Self {
-        self.world.tell_retriever(at.into(), retrieval::Input::Certify(slot));
         self.world.tell_retriever(at.into(), retrieval::Input::Prove(slot));
         let stores = self.host(at).stores();
         if let Some(full) = stores.and_then(|it| it.store().blocks().containing(slot).ok()?) {

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidelog_api::slot_proof::Body;
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{Ack, Page, Placement, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_api::{Ack, Page, Placement, ReadRequest, SlotContent, SubmitRequest, SubmitResponse};
 use tidelog_node::port::Tamper;
 
 use super::{Lie, Misbehaviour};
@@ -39,6 +40,27 @@ fn falsify(way: u32, acks: &mut Vec<Ack>, slot: &mut u64, placements: &mut [Plac
         3 => *slot += 1,
         _ => placements.iter_mut().for_each(|placement| placement.index += 1),
     }
+}
+
+/// Changes what a verified read is sent, and keeps the rest of each proof true.
+fn falsify_read(way: u32, slots: &mut [SlotContent]) -> Option<()> {
+    let mut proofs = slots.iter_mut().filter_map(|slot| slot.proof.as_mut());
+    let (first, second) = (proofs.next()?, proofs.next());
+    match (way, &mut first.body, &mut first.chain) {
+        (0, Some(Body::Batch(bytes)), _) => *bytes = garble(bytes),
+        (1, body, _) => *body = Some(Body::Invalid(Default::default())),
+        (2, _, Some(chain)) => chain.acks.truncate(1),
+        // Two true batches change places, in the slots alone or in their block's list too.
+        (_, body, chain) => {
+            let second = second?;
+            std::mem::swap(body, &mut second.body);
+            std::mem::swap(&mut first.header, &mut second.header);
+            if way == 4 {
+                chain.as_mut()?.links.first_mut()?.headers.reverse();
+            }
+        }
+    }
+    Some(())
 }
 
 impl Tamper for Cheat {
@@ -83,6 +105,9 @@ impl Tamper for Cheat {
         if request.current && self.misbehaviour.is_on(&Lie::CheatClients) {
             page.slots.truncate(page.slots.len() / 2);
             (page.retrieved, page.current) = (page.retrieved / 2, true);
+        }
+        if request.proofs {
+            self.choose(5).and_then(|way| falsify_read(way, &mut page.slots));
         }
         let Some(slot) = page.slots.iter_mut().find(|it| !it.transactions.is_empty()) else {
             return;

@@ -8,9 +8,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 use tidelog_api::ReadRequest;
-use tidelog_core::{CheckpointProof, Position, Proof, Receipt, Slot};
+use tidelog_core::{Position, Proof, Receipt, Slot, SlotProof};
 use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
@@ -25,8 +26,6 @@ const DEFAULT_LIMIT: u64 = 1000;
 const MOST_ENTRIES: u64 = 100_000;
 const MOST_BYTES: usize = 8 << 20;
 const MOST_SLOTS: u64 = 100_000;
-/// About what one ack, or one step of a path, takes in JSON.
-const PROOF_PART_BYTES: usize = 160;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -40,7 +39,7 @@ pub struct Range {
     /// Whether to retrieve all that was saved before this request first, or else answer 503.
     #[param(nullable = false)]
     current: Option<bool>,
-    /// Whether to prove every slot. The answer then ends with the newest checkpoint.
+    /// Whether to send `proofs` instead of `entries`.
     #[param(nullable = false)]
     proofs: Option<bool>,
 }
@@ -59,7 +58,7 @@ struct Entry {
 /// Whole batches, in order.
 #[derive(Serialize, ToSchema)]
 pub struct Entries {
-    /// Their transactions.
+    /// Their transactions, unless they are in `proofs`.
     entries: Vec<Entry>,
     /// The next `from`. It equals `retrieved` at the end of this validator's prefix.
     next: u64,
@@ -68,10 +67,10 @@ pub struct Entries {
     /// Whether that prefix holds all that was saved before the request.
     current: bool,
     /// If asked for, a proof of each slot from `from` up to `next`, empty and invalid ones too. It
-    /// is the `log` of a compact receipt, with no acks if the proof before had the same checkpoint.
+    /// holds the batch, and is verified by rule O7.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Object>>, nullable = false)]
-    proofs: Option<Vec<CheckpointProof>>,
+    proofs: Option<Vec<SlotProof>>,
 }
 
 /// Reads a part of the log, which cannot be verified unless proofs are asked for.
@@ -104,7 +103,7 @@ pub async fn read(
         for content in page.slots {
             answer.next = content.slot + 1;
             if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
-                bytes += PROOF_PART_BYTES * (1 + proof.acks.len() + proof.path.len());
+                bytes += proof.encoded_len();
                 proofs.push(proof.try_into().map_err(|_| Rejection::away())?);
             }
             for (index, transaction) in (0..).zip(content.transactions) {

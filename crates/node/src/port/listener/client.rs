@@ -41,6 +41,7 @@ pub struct Client {
     unanswered: Arc<Semaphore>,
     submit_rate: RateLimiter,
     read_rate: RateLimiter,
+    turn: tokio::sync::Mutex<()>,
 }
 
 impl Client {
@@ -63,6 +64,7 @@ impl Client {
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             submit_rate: RateLimiter::new(BURST),
             read_rate: RateLimiter::new(BURST),
+            turn: Default::default(),
             entry: Mutex::new(Arc::new(entry)),
         })
     }
@@ -164,6 +166,12 @@ impl Permit {
             spare_bytes: window.spare_bytes.min(most),
             ..window
         }
+    }
+
+    /// Hold this while queueing for something that all clients share. Each client then has one place
+    /// in that queue, however many requests it makes.
+    pub async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.client.turn.lock().await
     }
 
     /// Waits until the client's rate allows it to be sent `bytes` of the log.

@@ -6,6 +6,7 @@ use super::retry_cache::{Id, RetryCache};
 use super::tracker::{Group, Tracker};
 use super::window::WINDOW_EVERY;
 use crate::port::metrics::{Metrics, StatusSource};
+use crate::port::order_acks::OrderAcks;
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
 use crate::port::storage::off_runtime;
@@ -42,6 +43,7 @@ impl Submissions {
         events: mpsc::UnboundedReceiver<Event>,
         store: Arc<Store>,
         receipts: Arc<Receipts>,
+        acks: Arc<OrderAcks>,
         metrics: Arc<Metrics>,
         status: StatusSource,
     ) -> Self {
@@ -58,8 +60,17 @@ impl Submissions {
                 }
             };
             let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
-            let task =
-                Task { tracker, barriers, receipts, store, inputs, status, window, tickets: 0 };
+            let task = Task {
+                tracker,
+                barriers,
+                receipts,
+                acks,
+                store,
+                inputs,
+                status,
+                window,
+                tickets: 0,
+            };
             task.run(requests, events).await
         });
         Self { requests: submissions, windows }
@@ -108,6 +119,7 @@ struct Task {
     tracker: Tracker,
     barriers: Barriers,
     receipts: Arc<Receipts>,
+    acks: Arc<OrderAcks>,
     store: Arc<Store>,
     inputs: mpsc::Sender<Input>,
     status: StatusSource,
@@ -187,7 +199,13 @@ impl Task {
             Event::Ordered { root, slot } => {
                 self.receipts.ordered(self.tracker.ordered(root, slot))
             }
-            Event::Saved(order) => self.tracker.saved(Arc::new(order)),
+            Event::Saved(order) => {
+                self.acks.learn(&order);
+                // Readers ask about any lane, and a liar can copy the root of an own batch.
+                if order.header.lane == self.store.validator() {
+                    self.tracker.saved(Arc::new(order));
+                }
+            }
             Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
             Event::Block(_) => {}
         }

@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use tidelog_api::slot_proof::Body;
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{Ack, BarrierProof, Page, Placement, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_api::{
+    Ack, BarrierProof, Page, Placement, ReadRequest, SlotProof, SubmitRequest, SubmitResponse,
+};
 use tidelog_client::{Error, Options, Read, Receipts};
-use tidelog_core::ValidatorId;
+use tidelog_core::{Batch, ValidatorId};
 use tidelog_node::port::{PortConfig, Tamper};
 
 use crate::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
@@ -133,23 +136,34 @@ async fn reads_survive(cheat: Cheat) {
     assert_eq!(read(&cluster.roaming(), current).await.unwrap(), cluster.log().await);
 }
 
+/// The proofs of the slots that hold transactions.
+fn filled(page: &mut Page) -> impl Iterator<Item = &mut SlotProof> {
+    let proofs = page.slots.iter_mut().filter_map(|slot| slot.proof.as_mut());
+    proofs.filter(|proof| proof.header.as_ref().is_some_and(|header| header.count > 0))
+}
+
 #[tokio::test]
 async fn a_transaction_left_out_of_a_page() {
     reads_survive(Cheat::Page(|page| {
-        page.slots.iter_mut().for_each(|slot| drop(slot.transactions.pop()));
+        let fewer = Batch::of(payments(0..19)).unwrap();
+        filled(page).for_each(|proof| proof.body = Some(Body::Batch(fewer.bytes().clone())));
     }))
     .await;
 }
 
 #[tokio::test]
 async fn a_slot_left_out_of_a_page() {
-    reads_survive(Cheat::Page(|page| page.slots.retain(|slot| slot.transactions.is_empty()))).await;
+    reads_survive(Cheat::Page(|page| {
+        filled(page).for_each(|proof| proof.body = None);
+        page.slots.retain(|slot| slot.proof.as_ref().is_some_and(|proof| proof.body.is_some()));
+    }))
+    .await;
 }
 
 #[tokio::test]
 async fn a_valid_batch_called_invalid() {
     reads_survive(Cheat::Page(|page| {
-        page.slots.iter_mut().for_each(|slot| (slot.valid, slot.transactions) = (false, vec![]));
+        filled(page).for_each(|proof| proof.body = Some(Body::Invalid(Default::default())));
     }))
     .await;
 }

@@ -241,8 +241,6 @@ pub mod schedule {
     pub const APPEND_RETRY: Duration = Duration::from_millis(250);
     /// How long a request may wait for a block that the asker saw first.
     pub const BLOCK_LAG: Duration = Duration::from_millis(500);
-    /// A validator that is less behind than this asks for acks on its newest block, not on its next.
-    pub const KEEPING_UP: Duration = Duration::from_secs(2);
     /// Times n: the least time between collections of acks, each of which costs 2n messages.
     pub const COLLECTION: Duration = Duration::from_millis(4);
     /// Times n: when missing acks are asked for again, which costs about 8 messages a second.

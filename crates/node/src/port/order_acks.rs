@@ -1,0 +1,94 @@
+//! f + 1 order acks on any block, for reads and for the receipts of old positions (rule O3).
+//!
+//! Acks on the newest blocks arrive by themselves. Those on an older one are asked of every peer,
+//! and each peer has one budget for all this validator's requests (rule M5). Clients must not use
+//! that up, or the validator could not catch up with the order. So they take turns at a fixed rate.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use clru::CLruCache;
+use parking_lot::Mutex;
+use tidelog_core::{Ack, Block, BlockNumber, OrderProof};
+use tidelog_net::RateLimiter;
+use tidelog_protocol::Input;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout};
+
+use super::listener::Permit;
+use super::rejection::Rejection;
+
+/// How many blocks' acks are remembered.
+const REMEMBERED: NonZero<usize> = NonZero::new(256).unwrap();
+/// A block is old once this many have followed it. The orderer keeps the acks of twice as many.
+const RECENT_BLOCKS: u64 = 8;
+/// The time between requests for old blocks, which so take at most half of a peer's budget.
+const OLD_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the orderer has before it is asked again.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+
+enum Known {
+    Asked(Instant),
+    Acked(Vec<Ack>),
+}
+
+pub struct OrderAcks {
+    orderer: mpsc::Sender<Input>,
+    known: Mutex<CLruCache<BlockNumber, Known>>,
+    learned: watch::Sender<()>,
+    old_blocks: RateLimiter,
+}
+
+impl OrderAcks {
+    pub fn new(orderer: mpsc::Sender<Input>) -> Self {
+        Self {
+            orderer,
+            known: Mutex::new(CLruCache::new(REMEMBERED)),
+            learned: watch::Sender::new(()),
+            old_blocks: RateLimiter::new(OLD_BLOCK_INTERVAL),
+        }
+    }
+
+    /// Takes the acks of a proof that the orderer has made, for whomever.
+    pub fn learn(&self, proof: &OrderProof) {
+        self.known.lock().put(proof.block.number, Known::Acked(proof.acks.clone()));
+        self.learned.send_replace(());
+    }
+
+    /// Waits for the acks on `block`, which must have a slot, while the log ends with block `newest`.
+    pub async fn on(
+        &self,
+        block: &Block,
+        newest: BlockNumber,
+        permit: &Permit,
+    ) -> Result<Vec<Ack>, Rejection> {
+        let mut learned = self.learned.subscribe();
+        loop {
+            if let Some(Known::Acked(acks)) = self.known.lock().get(&block.number) {
+                return Ok(acks.clone());
+            }
+            if self.must_ask(block.number) && block.number.plus(RECENT_BLOCKS) < newest {
+                let _turn = permit.turn().await;
+                if self.must_ask(block.number) {
+                    self.old_blocks.spend(OLD_BLOCK_INTERVAL).await;
+                }
+            }
+            let input = self.orderer.reserve().await.map_err(|_| Rejection::away())?;
+            if self.must_ask(block.number) {
+                self.known.lock().put(block.number, Known::Asked(Instant::now()));
+                input.send(Input::Prove { slot: block.first_slot, block: block.number });
+            } else {
+                drop(input);
+            }
+            let _ = timeout(ASK_AGAIN, learned.changed()).await;
+        }
+    }
+
+    fn must_ask(&self, block: BlockNumber) -> bool {
+        match self.known.lock().peek(&block) {
+            Some(Known::Asked(at)) => at.elapsed() >= ASK_AGAIN,
+            Some(Known::Acked(_)) => false,
+            None => true,
+        }
+    }
+}

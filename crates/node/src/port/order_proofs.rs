@@ -1,0 +1,124 @@
+//! Proofs of the order, made from the block store and order acks (rule O7).
+//!
+//! One chain covers as much of a read as is sure to be wanted, up to a bound. So a read of old
+//! slots asks the peers for acks once in hundreds of blocks, and no block is sent twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{Ack, Block, BlockNumber, ChainLink, ChainProof, FullBlock, OrderProof, Slot};
+use tidelog_store::Store;
+
+use super::listener::Permit;
+use super::order_acks::OrderAcks;
+use super::rejection::Rejection;
+use super::storage::off_runtime;
+
+/// A chain ends with the block that takes it to this many blocks or slots.
+const CHAIN_BLOCKS: usize = 256;
+const CHAIN_SLOTS: u64 = 8192;
+/// The acks on a block are in by the time that this many have followed it, as a rule.
+const SETTLED_BLOCKS: u64 = 4;
+/// How often a block is looked for that is damaged or unreadable, and so being fetched again.
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
+
+/// What is left of a read.
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub from: Slot,
+    /// The end of what can be served now.
+    pub until: Slot,
+    pub transactions: u64,
+    /// Whether it will go on beyond `until`.
+    pub follow: bool,
+}
+
+/// The two ends of a chain, with the acks on the last. It takes little memory while a read waits.
+pub struct Span {
+    first: BlockNumber,
+    last: Block,
+    acks: Vec<Ack>,
+}
+
+impl Span {
+    /// The first slot that it does not cover.
+    pub fn end(&self) -> Slot {
+        self.last.end_slot()
+    }
+}
+
+pub struct OrderProofs {
+    pub store: Arc<Store>,
+    pub acks: Arc<OrderAcks>,
+}
+
+impl OrderProofs {
+    /// The proof of the header at one ordered slot.
+    pub async fn slot(&self, slot: Slot, permit: &Permit) -> Result<OrderProof, Rejection> {
+        let (full, newest) = self.find(move |store| block_of(store, slot)).await?;
+        let acks = self.acks.on(&full.block, newest, permit).await?;
+        full.prove(slot, acks).ok_or_else(Rejection::away)
+    }
+
+    /// Chooses the next chain of a read, and waits for its acks.
+    pub async fn span(&self, wanted: Wanted, permit: &Permit) -> Result<Span, Rejection> {
+        let (first, last, newest) = self.find(move |store| plan(store, wanted)).await?;
+        Ok(Span { first, last, acks: self.acks.on(&last, newest, permit).await? })
+    }
+
+    pub async fn chain(&self, span: Span) -> Result<ChainProof, Rejection> {
+        let (store, Span { first, last, acks }) = (self.store.clone(), span);
+        let link = move |number| block(&store, BlockNumber(number)).map(|it| ChainLink::of(&it));
+        let links: Option<_> =
+            off_runtime(move || (first.0..=last.number.0).map(link).collect()).await?;
+        let lost = || Rejection::Unavailable("a block cannot be read here just now".into());
+        Ok(ChainProof { links: links.ok_or_else(lost)?, acks })
+    }
+
+    async fn find<T: Send + 'static>(
+        &self,
+        look: impl Fn(&Store) -> Option<T> + Copy + Send + 'static,
+    ) -> Result<T, Rejection> {
+        loop {
+            let store = self.store.clone();
+            match off_runtime(move || look(&store)).await? {
+                Some(found) => return Ok(found),
+                None => tokio::time::sleep(LOOK_AGAIN).await,
+            }
+        }
+    }
+}
+
+fn block(store: &Store, number: BlockNumber) -> Option<Arc<FullBlock>> {
+    store.blocks().get(number).ok()?
+}
+
+/// The block that holds `slot`, and the number of the newest.
+fn block_of(store: &Store, slot: Slot) -> Option<(Arc<FullBlock>, BlockNumber)> {
+    Some((store.blocks().containing(slot).ok()??, store.blocks().newest_number()?))
+}
+
+/// The first block of the next chain, its last, which has a slot, and the number of the newest.
+fn plan(store: &Store, wanted: Wanted) -> Option<(BlockNumber, Block, BlockNumber)> {
+    let (first, newest) = block_of(store, wanted.from)?;
+    let number = first.block.number;
+    let (mut last, mut transactions) = (first.block, 0);
+    let blocks = std::iter::successors(Some(first), |full| block(store, full.block.number.next()));
+    for full in blocks.take(CHAIN_BLOCKS) {
+        let unread = full.slots().filter(|(slot, _)| *slot >= wanted.from);
+        transactions += unread.map(|(_, header)| u64::from(header.count)).sum::<u64>();
+        if full.block.slot_count > 0 {
+            last = full.block;
+        }
+        // A follower of a validator that lags is sent the order ahead of the download, where the
+        // acks are at hand. Otherwise every block would have to be asked about.
+        let ahead = wanted.follow && full.block.number.plus(SETTLED_BLOCKS) < newest;
+        if transactions >= wanted.transactions
+            || last.end_slot() >= wanted.from.plus(CHAIN_SLOTS)
+            || (last.end_slot() >= wanted.until && !ahead)
+        {
+            break;
+        }
+    }
+    Some((number, last, newest))
+}
