@@ -14,7 +14,8 @@ from pathlib import Path
 
 import grpc
 from tidelog import Cluster, Unproven
-from tidelog.proofs import Checkpoints, untrusted
+from tidelog.reads import Slots
+from tidelog.untrusted import untrusted
 
 from port import Port, entry_of
 from record import Pen, fingerprint, id_of
@@ -222,7 +223,8 @@ def _slots(cluster: Cluster, first: int, page: dict, proven: bool) -> dict[int, 
                 raise Unproven("the entries are not whole batches of the slots asked for")
             batch.append(b64decode(entry["data"]))
         if proven:
-            checkpoints = Checkpoints(cluster)
+            slots, batches = Slots(cluster), {}
             for slot, proof in zip(range(first, page["next"]), page["proofs"], strict=True):
-                checkpoints.entries(slot, batches.get(slot, []), proof)
+                if entries := slots.entries(slot, proof):
+                    batches[slot] = [entry.data for entry in entries]
     return {slot: [id_of(data) for data in batch] for slot, batch in batches.items()}

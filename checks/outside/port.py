@@ -6,18 +6,15 @@ from base64 import b64decode
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
-from nacl.exceptions import CryptoError
-from nacl.signing import VerifyKey
 from tidelog import Cluster, Entry, Unproven, verify
-from tidelog.hashing import digest, path_root
-from tidelog.proofs import untrusted
+from tidelog.batch import root_of, transactions
+from tidelog.hashing import path_root
+from tidelog.order import block_hash, check_order_acks, header_digest
+from tidelog.untrusted import untrusted
 
 NO_ANSWER = 0
 # Longer than the port itself waits.
 TIMEOUT_S = 20
-ORDER_ACK = 1
-BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
-HEADER = "lane generation height parent length count root prints nonce".split()
 
 
 class Port:
@@ -45,47 +42,19 @@ class Port:
 
 
 def entry_of(cluster: Cluster, receipt: dict) -> Entry:
-    """What a receipt says, or `Unproven`.
-
-    A batch receipt is checked by all of rule F11 but the erasure code, which Python lacks. So it
-    is no proof against a liar.
-    """
+    """What a receipt of either kind proves, or `Unproven`."""
     with untrusted():
         if "compact" in receipt["proof"]:
             return verify(cluster, receipt)
         proof = receipt["proof"]["batch"]
         block, header = proof["order"]["block"], proof["order"]["header"]
-        _check_acks(cluster, _hash(b"tidelog/block/", block, BLOCK), proof["order"]["acks"])
+        check_order_acks(cluster, block_hash(block), proof["order"]["acks"])
         path = [bytes.fromhex(sibling) for sibling in proof["order"]["path"]]
-        leaf, at = _hash(b"tidelog/header/", header, HEADER), receipt["slot"] - block["first_slot"]
+        leaf, at = header_digest(header), receipt["slot"] - block["first_slot"]
         if path_root(leaf, at, block["slot_count"], path) != bytes.fromhex(block["slots_root"]):
             raise Unproven("the block has another header in that slot")
-        transactions = list(_transactions(b64decode(proof["batch"])))
-        if len(transactions) != header["count"]:
+        batch = b64decode(proof["batch"])
+        if root_of(cluster, batch).hex() != header["root"]:
             raise Unproven("the batch does not fit its header")
-        return Entry(receipt["slot"], receipt["index"], transactions[receipt["index"]])
-
-
-def _hash(label: bytes, fields: dict, names: list[str]) -> bytes:
-    values = (fields[name] for name in names)
-    return digest(label, *(bytes.fromhex(it) if isinstance(it, str) else it for it in values))
-
-
-def _check_acks(cluster: Cluster, block_hash: bytes, acks: list[dict]):
-    if len({ack["signer"] for ack in acks}) <= cluster.f:
-        raise Unproven("too few validators ack the block")
-    statement = cluster.statement(ORDER_ACK, block_hash)
-    for ack in acks:
-        key = VerifyKey(cluster.signing_keys[ack["signer"]])
-        try:
-            key.verify(statement, bytes.fromhex(ack["signature"]))
-        except CryptoError:
-            raise Unproven("an order ack does not verify") from None
-
-
-def _transactions(batch: bytes):
-    at = 0
-    while at < len(batch):
-        end = at + 3 + int.from_bytes(batch[at : at + 3], "big")
-        yield batch[at + 3 : end]
-        at = end
+        data = dict(transactions(batch, header["count"]))[receipt["index"]]
+        return Entry(receipt["slot"], receipt["index"], data)

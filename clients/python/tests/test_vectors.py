@@ -2,18 +2,22 @@
 
 import copy
 import json
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
 from tidelog import Cluster, Entry, Unproven, verify
+from tidelog.batch import root_of
 from tidelog.hashing import join, path_root, tree_root
-from tidelog.proofs import Checkpoints
+from tidelog.reads import Slots
+from tidelog.untrusted import untrusted
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
 CLUSTER = Cluster.of(VECTORS["charter"], VECTORS["charter"]["members"])
 RECEIPT = VECTORS["compact_receipt"]
+READ = VECTORS["read_of_slot_1"]
 
 
 def alterations(value):
@@ -78,10 +82,27 @@ def test_a_receipt_proves_nothing_in_another_cluster():
         verify(replace(CLUSTER, id=bytes(32)), RECEIPT)
 
 
-def test_a_slot_is_accepted_whole_or_not_at_all():
-    transactions = [b"pay alice 10", b"pay bob 20", b"carol " * 30]
-    proof = RECEIPT["proof"]["compact"]["log"]
-    assert Checkpoints(CLUSTER).entries(1, transactions, proof)[1].data == b"pay bob 20"
-    for served in ([], transactions[:-1], transactions[::-1]):
-        with pytest.raises(Unproven, match="not the transactions"):
-            Checkpoints(CLUSTER).entries(1, served, proof)
+@pytest.mark.parametrize("published", VECTORS["roots_of_150000_bytes_counting_mod_251"])
+def test_a_batch_has_the_published_root_at_every_size_of_cluster(published):
+    cluster = replace(CLUSTER, signing_keys=[b""] * published["n"])
+    assert root_of(cluster, bytes(it % 251 for it in range(150_000))).hex() == published["root"]
+
+
+def test_a_slot_is_read_from_its_proof_and_its_chain_serves_the_next():
+    slots, unchained = Slots(CLUSTER), {key: READ[key] for key in ("header", "body")}
+    with pytest.raises(Unproven, match="not slot 1"):
+        slots.entries(1, unchained)
+    assert slots.entries(1, READ)[1] == Entry(slot=1, index=1, data=b"pay bob 20")
+    assert len(slots.entries(1, unchained)) == 3
+    with pytest.raises(Unproven, match="not slot 0"):
+        slots.entries(0, READ)
+
+
+def test_no_altered_proof_of_a_slot_is_read_as_anything_else():
+    true, accepted = Slots(CLUSTER).entries(1, READ), 0
+    for proof in alterations(READ):
+        with suppress(Unproven), untrusted():
+            assert Slots(CLUSTER).entries(1, proof) == true
+            accepted += 1
+    # The chain holds without its first block, and base64 has bits to spare in its last digit.
+    assert accepted <= 2

@@ -2,6 +2,7 @@
 
 from .client import Client, Refused, Saved
 from .cluster import Cluster
-from .proofs import Entry, Unproven, verify
+from .proofs import Entry, verify
+from .untrusted import Unproven
 
 __all__ = ["Client", "Cluster", "Entry", "Refused", "Saved", "Unproven", "verify"]

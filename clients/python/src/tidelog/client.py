@@ -2,8 +2,6 @@
 
 import json
 import time
-from base64 import b64decode
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from http.client import HTTPException
@@ -12,7 +10,9 @@ from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
 from .cluster import Cluster
-from .proofs import Checkpoints, Entry, Unproven, untrusted, verify
+from .proofs import Entry, verify
+from .reads import Slots
+from .untrusted import Unproven, untrusted
 
 PAUSE_SECONDS = 0.2
 # With these, the validator asks to be tried again. After 504 the outcome is unknown.
@@ -81,16 +81,13 @@ class Client:
         Empty and invalid slots are proven too, so the validator can hold the log back but cannot
         leave anything out of it.
         """
-        checkpoints = Checkpoints(self._cluster)
+        slots = Slots(self._cluster)
         while True:
             page = self._ask(f"/v1/log?from={slot}&proofs=true")
             proven = []
             with untrusted():
-                batches = defaultdict(list)
-                for entry in page["entries"]:
-                    batches[entry["slot"]].append(b64decode(entry["data"], validate=True))
                 for proof in page["proofs"]:
-                    proven += checkpoints.entries(slot, batches[slot], proof)
+                    proven += slots.entries(slot, proof)
                     slot += 1
             yield from proven
             if not page["proofs"]:

@@ -44,9 +44,19 @@ class Cluster:
         return cls(cluster_id, charter["epoch"], signing, addresses)
 
     @property
+    def n(self) -> int:
+        """The number of validators."""
+        return len(self.signing_keys)
+
+    @property
     def f(self) -> int:
         """The most validators that may lie."""
-        return (len(self.signing_keys) - 1) // 3
+        return (self.n - 1) // 3
+
+    @property
+    def k(self) -> int:
+        """The number of chunks that rebuild a batch."""
+        return self.n - 2 * self.f
 
     def statement(self, kind: int, *fields: bytes | int) -> bytes:
         """The bytes that a validator signs (rule F7)."""

@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from hashlib import sha256
 
+ZERO = bytes(32)
+
 
 def join(*fields: bytes | int) -> bytes:
     """Bytes as they are, and every integer as 8 bytes, big-endian."""

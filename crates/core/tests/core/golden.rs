@@ -27,6 +27,12 @@ fn the_formats_are_those_of_the_published_vectors() {
         let Commitment { root, prints } = Encoding::of(Thresholds::of(n), &ramp).commitment();
         json!({ "n": n, "root": root, "prints": prints })
     };
+    let Proof::Batch { order, .. } = &log.batch_receipt.proof else { unreachable!() };
+    let genesis = FullBlock::genesis(log.committee.thresholds());
+    let links = [&genesis, &log.block].map(ChainLink::of).into();
+    let chain = Some(ChainProof { links, acks: order.acks.clone() });
+    let read =
+        SlotProof { chain, header: log.header, body: Body::Batch(log.batch.bytes().clone()) };
     let vectors = json!({
         "charter": log.committee.charter(),
         "cluster_id": log.committee.id(),
@@ -38,6 +44,7 @@ fn the_formats_are_those_of_the_published_vectors() {
         "block": log.block.block,
         "block_hash": log.block.block.hash(),
         "order_ack_message": hex::encode(log.committee.message(&log.block.block.statement())),
+        "read_of_slot_1": read,
         "batch_receipt": log.batch_receipt,
         "page_receipt": log.page_receipt,
         "page_proofs_in_200_transactions": ([4, 16, 40, 128].map(page_proof)),

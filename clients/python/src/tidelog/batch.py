@@ -1,0 +1,52 @@
+"""A batch's framing (rule F3), and the root of its chunks (rules F4 and P2)."""
+
+from collections.abc import Iterator
+
+from .cluster import Cluster
+from .erasure import GROUP_BYTES, encode
+from .hashing import ZERO, join, tree_root
+
+LENGTH_BYTES = 3
+MAX_TRANSACTION_BYTES = 1_000_000
+
+
+def transactions(batch: bytes, count: int) -> Iterator[tuple[int, bytes]]:
+    """Each transaction of a batch of `count` indices, with its index. Empty ones are left out."""
+    end = LENGTH_BYTES * count
+    for index in range(count):
+        length = int.from_bytes(batch[LENGTH_BYTES * index : LENGTH_BYTES * (index + 1)])
+        end += length
+        if 1 <= length <= MAX_TRANSACTION_BYTES and end <= len(batch):
+            yield index, batch[end - length : end]
+
+
+def chunk_size(cluster: Cluster, length: int) -> int:
+    """S: the size of every chunk of a batch of `length` bytes."""
+    return -(-length // (cluster.k * GROUP_BYTES)) * GROUP_BYTES
+
+
+def pages(chunk: bytes, length: int) -> list[bytes]:
+    """The pages of a chunk of a batch of `length` bytes."""
+    size = GROUP_BYTES
+    while size * size < 16 * length:
+        size *= 2
+    return split(chunk, size)
+
+
+def chunk_leaf(chunk: bytes, length: int) -> bytes:
+    """What the tree under a header's `root` holds for a chunk."""
+    return join(length, tree_root(pages(chunk, length)))
+
+
+def root_of(cluster: Cluster, batch: bytes) -> bytes:
+    """The `root` of the header of a clean batch."""
+    if not batch:
+        return ZERO
+    size = chunk_size(cluster, len(batch))
+    chunks = encode(cluster.n, split(batch.ljust(cluster.k * size, b"\0"), size))
+    return tree_root([chunk_leaf(chunk, len(batch)) for chunk in chunks])
+
+
+def split(data: bytes, size: int) -> list[bytes]:
+    """`data` in pieces of `size`, of which the last may be shorter."""
+    return [data[at : at + size] for at in range(0, len(data), size)]

@@ -1,0 +1,43 @@
+"""Headers (rule F5), blocks (rule F9) and acks (rule F7)."""
+
+from nacl.exceptions import CryptoError
+from nacl.signing import VerifyKey
+
+from .cluster import Cluster
+from .hashing import digest
+from .untrusted import Unproven, as_digest, as_number, require
+
+ORDER_ACK = 1
+HEADER = "lane generation height parent length count root prints nonce".split()
+BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
+DIGESTS = {"parent", "root", "prints", "nonce", "slots_root", "tips_root", "cut"}
+
+
+def header_digest(header: dict) -> bytes:
+    return _hash(b"tidelog/header/", header, HEADER)
+
+
+def block_hash(block: dict) -> bytes:
+    return _hash(b"tidelog/block/", block, BLOCK)
+
+
+def check_order_acks(cluster: Cluster, block: bytes, acks: list[dict]) -> None:
+    """Requires f + 1 order acks on the block with this hash."""
+    check_acks(cluster, cluster.statement(ORDER_ACK, block), acks)
+
+
+def check_acks(cluster: Cluster, statement: bytes, acks: list[dict]) -> None:
+    """Requires that f + 1 validators have signed `statement`, and that no ack is false."""
+    signers = {as_number(ack["signer"]) for ack in acks}
+    needed = cluster.f + 1
+    require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
+    for ack in acks:
+        key = VerifyKey(cluster.signing_keys[ack["signer"]])
+        try:
+            key.verify(statement, bytes.fromhex(ack["signature"]))
+        except CryptoError:
+            raise Unproven(f"the ack of validator {ack['signer']} does not verify") from None
+
+
+def _hash(label: bytes, fields: dict, names: list[str]) -> bytes:
+    return digest(label, *((as_digest if it in DIGESTS else as_number)(fields[it]) for it in names))

@@ -1,0 +1,48 @@
+"""Verifying the slots of a read against order acks (rule O7)."""
+
+from base64 import b64decode
+
+from .batch import root_of, transactions
+from .cluster import Cluster
+from .hashing import tree_root
+from .order import block_hash, check_order_acks, header_digest
+from .proofs import Entry, contents_of
+from .untrusted import as_digest, as_path, require
+
+
+class Slots:
+    """Verifies the proofs of one read. It remembers the last chain, which later ones rely on."""
+
+    def __init__(self, cluster: Cluster):
+        self._cluster = cluster
+        self._ordered: dict[int, bytes] = {}
+
+    def entries(self, slot: int, proof: dict) -> list[Entry]:
+        """What `proof` shows to be in `slot`. An invalid batch holds nothing."""
+        if "chain" in proof:
+            self._ordered = _ordered(self._cluster, proof["chain"])
+        header, body = proof["header"], proof["body"]
+        require(self._ordered.get(slot) == header_digest(header), f"that is not slot {slot}")
+        if "invalid" in body:
+            contents_of(self._cluster, slot, body["invalid"])
+            require(body["invalid"]["leaf"]["contents"] is None, f"slot {slot} is valid")
+            return []
+        batch = b64decode(body["batch"], validate=True)
+        fits = len(batch) == header["length"]
+        clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
+        require(clean, f"that is not the batch of slot {slot}")
+        return [Entry(slot, *it) for it in transactions(batch, header["count"])]
+
+
+def _ordered(cluster: Cluster, chain: dict) -> dict[int, bytes]:
+    """The digest of the header at each slot that `chain` proves."""
+    ordered, last = {}, None
+    for link in chain["links"]:
+        block, headers = link["block"], as_path(link["headers"])
+        require(last in (None, as_digest(block["parent"])), "the blocks do not form a chain")
+        require(tree_root(headers) == as_digest(block["slots_root"]), "a block has other headers")
+        last = block_hash(block)
+        ordered.update(enumerate(headers, block["first_slot"]))
+    require(last is not None, "the chain has no block")
+    check_order_acks(cluster, last, chain["acks"])
+    return ordered
