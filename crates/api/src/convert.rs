@@ -8,8 +8,8 @@ use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, 
 
 use crate::slot_proof::Body;
 use crate::{
-    Ack, Block, ChainLink, ChainProof, CheckpointProof, Contents, Header, Numbers, OrderProof,
-    SlotProof,
+    Ack, Block, ChainLink, ChainProof, CheckpointProof, Checkpointed, Chunk, Chunks, Contents,
+    Header, Numbers, OrderProof, SlotProof,
 };
 
 /// A message lacks a part, or has one of the wrong size.
@@ -218,11 +218,32 @@ impl TryFrom<ChainProof> for core::ChainProof {
     }
 }
 
+fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
+    let write = |(holder, chunk): &(ValidatorId, core::Chunk)| Chunk {
+        holder: holder.0.into(),
+        data: chunk.data.clone(),
+        path: path(&chunk.path),
+        row_path: path(&chunk.row_path),
+    };
+    chunks.iter().map(write).collect()
+}
+
+fn read_chunks(chunks: Vec<Chunk>) -> Result<Vec<(ValidatorId, core::Chunk)>, Malformed> {
+    let read = |Chunk { holder, data, path, row_path }| {
+        let (path, row_path) = (digests(&path)?, digests(&row_path)?);
+        Ok((validator(holder)?, core::Chunk { data, path, row_path }))
+    };
+    chunks.into_iter().map(read).collect()
+}
+
 impl From<&core::SlotProof> for SlotProof {
     fn from(proof: &core::SlotProof) -> Self {
         let body = match &proof.body {
             core::Body::Batch(bytes) => Body::Batch(bytes.clone()),
-            core::Body::Invalid(log) => Body::Invalid(log.into()),
+            core::Body::Chunks(chunks) => Body::Chunks(Chunks { chunks: write_chunks(chunks) }),
+            core::Body::Checkpoint { log, batch } => {
+                Body::Checkpoint(Checkpointed { log: Some(log.into()), batch: batch.clone() })
+            }
         };
         Self {
             chain: proof.chain.as_ref().map(Into::into),
@@ -241,7 +262,11 @@ impl TryFrom<SlotProof> for core::SlotProof {
             header: present(proof.header, "header")?.try_into()?,
             body: match present(proof.body, "batch")? {
                 Body::Batch(bytes) => core::Body::Batch(bytes),
-                Body::Invalid(log) => core::Body::Invalid(log.try_into()?),
+                Body::Chunks(Chunks { chunks }) => core::Body::Chunks(read_chunks(chunks)?),
+                Body::Checkpoint(Checkpointed { log, batch }) => core::Body::Checkpoint {
+                    log: present(log, "checkpoint proof")?.try_into()?,
+                    batch,
+                },
             },
         })
     }

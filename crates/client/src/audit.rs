@@ -58,7 +58,7 @@ impl Auditor {
         log: Option<api::CheckpointProof>,
         claims: &[Claim],
     ) -> Result<Proven, Lie> {
-        let log = Arc::new(self.checkpoint(present(log, "checkpoint proof")?.try_into()?)?);
+        let log = Arc::new(self.checkpoint(log)?);
         let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
         let verify = |claim: &Claim| {
             let leaves = claim.transactions().map(|bytes| merkle::leaf(bytes)).collect();
@@ -90,7 +90,7 @@ impl Auditor {
 
     /// What `proof` shows to be at `slot`.
     pub fn slot(&mut self, slot: Slot, proof: api::SlotProof) -> Result<SlotContent, Lie> {
-        let SlotProof { chain, header, body } = proof.try_into()?;
+        let SlotProof { chain, header, mut body } = proof.try_into()?;
         if let Some(mut chain) = chain {
             self.acks(chain.verify_links()?, &mut chain.acks)?;
             self.chain = Some(chain);
@@ -99,18 +99,10 @@ impl Auditor {
         if self.chain.as_ref().and_then(|chain| chain.header(slot)) != Some(digest) {
             return Err(ProofError::Elsewhere.into());
         }
-        let batch = match body {
-            Body::Batch(bytes) => {
-                Some(check(self.committee.thresholds(), &header, bytes).map_err(ProofError::from)?)
-            }
-            Body::Invalid(log) => {
-                let leaf = self.checkpoint(log)?.leaf;
-                if leaf.slot != slot || leaf.contents.is_some() {
-                    return Err(ProofError::Elsewhere.into());
-                }
-                None
-            }
-        };
+        if let Body::Checkpoint { log, .. } = &mut body {
+            self.acks(log.checkpoint.statement(), &mut log.acks)?;
+        }
+        let batch = body.judge(self.committee.thresholds(), slot, &header)?;
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
@@ -132,7 +124,8 @@ impl Auditor {
         Ok(proof)
     }
 
-    fn checkpoint(&mut self, mut proof: CheckpointProof) -> Result<CheckpointProof, Lie> {
+    fn checkpoint(&mut self, proof: Option<api::CheckpointProof>) -> Result<CheckpointProof, Lie> {
+        let mut proof = CheckpointProof::try_from(present(proof, "checkpoint proof")?)?;
         proof.verify_path()?;
         self.acks(proof.checkpoint.statement(), &mut proof.acks)?;
         Ok(proof)

@@ -2,7 +2,7 @@
 //! without the `validator` feature, and so with the other library for the erasure code.
 
 use serde_json::{Value, from_value, json};
-use tidelog_core::{Committee, Encoding, Receipt, Thresholds};
+use tidelog_core::{Body, Committee, Encoding, Receipt, Slot, Thresholds};
 
 fn vectors() -> Value {
     serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
@@ -32,5 +32,18 @@ fn a_batch_has_the_published_root_at_every_size_of_cluster() {
             json!([found.root, found.prints]),
             json!([published["root"], published["prints"]])
         );
+    }
+}
+
+#[test]
+fn miscoded_batches_have_the_published_verdicts() {
+    let vectors = vectors();
+    for published in vectors["reads_of_the_batch_when_miscoded"].as_array().unwrap() {
+        let thresholds = Thresholds::of(from_value(published["n"].clone()).unwrap());
+        let body: Body = from_value(published["body"].clone()).unwrap();
+        let header = from_value(published["header"].clone()).unwrap();
+        let batch = body.judge(thresholds, Slot(0), &header).unwrap();
+        let second = batch.as_ref().and_then(|batch| batch.transactions().nth(1));
+        assert_eq!(second, (published["valid"] == true).then_some(&b"pay bob 20"[..]));
     }
 }

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::blob;
 use crate::fingerprint::Fingerprinter;
 use crate::merkle::{self, Tree};
 use crate::{Digest, Header, Layout, Thresholds, ValidatorId};
@@ -14,6 +15,7 @@ use crate::{Digest, Header, Layout, Thresholds, ValidatorId};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     /// The coded bytes.
+    #[serde(with = "blob")]
     pub data: Bytes,
     /// Their path to the header's `root`.
     pub path: Vec<Digest>,

@@ -1,11 +1,11 @@
 //! The Reed-Solomon code of rule F4, as its libraries compute it.
 
 // A validator codes every batch of the log, and takes the faster library. A client takes one that
-// gives the same bytes, and brings no C with it. It never decodes.
+// gives the same bytes, and brings no C with it.
 #[cfg(feature = "validator")]
 use commonware_cryptography::reed_solomon::{Decoder, Encoder};
 #[cfg(not(feature = "validator"))]
-use reed_solomon_simd::ReedSolomonEncoder as Encoder;
+use reed_solomon_simd::{ReedSolomonDecoder as Decoder, ReedSolomonEncoder as Encoder};
 
 use crate::Thresholds;
 
@@ -25,7 +25,6 @@ pub(crate) fn parity<'a>(
 
 /// The k data chunks, joined, of the codeword through k of `held`, which has a place for each of the n
 /// chunks. It prefers those that need no arithmetic.
-#[cfg(feature = "validator")]
 pub(crate) fn decode(
     Thresholds { n, k, .. }: Thresholds,
     size: usize,
@@ -49,9 +48,13 @@ pub(crate) fn decode(
         }
         .expect(SUPPORTED);
     }
-    let restored = decoder.decode().expect(SUPPORTED)?;
+    let restored = decoder.decode().expect(SUPPORTED);
+    #[cfg(feature = "validator")]
+    let original = |index| restored.as_ref()?.original(index);
+    #[cfg(not(feature = "validator"))]
+    let original = |index| restored.restored_original(index);
     for (index, data) in held[..k].iter().enumerate() {
-        bytes.extend_from_slice(data.or_else(|| restored.original(index))?);
+        bytes.extend_from_slice(data.or_else(|| original(index))?);
     }
     Some(bytes)
 }

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::merkle::{self, Tree};
-use crate::{Ack, Block, CheckpointProof, Digest, FullBlock, Header, ProofError, Slot, Statement};
+use crate::{
+    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, ProofError,
+    Slot, Statement, Thresholds, ValidatorId, check, mend, rebuild,
+};
 
 /// What one slot of a read holds, and why.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,10 +29,59 @@ pub struct SlotProof {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Body {
-    /// Bytes that pass the check.
+    /// A clean batch: bytes that pass the check.
     Batch(#[serde(with = "blob")] Bytes),
-    /// A checkpoint whose leaf says that the batch is invalid.
-    Invalid(CheckpointProof),
+    /// An unclean batch: k of its chunks with both paths, each with its holder.
+    Chunks(Vec<(ValidatorId, Chunk)>),
+    /// An unclean batch whose chunks are gone, because enough validators have judged it.
+    Checkpoint {
+        /// Their verdict.
+        log: CheckpointProof,
+        /// The batch if it is mended, and otherwise no bytes.
+        #[serde(with = "blob")]
+        batch: Bytes,
+    },
+}
+
+impl Body {
+    /// The batch that is at `slot`, or `None` if that is invalid. The caller must check that `header`
+    /// has the slot, and must verify the acks of a checkpoint.
+    pub fn judge(
+        self,
+        thresholds: Thresholds,
+        slot: Slot,
+        header: &Header,
+    ) -> Result<Option<Batch>, ProofError> {
+        match self {
+            Self::Batch(bytes) => Ok(Some(check(thresholds, header, bytes)?)),
+            Self::Chunks(chunks) => judge_chunks(thresholds, header, chunks),
+            Self::Checkpoint { log, batch } => {
+                log.verify_path()?;
+                let batch = log.leaf.contents.map(|_| Batch::framed(header, batch)).transpose()?;
+                let holds =
+                    log.leaf.slot == slot && log.leaf.contents == batch.as_ref().map(Contents::of);
+                holds.then_some(batch).ok_or(ProofError::Elsewhere)
+            }
+        }
+    }
+}
+
+fn judge_chunks(
+    thresholds: Thresholds,
+    header: &Header,
+    chunks: Vec<(ValidatorId, Chunk)>,
+) -> Result<Option<Batch>, ProofError> {
+    let verify = |(holder, chunk): (ValidatorId, Chunk)| {
+        chunk.verify(thresholds, header, holder)?.verify_row(thresholds, header)
+    };
+    let chunks: Option<Vec<_>> = chunks.into_iter().map(verify).collect();
+    let chunks = chunks.ok_or(ProofError::Path("chunk"))?;
+    // A clean batch is valid whatever its `prints` says. Mending alone would call it invalid.
+    let verdict = match rebuild(thresholds, header, chunks.iter().map(|it| it.verified())) {
+        Some(Err(_)) => mend(thresholds, header, &chunks),
+        clean_or_too_few => clean_or_too_few,
+    };
+    Ok(verdict.ok_or(ProofError::Size("chunks"))?.ok())
 }
 
 /// That consecutive blocks gave their slots to these headers, for good. Each block names the hash of

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 
-use crate::{Batch, Encoding, Header, Thresholds};
-#[cfg(feature = "validator")]
-use crate::{FingerprintedChunk, Layout, VerifiedChunk, coding::codeword_rows, erasure, row_tree};
+use crate::coding::codeword_rows;
+use crate::{
+    Batch, Encoding, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure,
+    row_tree,
+};
 
 /// Why bytes are not the batch that a header names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,7 +40,6 @@ pub fn check(thresholds: Thresholds, header: &Header, bytes: Bytes) -> Verdict {
 
 /// The batch if `header` is clean, and otherwise an error, whichever k of its chunks are given. `None`
 /// with fewer than k different ones. A header of length zero needs none.
-#[cfg(feature = "validator")]
 pub fn rebuild<'a>(
     thresholds: Thresholds,
     header: &Header,
@@ -51,7 +52,6 @@ pub fn rebuild<'a>(
 
 /// The verdict on a `header` that [`rebuild`] has found unclean, whichever k of its chunks are given:
 /// the decoded bytes if they have its `prints`. `None` with fewer than k different chunks.
-#[cfg(feature = "validator")]
 pub fn mend<'a>(
     thresholds: Thresholds,
     header: &Header,
@@ -71,7 +71,6 @@ pub fn mend<'a>(
 }
 
 /// The data chunks of the codeword through k of `chunks`. Those of another header do not count.
-#[cfg(feature = "validator")]
 fn decode<'a>(
     layout: &Layout,
     header: &Header,

@@ -23,9 +23,10 @@ class Slots:
             self._ordered = _ordered(self._cluster, proof["chain"])
         header, body = proof["header"], proof["body"]
         require(self._ordered.get(slot) == header_digest(header), f"that is not slot {slot}")
-        if "invalid" in body:
-            contents_of(self._cluster, slot, body["invalid"])
-            require(body["invalid"]["leaf"]["contents"] is None, f"slot {slot} is valid")
+        if "checkpoint" in body:
+            log = body["checkpoint"]["log"]
+            contents_of(self._cluster, slot, log)
+            require(log["leaf"]["contents"] is None, f"slot {slot} is valid")
             return []
         batch = b64decode(body["batch"], validate=True)
         fits = len(batch) == header["length"]

@@ -96,13 +96,19 @@ impl Log {
         (&CheckpointProof { checkpoint, acks, leaf: leaf(slot), path: tree.path(slot) }).into()
     }
 
+    /// The body that shows only the leaf of `slot`.
+    pub fn checkpointed(&self, slot: usize) -> api::slot_proof::Body {
+        let log = Some(self.checkpoint_proof(slot, SLOTS.len()));
+        api::slot_proof::Body::Checkpoint(api::Checkpointed { log, batch: Bytes::new() })
+    }
+
     /// The rest of the log from slot `from` on.
     pub fn page(&self, from: u64) -> api::Page {
         let proof = |slot: usize| api::SlotProof {
             chain: (slot as u64 == from).then(|| self.chain(0..BLOCKS.len())),
             header: Some((&self.headers[slot]).into()),
             body: Some(match slot {
-                INVALID => api::slot_proof::Body::Invalid(self.checkpoint_proof(slot, SLOTS.len())),
+                INVALID => self.checkpointed(slot),
                 _ => api::slot_proof::Body::Batch(batch(slot).bytes().clone()),
             }),
         };

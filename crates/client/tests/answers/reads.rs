@@ -123,12 +123,21 @@ async fn a_header_must_be_the_one_that_a_chain_lists_at_its_slot() {
 
 #[tokio::test]
 async fn a_valid_batch_cannot_be_called_invalid() {
-    let changes: [fn(&mut api::Page); 2] = [
-        |page| proof(page, 1).body = proof(page, INVALID).body.clone(),
-        |page| proof(page, 1).body = Some(Body::Invalid(Log::new(&[]).checkpoint_proof(1, 2))),
+    fn leaf(page: &mut api::Page) -> &mut api::CheckpointProof {
+        proof(page, 1).body = Some(Log::new(&[]).checkpointed(1));
+        let Some(Body::Checkpoint(it)) = &mut proof(page, 1).body else { unreachable!() };
+        it.log.as_mut().unwrap()
+    }
+    type Change = fn(&mut api::Page);
+    let changes: [(Change, _); 5] = [
+        (|page| proof(page, 1).body = proof(page, INVALID).body.clone(), "other bytes"),
+        (|page| _ = leaf(page), "header's length"),
+        (|page| leaf(page).contents = None, "path of the slot"),
+        (|page| leaf(page).checkpoint_root = vec![7; 32].into(), "not its signature"),
+        (|page| proof(page, 1).body = Some(Body::Chunks(Default::default())), "its chunks"),
     ];
-    for change in changes {
-        assert_false(read_changed(Read::default(), change).await, "other bytes");
+    for (change, why) in changes {
+        assert_false(read_changed(Read::default(), change).await, why);
     }
 }
 

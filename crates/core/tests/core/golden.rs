@@ -4,7 +4,7 @@
 use serde_json::json;
 use tidelog_core::*;
 
-use crate::fixture;
+use crate::{fixture, reads};
 
 /// Transaction i is 1 + 37·i mod 400 bytes, each of the value i. The proof is of three of them.
 fn page_proof(n: usize) -> serde_json::Value {
@@ -33,6 +33,18 @@ fn the_formats_are_those_of_the_published_vectors() {
     let chain = Some(ChainProof { links, acks: order.acks.clone() });
     let read =
         SlotProof { chain, header: log.header, body: Body::Batch(log.batch.bytes().clone()) };
+    let unclean = |(n, flaws, valid)| {
+        let (header, chunks) = reads::disperse(n, &log.batch, flaws);
+        let body =
+            Body::Chunks(chunks.into_iter().skip(1).step_by(2).take(Thresholds::of(n).k).collect());
+        json!({ "n": n, "header": header, "body": body, "valid": valid })
+    };
+    let flawed = [
+        (4, reads::MENDED, true),
+        (4, reads::INVALID, false),
+        (4, reads::FALSE_PRINTS, true),
+        (16, reads::MENDED, true),
+    ];
     let vectors = json!({
         "charter": log.committee.charter(),
         "cluster_id": log.committee.id(),
@@ -44,6 +56,7 @@ fn the_formats_are_those_of_the_published_vectors() {
         "block": log.block.block,
         "block_hash": log.block.block.hash(),
         "order_ack_message": hex::encode(log.committee.message(&log.block.block.statement())),
+        "reads_of_the_batch_when_miscoded": flawed.map(unclean),
         "read_of_slot_1": read,
         "batch_receipt": log.batch_receipt,
         "page_receipt": log.page_receipt,

@@ -7,6 +7,7 @@ mod erasure_code;
 mod fixture;
 mod golden;
 mod pages;
+mod reads;
 mod receipts;
 mod signing;
 mod validator_set;

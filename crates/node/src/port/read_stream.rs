@@ -158,7 +158,10 @@ impl ReadStream {
         };
         let body = match &entry.batch {
             Some(batch) => Body::Batch(batch.bytes().clone()),
-            None => Body::Invalid(self.in_time(self.services.log.prove(entry.slot())).await??),
+            None => {
+                let log = self.in_time(self.services.log.prove(entry.slot())).await??;
+                Body::Checkpoint { log, batch: Bytes::new() }
+            }
         };
         let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })

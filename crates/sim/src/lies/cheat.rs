@@ -48,7 +48,7 @@ fn falsify_read(way: u32, slots: &mut [SlotContent]) -> Option<()> {
     let (first, second) = (proofs.next()?, proofs.next());
     match (way, &mut first.body, &mut first.chain) {
         (0, Some(Body::Batch(bytes)), _) => *bytes = garble(bytes),
-        (1, body, _) => *body = Some(Body::Invalid(Default::default())),
+        (1, body, _) => *body = Some(Body::Chunks(Default::default())),
         (2, _, Some(chain)) => chain.acks.truncate(1),
         // Two true batches change places, in the slots alone or in their block's list too.
         (_, body, chain) => {

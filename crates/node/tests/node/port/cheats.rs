@@ -163,7 +163,7 @@ async fn a_slot_left_out_of_a_page() {
 #[tokio::test]
 async fn a_valid_batch_called_invalid() {
     reads_survive(Cheat::Page(|page| {
-        filled(page).for_each(|proof| proof.body = Some(Body::Invalid(Default::default())));
+        filled(page).for_each(|proof| proof.body = Some(Body::Chunks(Default::default())));
     }))
     .await;
 }
