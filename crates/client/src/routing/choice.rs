@@ -58,7 +58,9 @@ impl Choice {
             return at_home;
         }
         // What is overdue goes to a spare even if home has room, since home may have refused it.
-        let at_home = at_home.filter(|_| overdue && home.is_working(now));
+        // With no spare, even an overtaken home is better than waiting for ever.
+        let patience = if home.overtaken.is_some() { LATE } else { HOME_WAIT };
+        let at_home = at_home.filter(|_| waited >= patience && home.is_working(now));
         let spare = self.best_spare(state, now, |route| !route.owes_part_of(run));
         if spare.is_none() && (at_home.is_none() || waited >= LATE) {
             self.search(state, now, waited);
@@ -125,8 +127,8 @@ impl Choice {
         }
         let count = state.routes.len();
         let mut ranks = (1..=count).map(|step| (self.cursor + step) % count);
-        let untried = |route: &Route| route.may_open(now) && !route.is_banned(now);
-        if let Some(rank) = ranks.find(|rank| untried(&state.routes[*rank])) {
+        // A banned one counts too, since it needs a stream to catch up on.
+        if let Some(rank) = ranks.find(|rank| state.routes[*rank].may_open(now)) {
             self.cursor = rank;
             self.next_search = now + (waited / 8).clamp(HOME_WAIT, LATE);
             state.open(now, rank);

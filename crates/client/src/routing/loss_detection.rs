@@ -2,9 +2,10 @@
 //!
 //! Age alone is no reason: if the whole cluster is slow, sending everything again only doubles the
 //! load. So, like TCP's RACK, this waits for evidence. A validator is *overtaken* while it owes a
-//! transaction that was sent well before one that has been saved. What it owes is *abandoned*, and
-//! so sent elsewhere, at once if it is also down. If it is up, it has a grace, which starts again
-//! whenever it delivers the oldest that it owes.
+//! transaction that was sent well before one that has been saved. It is *lost* as well if its
+//! stream is broken, or its grace runs out. That runs from when it was overtaken or fell silent,
+//! and starts again whenever it delivers the oldest that it owes. What a lost validator owes is
+//! *abandoned*, and so sent elsewhere.
 //!
 //! Retries have a budget, which saved transactions fill. So even if all this evidence misleads,
 //! they add little to the load. Only what has waited for [`LONGEST_WAIT`] goes without it.
@@ -61,15 +62,12 @@ impl LossDetection {
 
     fn abandon_overdue(&mut self, state: &mut State, now: Instant, rank: usize) {
         let route = &mut state.routes[rank];
-        let Some(since) = route.overtaken else { return };
-        let lost = route.is_down(now) || now - since >= route.grace();
-        if !lost && route.oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
-            // It delivers just enough to keep its grace.
-            route.ban_for(now, LONGEST_BAN);
+        if !route.lost {
+            return;
         }
         let mut overdue = Vec::new();
         for (run, attempt) in route.owed.iter_mut().filter(|(_, attempt)| !attempt.abandoned) {
-            if (lost && run.bytes() <= self.budget_bytes) || now - attempt.sent >= LONGEST_WAIT {
+            if run.bytes() <= self.budget_bytes || now - attempt.sent >= LONGEST_WAIT {
                 self.budget_bytes = self.budget_bytes.saturating_sub(run.bytes());
                 attempt.abandoned = true;
                 overdue.push(run.numbers());

@@ -2,11 +2,10 @@
 //!
 //! **The rule.** Each validator tells a client how many bytes it may send, and transactions go to
 //! the home validator within that window. What home has no room for goes to another validator that
-//! has room to spare and is not on a thin link, or else it waits (`choice`). A validator gets
-//! nothing while it is *down*, which is to say unreachable, silent or caught lying, or while it is
-//! *overtaken*: it owes a transaction that is much older than one that has been saved. What an
-//! overtaken validator owes is sent elsewhere if it is down or has stopped delivering, within a
-//! budget (`loss_detection`). Nothing else can put a transaction in the log twice.
+//! has room to spare and is not on a thin link, or else it waits (`choice`). New transactions also
+//! avoid a validator that is unreachable, silent, caught lying or *overtaken*, which means that it
+//! owes a transaction much older than one that has been saved. What an overtaken validator owes is
+//! sent elsewhere only once it has stopped delivering, and within a budget (`loss_detection`).
 //!
 //! So a validator's word decides only where there is room. Whether it is to be trusted with more
 //! is decided by verified receipts, and a slow cluster, in which nobody is overtaken, moves nothing.

@@ -6,10 +6,8 @@ use std::time::Duration;
 /// least time between two new streams.
 pub const HOME_WAIT: Duration = Duration::from_millis(250);
 /// More than saving usually takes, and than two validators usually differ by. A validator that has
-/// said nothing for this long is down, and one is overtaken only by a transaction this much younger.
+/// said nothing for this long is silent, and one is overtaken only by a transaction this much younger.
 pub const LATE: Duration = Duration::from_secs(2);
-/// How many times its own latest delay an overtaken validator may go without delivering.
-pub const GRACE_DELAYS: u32 = 3;
 /// No validator is waited for any longer, whatever it delivers and whatever is left of the budget.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A validator that was overtaken is avoided for [`LATE`], and for twice as long each further time,

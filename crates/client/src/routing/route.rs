@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_api::Window;
 
-use super::parameters::{FIRST_FLIGHT_BYTES, GRACE_DELAYS, LATE, LONGEST_BAN, RECONNECT};
+use super::parameters::{FIRST_FLIGHT_BYTES, LATE, LONGEST_BAN, LONGEST_WAIT, RECONNECT};
 use super::run::{Run, Runs};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +49,8 @@ pub(super) struct Route {
     pub oldest: Option<Instant>,
     /// While it is overtaken: since when it has been, without answering for the oldest of `owed`.
     pub overtaken: Option<Instant>,
+    /// It has used up its grace, and the ban that followed is not over.
+    pub lost: bool,
     /// The bytes of `owed` that are not accepted.
     unaccepted: usize,
     /// The bytes that it had accepted by then, each fading over about a second.
@@ -66,11 +68,12 @@ impl Route {
             refusing: false,
             heard: None,
             used: None,
-            delay: Duration::ZERO,
+            delay: LATE / 2,
             proven: false,
             owed: Runs::default(),
             oldest: None,
             overtaken: None,
+            lost: false,
             unaccepted: 0,
             accepted: (0.0, now),
             ban: (now, Duration::ZERO),
@@ -107,13 +110,9 @@ impl Route {
         self.pause = (2 * self.pause).min(RECONNECT.1);
     }
 
-    pub fn is_down(&self, now: Instant) -> bool {
-        self.heard.is_none_or(|heard| now - heard > LATE)
-    }
-
-    /// Whether it may be sent new transactions.
+    /// Whether it can be expected to save what it is sent, sooner or later.
     pub fn is_working(&self, now: Instant) -> bool {
-        !self.is_down(now) && self.overtaken.is_none()
+        !self.lost && self.heard.is_some_and(|heard| now - heard <= LATE)
     }
 
     /// Whether it has owed something for a suspiciously long time.
@@ -121,9 +120,9 @@ impl Route {
         self.oldest.is_some_and(|sent| now - sent > LATE)
     }
 
-    /// How long it can be expected to take, at the very most.
+    /// For how long it may fail to deliver before that means anything.
     pub fn grace(&self) -> Duration {
-        GRACE_DELAYS * self.delay.max(LATE / 2)
+        self.delay + LATE
     }
 
     pub fn is_banned(&self, now: Instant) -> bool {
@@ -155,12 +154,14 @@ impl Route {
         bytes * (-(now - at).as_secs_f64()).exp()
     }
 
-    /// Finds out whether it is overtaken, which it is if it owes anything from before `horizon`.
+    /// Finds out whether it is overtaken, which it is if it owes anything from before `horizon`,
+    /// and whether it is lost.
     pub fn review(&mut self, now: Instant, horizon: Option<Instant>) {
         let oldest = self.owed.iter().map(|(_, attempt)| attempt.sent).min();
         let advanced = std::mem::replace(&mut self.oldest, oldest) != oldest;
         if oldest.is_none() || oldest >= horizon {
             self.overtaken = None;
+            self.lost &= self.is_banned(now);
             return;
         }
         let (end, mut length) = self.ban;
@@ -169,7 +170,14 @@ impl Route {
         }
         // The ban runs from when it has caught up.
         self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
-        self.overtaken = self.overtaken.filter(|_| !advanced).or(Some(now));
+        let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
+        self.overtaken = Some(since);
+        self.lost |= self.heard.is_none_or(|heard| now - heard.min(since) >= self.grace());
+        if !self.lost && oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
+            // It has been delivering just enough to keep its grace.
+            self.lost = true;
+            self.ban_for(now, LONGEST_BAN);
+        }
     }
 
     pub fn ban_for(&mut self, now: Instant, length: Duration) {

@@ -53,6 +53,20 @@ fn a_gateway_with_no_home_avoids_thin_links() {
 }
 
 #[test]
+fn a_spare_that_was_lost_is_used_again_when_it_is_back() {
+    let mut world = World::roaming(4);
+    world.home().manner = Manner::Dead;
+    for spare in [1, 2, 3, 1, 2, 3, 1, 2, 3] {
+        let load = world.offer(500, 20);
+        world.validators[spare].manner = Manner::Dead;
+        world.offer(500, 20);
+        world.validators[spare].manner = Manner::Honest;
+        assert_eq!(world.share_within(&load, 8000), 1.0);
+    }
+    world.settle();
+}
+
+#[test]
 fn after_a_restart_of_everybody_each_transaction_returns_to_where_it_was() {
     let mut world = World::roaming(16);
     world.offer(2000, 10);

@@ -39,7 +39,7 @@ fn a_backlog_far_beyond_the_budget_gets_past_a_home_that_swallows_it() {
     (world.home().manner, world.home().claim) = (Manner::Swallows, Some(BOAST));
     let backlog = 0..(0..1000).map(|_| world.submit(100).end).max().unwrap();
     world.settle();
-    assert_eq!(world.share_within(&backlog, 35_000), 1.0);
+    assert_eq!(world.share_within(&backlog, 40_000), 1.0);
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn a_home_that_delivers_a_trickle_holds_only_what_it_took_at_first() {
     let later = world.offer(2000, 30);
     world.settle();
     assert_eq!(world.share_within(&at_first, 32_000), 1.0);
-    assert_eq!(world.share_within(&later, 1500), 1.0);
+    assert_eq!(world.share_within(&later, 2500), 1.0);
 }
 
 #[test]

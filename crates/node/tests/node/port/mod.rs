@@ -12,3 +12,4 @@ mod reload;
 mod retry_cache;
 mod stalls;
 mod submissions;
+mod windows;
