@@ -106,3 +106,15 @@ def test_no_altered_proof_of_a_slot_is_read_as_anything_else():
             accepted += 1
     # The chain holds without its first block, and base64 has bits to spare in its last digit.
     assert accepted <= 2
+
+
+def test_a_mended_batch_is_read_only_as_its_checkpoint_has_it():
+    def read(batch):
+        body = {"checkpoint": {"log": RECEIPT["proof"]["compact"]["log"], "batch": batch}}
+        return Slots(CLUSTER).entries(1, {**READ, "body": body})
+
+    batch = READ["body"]["batch"]
+    assert read(batch) == Slots(CLUSTER).entries(1, READ)
+    for other in ("", batch.replace("cGF5", "cGF6", 1)):
+        with pytest.raises(Unproven, match="not the mended batch"):
+            read(other)

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | saved stays | a proof of order is false, or the log has other bytes at its position |
 //! | prefix | two blocks have one number, or two headers one slot, or a log skips a slot |
-//! | same bytes | two verdicts on one slot differ, or an honest batch is invalid |
+//! | same bytes | two verdicts on one slot differ, or an honest batch is unclean |
 //! | no stale reads | a barrier passes before a slot that was ordered when it was asked for |
 //! | all committed | [`Audit::owed`] stays non-empty in a calm network |
 //!
@@ -185,8 +185,8 @@ impl Audit {
         let leaf = Leaf::new(slot, &entry.header, &verdict);
         assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
         assert!(
-            verdict.is_ok() || self.liars.contains(lane),
-            "same bytes: the batch of honest validator {lane} at slot {slot} is called invalid"
+            verdict.is_ok() && entry.recoding.is_none() || self.liars.contains(lane),
+            "same bytes: the batch of honest validator {lane} at slot {slot} is called unclean"
         );
         self.on_leaf(leaf);
         if !agree("same bytes", &mut self.leaves, slot, leaf) {

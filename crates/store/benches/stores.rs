@@ -41,7 +41,13 @@ impl Fixture {
         let parent = Header::opening(ME, Generation(1)).tip();
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         let bytes = batch.bytes().clone();
-        let first = LogEntry { leaf: Leaf::new(Slot(0), &header, &Ok(batch)), header, bytes };
+        let first = LogEntry {
+            leaf: Leaf::new(Slot(0), &header, &Ok(batch)),
+            recoding: None,
+            chunks: Vec::new(),
+            header,
+            bytes,
+        };
         let (store, _) = Store::open(disk, archive, settings).unwrap();
         Self { store, first, encoding, _folder: folder }
     }

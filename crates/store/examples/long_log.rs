@@ -67,7 +67,13 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
             commit.put_chunk(header, encoding.chunk(settings.me));
             commit.put_record(header.lane.0.to_be_bytes(), header.digest().0.to_vec());
             let leaf = Leaf::new(slot, &header, &Ok(batch.clone()));
-            entries.push(LogEntry { leaf, header, bytes: batch.bytes().clone() });
+            entries.push(LogEntry {
+                leaf,
+                recoding: None,
+                chunks: Vec::new(),
+                header,
+                bytes: batch.bytes().clone(),
+            });
         }
     }
     store.commit(&commit)?;

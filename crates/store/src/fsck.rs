@@ -2,13 +2,14 @@
 //!
 //! It opens the store on a scratch copy and reads everything by the ways that a validator would, so
 //! the two cannot disagree on what is damage. Beyond checksums it checks meaning: that blocks chain,
-//! that batches pass `check`, that chunks fit their headers, and that the tree is that of the leaves.
+//! that batches pass `check` (a mended one under its new root), that chunks fit their roots, and that
+//! the tree is that of the leaves.
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
-use tidelog_core::{BlockNumber, FullBlock, Leaf, Slot, check};
+use tidelog_core::{BlockNumber, Body, Contents, FullBlock, Header, Slot, check};
 
 use crate::{
     Archive, Disk, Error, Found, Held, LogEntry, Result, Settings, Store,
@@ -182,18 +183,30 @@ impl Inspector<'_> {
         Ok(())
     }
 
+    /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
+    fn is_sound(&self, LogEntry { leaf, recoding, header, bytes, chunks }: LogEntry) -> bool {
+        let Settings { thresholds, me, .. } = self.settings;
+        let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
+        let batch =
+            leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
+        leaf.contents == batch.as_ref().map(Contents::of)
+            && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
+            && (chunks.is_empty()
+                || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
+    }
+
     /// What is held of a slot, if it is what its leaf and its block say.
     fn slot(&self, slot: Slot) -> Result<Option<Held>> {
         let Settings { thresholds, me, .. } = self.settings;
         let held = self.store.log().read(slot)?;
         let (leaf, header, is_sound) = match held.clone() {
-            Some(Held::Whole(LogEntry { leaf, header, bytes })) => {
-                let judged = || Leaf::new(slot, &header, &check(thresholds, &header, bytes));
-                (leaf, header, leaf.contents.is_none() || leaf == judged())
-            }
+            Some(Held::Whole(entry)) => (entry.leaf, entry.header, self.is_sound(entry)),
             Some(Held::Thinned(_)) => match self.store.packs.find(Section::Log, slot)? {
                 Some(Archived::Thinned { leaf, header, chunk }) => {
                     (leaf, header, chunk.verify(thresholds, &header, me).is_some())
+                }
+                Some(Archived::Recoded { leaf, header, recoding }) => {
+                    (leaf, header, recoding.verify(thresholds, &header, me).is_some())
                 }
                 _ => return Ok(None),
             },

@@ -43,7 +43,7 @@ pub use disk::{Disk, FolderDisk};
 pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
 pub use fsck::{Inspection, fsck};
-pub use log::{Held, LogEntry, WholeLog};
+pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use owner::Owner;
 pub use rebuild::rebuild;
 pub use safety::{Found, OwnBatch};

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidelog_core::{Chunk, Digest, Header, Slot, ValidatorId};
 
 use crate::{
-    Archive, Blocks, Commit, Disk, Error, Found, OwnBatch, Result, Settings, WholeLog,
+    Archive, Blocks, Commit, Disk, Error, Found, Judged, OwnBatch, Result, Settings, WholeLog,
     archive::packs::{Packs, Section},
     chunks::{Chunks, Stored},
     disk::Files,
@@ -198,7 +198,7 @@ impl Store {
     }
 
     /// This validator's chunk of the batch at `slot`, from the chunk store or else the archive.
-    /// That of a batch which [`Self::log`] holds whole may be gone: encode the batch instead.
+    /// That of a clean batch which [`Self::log`] holds whole may be gone: encode the batch instead.
     /// It fails only if no place has the chunk and some place could not be read.
     pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
         let stored = || self.chunks.get(&header.digest());
@@ -250,13 +250,13 @@ impl Store {
         }
     }
 
-    /// Retrieving a valid batch gives its chunk back. That of an invalid one cannot be made again,
+    /// Retrieving a clean batch gives its chunk back. That of an unclean one cannot be made again,
     /// so the slot is restored only once it is released. Says whether there is more to look at.
     fn advance_restored(&self) -> Result<bool> {
         let retrieved = self.log.len();
         let mut slot = (*self.restored.lock()).max(self.chunks.released()).min(retrieved);
         let end = retrieved.min(slot.plus(LEAVES_AT_ONCE));
-        while slot < end && self.log.leaf(slot)?.is_some_and(|leaf| leaf.contents.is_some()) {
+        while slot < end && self.log.judged(slot)? == Some(Judged::Clean) {
             slot = slot.next();
         }
         *self.restored.lock() = slot;

@@ -24,15 +24,22 @@ class Slots:
         header, body = proof["header"], proof["body"]
         require(self._ordered.get(slot) == header_digest(header), f"that is not slot {slot}")
         if "checkpoint" in body:
-            log = body["checkpoint"]["log"]
-            contents_of(self._cluster, slot, log)
-            require(log["leaf"]["contents"] is None, f"slot {slot} is valid")
-            return []
+            return self._unclean(slot, body["checkpoint"])
         batch = b64decode(body["batch"], validate=True)
         fits = len(batch) == header["length"]
         clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
         require(clean, f"that is not the batch of slot {slot}")
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
+
+    def _unclean(self, slot: int, body: dict) -> list[Entry]:
+        """No bytes code to the root of such a batch, so a checkpoint says what it holds."""
+        count, root = contents_of(self._cluster, slot, body["log"])
+        if body["log"]["leaf"]["contents"] is None:
+            return []
+        found = dict(transactions(b64decode(body["batch"], validate=True), count))
+        leaves = [found.get(index, b"") for index in range(count)]
+        require(tree_root(leaves) == root, f"that is not the mended batch of slot {slot}")
+        return [Entry(slot, *it) for it in found.items()]
 
 
 def _ordered(cluster: Cluster, chain: dict) -> dict[int, bytes]:

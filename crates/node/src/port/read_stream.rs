@@ -46,6 +46,7 @@ pub struct ReadStream {
     services: Arc<Services>,
     permit: Permit,
     proofs: bool,
+    sends_chunks: bool,
     current: bool,
     next: Slot,
     /// `None` for a read that follows.
@@ -69,6 +70,7 @@ impl ReadStream {
             if request.current { catch_up(&services, &permit, request).await? } else { None };
         Ok(Self {
             proofs: request.proofs,
+            sends_chunks: true,
             current: request.current,
             next: Slot(request.from),
             end: (!request.follow).then(|| retrieved(&services.log)),
@@ -80,6 +82,11 @@ impl ReadStream {
             services,
             permit,
         })
+    }
+
+    /// Proves unclean batches by checkpoints only, for readers that cannot decode chunks.
+    pub fn without_chunks(self) -> Self {
+        Self { sends_chunks: false, ..self }
     }
 
     /// The next page, with the charge for building an answer from it. Only the first may be empty.
@@ -156,11 +163,12 @@ impl ReadStream {
             Some(span) => Some(self.services.order.chain(span).await?),
             None => None,
         };
-        let body = match &entry.batch {
-            Some(batch) => Body::Batch(batch.bytes().clone()),
-            None => {
+        let body = match entry.body() {
+            Some(body) if self.sends_chunks || matches!(body, Body::Batch(_)) => body,
+            _ => {
                 let log = self.in_time(self.services.log.prove(entry.slot())).await??;
-                Body::Checkpoint { log, batch: Bytes::new() }
+                let batch = entry.batch.clone().unwrap_or_default();
+                Body::Checkpoint { log, batch: batch.bytes().clone() }
             }
         };
         let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
@@ -197,7 +205,7 @@ fn count(entry: &Entry) -> usize {
 
 /// The memory that an entry takes as a part of a page: itself, its base64, and its encoded form.
 fn weight(entry: &Entry) -> usize {
-    4 * entry.header.length as usize + TRANSACTION_BYTES * count(entry) + SLOT_BYTES
+    3 * entry.header.length as usize + entry.bytes() + TRANSACTION_BYTES * count(entry) + SLOT_BYTES
 }
 
 fn content(entry: &Entry) -> SlotContent {

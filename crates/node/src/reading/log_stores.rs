@@ -10,12 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, CheckpointProof, Digest, Encoding, FullBlock, Header, Leaf, Slot,
+    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
     Thresholds, ValidatorId, codec, merkle,
 };
-use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, Outcome, Storage, Task};
+use tidelog_protocol::retrieval::{
+    Certified, Entry, Event, Evidence, Input, Outcome, Storage, Task,
+};
 use tidelog_protocol::wire::retrieval::{ANSWER_BYTES, Answer, Form, Holding, Question};
-use tidelog_store::{Held, LogEntry, Store};
+use tidelog_store::{Held, Judged, LogEntry, Store};
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
@@ -73,12 +75,14 @@ impl LogStores {
     /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
     /// [`Input::Recall`] brings it back.
     pub fn read(&self, slot: Slot) -> Option<Entry> {
-        let Held::Whole(LogEntry { leaf, header, bytes }) = or_later(self.store.log().read(slot))?
+        let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks }) =
+            or_later(self.store.log().read(slot))?
         else {
             return None;
         };
         let batch = leaf.contents.map(|_| Batch::framed(&header, bytes)).transpose().ok()?;
-        Some(Entry { header, leaf, batch, evidence: None, downloaded: 0 })
+        let evidence = (!chunks.is_empty()).then_some(Evidence { slot, header, chunks });
+        Some(Entry { header, leaf, batch, recoding, evidence, downloaded: 0 })
     }
 
     /// The proof of `slot`, if `certified` covers it and lies within the whole log.
@@ -97,8 +101,8 @@ impl LogStores {
                     let header = *self.block_of(slot)?.header(slot)?;
                     room = room.checked_sub(form.weight(self.thresholds, &header))?;
                     match form {
-                        Form::Chunk | Form::ChunkOf(_) => Some(self.chunk(form, slot, &header)),
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
+                        _ => Some(self.chunk(form, slot, &header)),
                     }
                 };
                 let holdings = slots.into_iter().map(holding);
@@ -125,36 +129,47 @@ impl LogStores {
     }
 
     /// Keeps the promise of rule S1: the chunk as it was stored, or else coded again from the batch.
+    /// Of an unclean batch, it gives its verdict instead of coding (rule R6).
     fn chunk(&self, form: Form, slot: Slot, header: &Header) -> Holding {
         let owner = form.owner(self.me);
-        if owner == self.me
-            && let Some(chunk) = or_later(self.store.chunk(header, slot))
-        {
-            return Holding::Chunk(chunk.without_row_path());
+        let stored = (owner == self.me).then(|| or_later(self.store.chunk(header, slot))).flatten();
+        let stored =
+            if form == Form::Unclean { stored } else { stored.map(Chunk::without_row_path) };
+        // The usual request is answered without a look at the log.
+        let is_usual = form == Form::Chunk && stored.is_some();
+        let log = self.store.log();
+        match (if is_usual { None } else { or_later(log.judged(slot)) }, stored) {
+            (Some(Judged::Invalid), stored) => return Holding::Invalid(stored),
+            (Some(Judged::Mended), stored) => {
+                let recoding = (form == Form::Unclean).then(|| or_later(log.recoding(slot)));
+                return Holding::Mended(stored, recoding.flatten());
+            }
+            (_, Some(chunk)) => return Holding::Chunk(chunk),
+            (_, None) => {}
         }
-        if or_later(self.store.log().leaf(slot)).is_some_and(|leaf| leaf.contents.is_none()) {
-            return Holding::Invalid;
-        }
-        let may_code = form != Form::Chunk && self.thresholds.contains(owner);
+        let may_code = matches!(form, Form::ChunkOf(_)) && self.thresholds.contains(owner);
         let Some(bytes) = may_code.then(|| self.whole(slot, header)).flatten() else {
             return Holding::Missing;
         };
         Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
     }
 
+    /// The batch, unless it is known to be unclean.
     fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {
         match or_later(self.store.log().read(slot)) {
-            Some(Held::Whole(entry)) => entry.leaf.contents.map(|_| entry.bytes),
+            Some(Held::Whole(LogEntry { leaf, recoding, bytes, .. })) => {
+                (leaf.contents.is_some() && recoding.is_none()).then_some(bytes)
+            }
             _ => (header.lane == self.me).then(|| or_later(self.store.own_batch(&header.root)))?,
         }
     }
 
     fn look_up(&self, slot: Slot, header: &Header) -> Holding {
         if self.has_judged_invalid(slot, header) {
-            return Holding::Invalid;
+            return Holding::Invalid(None);
         }
-        let chunk = || or_later(self.store.chunk(header, slot)).map(Holding::Chunk);
-        self.whole(slot, header).map(Holding::Whole).or_else(chunk).unwrap_or(Holding::Missing)
+        let whole = self.whole(slot, header).map(Holding::Whole);
+        whole.unwrap_or_else(|| self.chunk(Form::Unclean, slot, header))
     }
 
     /// Asks the log's tree, which still knows when the entry is thinned or damaged (rule R8).
@@ -210,7 +225,14 @@ fn or_later<T>(read: tidelog_store::Result<Option<T>>) -> Option<T> {
 
 fn log_entry(entry: &Entry) -> LogEntry {
     let bytes = entry.batch.as_ref().map(|batch| batch.bytes().clone()).unwrap_or_default();
-    LogEntry { leaf: entry.leaf, header: entry.header, bytes }
+    let chunks = entry.evidence.as_ref().map(|it| it.chunks.clone()).unwrap_or_default();
+    LogEntry {
+        leaf: entry.leaf,
+        recoding: entry.recoding.clone(),
+        header: entry.header,
+        bytes,
+        chunks,
+    }
 }
 
 impl Storage for LogStores {

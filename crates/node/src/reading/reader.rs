@@ -42,7 +42,7 @@ pub struct ReadingStatus {
     pub useful_download_bytes: u64,
     /// The batches that were found invalid.
     pub invalid_batches: u64,
-    /// The validators whose lanes have had an invalid batch, rising. The proof is in the store.
+    /// The validators whose lanes have had an unclean batch, rising. The proof is in the store.
     pub accused: Vec<ValidatorId>,
 }
 
@@ -59,7 +59,7 @@ struct ByLength;
 
 impl WeightScale<Slot, Entry> for ByLength {
     fn weight(&self, _: &Slot, entry: &Entry) -> usize {
-        entry.header.length as usize + ENTRY_BYTES
+        entry.bytes() + ENTRY_BYTES
     }
 }
 
@@ -113,7 +113,9 @@ impl Shared {
                 return;
             }
             Event::Recalled(entries) => {
-                entries.into_iter().for_each(|entry| remember(&mut state.recalled, entry));
+                // With their evidence, they might not fit.
+                let bare = entries.into_iter().map(|entry| Entry { evidence: None, ..entry });
+                bare.for_each(|entry| remember(&mut state.recalled, entry));
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
@@ -141,7 +143,7 @@ impl State {
             && let Err(place) = self.accused.binary_search(&entry.header.lane)
         {
             let (validator, slot) = (entry.header.lane, entry.slot());
-            tracing::warn!(%validator, %slot, "a validator proposed an invalid batch; the proof is kept");
+            tracing::warn!(%validator, %slot, "a validator dispersed chunks that are no encoding of a batch; the proof is kept");
             self.accused.insert(place, validator);
         }
     }
@@ -152,8 +154,8 @@ impl State {
 }
 
 fn remember(cache: &mut Entries, entry: Entry) {
-    // It fails only for an entry that is larger than the whole budget, which no batch is.
-    let _ = cache.put_with_weight(entry.slot(), Entry { evidence: None, ..entry });
+    // It fails only for an entry that is larger than the whole budget, which none is.
+    let _ = cache.put_with_weight(entry.slot(), entry);
 }
 
 /// A cheap handle on the retrieved log. Its futures need a Tokio runtime, may wait for as long as
@@ -258,7 +260,7 @@ fn run(
 ) -> Vec<Entry> {
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for entry in (slots.start.0..slots.end.0).map_while(|slot| entry(Slot(slot))) {
-        bytes += entry.header.length as usize + size_of::<Entry>();
+        bytes += entry.bytes() + size_of::<Entry>();
         entries.push(entry);
         if bytes >= max_bytes {
             break;

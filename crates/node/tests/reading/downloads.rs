@@ -28,7 +28,7 @@ fn garble(answer: &mut Answer) {
 
 fn call_everything_invalid(answer: &mut Answer) {
     match answer {
-        Answer::Holdings(holdings) => holdings.fill(Holding::Invalid),
+        Answer::Holdings(holdings) => holdings.fill(Holding::Invalid(None)),
         other => garble(other),
     }
 }

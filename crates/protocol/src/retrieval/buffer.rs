@@ -14,10 +14,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot, ValidatorId};
+use tidelog_core::{FullBlock, Header, Slot};
 
 use super::chunks::Chunks;
-use super::judge::{Entry, Gathered, Material};
+use super::judge::{Entry, Failure, Gathered, Material};
 use super::step::{Event, Step, Storage, Task};
 use crate::timer::Timer;
 
@@ -39,8 +39,8 @@ fn charge(header: &Header) -> usize {
 struct Buffered {
     header: Header,
     stage: Stage,
-    /// The peer that gave the batch whole, and is to blame if it fails the check.
-    source: Option<ValidatorId>,
+    /// What it means if that which was gathered gives no verdict.
+    failure: Failure,
 }
 
 enum Stage {
@@ -53,12 +53,11 @@ enum Stage {
     Writing,
 }
 
-/// A slot whose whole bytes failed the check, so that it must be gathered again.
+/// A slot that got no verdict, so that it must be gathered again.
 pub struct Failed {
     pub slot: Slot,
     pub header: Header,
-    /// The peer that gave them, unless they came from the own disk.
-    pub source: Option<ValidatorId>,
+    pub failure: Failure,
 }
 
 #[derive(Default)]
@@ -126,10 +125,8 @@ impl DownloadBuffer {
             }
             let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
             let Some(header) = header.filter(|header| used + charge(header) <= room) else { break };
-            self.slots.insert(
-                slot,
-                Buffered { header, stage: Stage::Gathering(Box::default()), source: None },
-            );
+            let stage = Stage::Gathering(Box::default());
+            self.slots.insert(slot, Buffered { header, stage, failure: Failure::Unclean });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -159,7 +156,7 @@ impl DownloadBuffer {
         if let Some(buffered) = self.slots.get_mut(&slot)
             && matches!(buffered.stage, Stage::Gathering(_))
         {
-            buffered.source = material.source();
+            buffered.failure = material.failure();
             buffered.stage = Stage::Gathered(material);
             self.gathered.push(slot);
         }
@@ -185,8 +182,12 @@ impl DownloadBuffer {
                 }
                 Some(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
                 None => {
-                    buffered.stage = Stage::Gathering(Box::default());
-                    failed.push(Failed { slot, header: buffered.header, source: buffered.source });
+                    let Buffered { header, failure, .. } = *buffered;
+                    buffered.stage = Stage::Gathering(Box::new(match failure {
+                        Failure::Unclean => Chunks::unclean(),
+                        Failure::FalseBytes(_) => Chunks::default(),
+                    }));
+                    failed.push(Failed { slot, header, failure });
                 }
             }
         }

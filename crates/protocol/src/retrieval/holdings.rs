@@ -1,9 +1,9 @@
 //! What may enter the download buffer, from peers and from the own stores (rules R2 and R6).
 //!
 //! A chunk must verify against the ordered header, and a whole batch is checked when it is judged.
-//! A peer's claim that a batch is invalid is only a hint to go and get a proof.
+//! What a peer says that it has judged counts only together with what others say.
 
-use tidelog_core::{Leaf, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Chunk, Recoding, Slot, Thresholds, ValidatorId};
 
 use super::buffer::DownloadBuffer;
 use super::judge::Material;
@@ -14,38 +14,30 @@ use crate::wire::retrieval::{Answer, Form, Holding};
 pub struct Holdings {
     me: ValidatorId,
     thresholds: Thresholds,
-    /// The slots that some peer says are invalid.
-    pub hints: Vec<Slot>,
+    /// The slots whose second pass has begun, because enough validators call them unclean.
+    pub unclean: Vec<Slot>,
     /// The chunks that have passed, each as its slot, the validator that gave it, and its owner.
     pub accepted: Vec<(Slot, ValidatorId, ValidatorId)>,
 }
 
+/// Who gave a holding, and what it was asked for.
+type Source = (ValidatorId, Form);
+
 impl Holdings {
     pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
-        Self { me, thresholds, hints: Vec::new(), accepted: Vec::new() }
+        Self { me, thresholds, unclean: Vec::new(), accepted: Vec::new() }
     }
 
-    /// Takes what the own stores have. Only they are believed when they say that a batch is invalid.
+    /// Takes what the own stores have, which is all that [`Form::Unclean`] would get.
     pub fn take_own(&mut self, buffer: &mut DownloadBuffer, slot: Slot, holding: Holding) {
-        match holding {
-            Holding::Whole(bytes) => buffer.gather(slot, Material::Whole(bytes, None)),
-            Holding::Invalid => buffer.gather(slot, Material::ProvenInvalid),
-            holding => _ = self.take(buffer, slot, (self.me, Form::Chunk), holding),
-        }
-    }
-
-    /// Takes a leaf that a checkpoint with f + 1 acks has. If it says invalid, no chunk is needed.
-    pub fn take_proven(&self, buffer: &mut DownloadBuffer, leaf: &Leaf) {
-        if leaf.contents.is_none() {
-            buffer.gather(leaf.slot, Material::ProvenInvalid);
-        }
+        self.take(buffer, slot, (self.me, Form::Unclean), holding);
     }
 
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.
     pub fn take_answer(
         &mut self,
         buffer: &mut DownloadBuffer,
-        (peer, form): (ValidatorId, Form),
+        (peer, form): Source,
         slots: &[Slot],
         answer: Answer,
     ) -> Check {
@@ -55,7 +47,9 @@ impl Holdings {
         if holdings.len() != slots.len() || holdings.iter().any(is_unasked) {
             return Check::Failed;
         }
-        let is_missing = |held: &&Holding| matches!(held, Holding::Missing | Holding::Invalid);
+        let is_missing = |held: &&Holding| {
+            matches!(held, Holding::Missing | Holding::Invalid(None) | Holding::Mended(None, None))
+        };
         let missing = holdings.iter().filter(is_missing).count();
         let mut pairs = slots.iter().zip(holdings);
         let passed = pairs.all(|(slot, held)| self.take(buffer, *slot, (peer, form), held));
@@ -67,25 +61,98 @@ impl Holdings {
         &mut self,
         buffer: &mut DownloadBuffer,
         slot: Slot,
-        (peer, form): (ValidatorId, Form),
+        source @ (peer, _): Source,
         holding: Holding,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
         match holding {
-            Holding::Missing => {}
-            Holding::Invalid => self.hints.push(slot),
-            Holding::Whole(bytes) if bytes.len() != header.length as usize => return false,
-            Holding::Whole(bytes) => buffer.gather(slot, Material::Whole(bytes, Some(peer))),
-            Holding::Chunk(chunk) => {
-                let owner = form.owner(peer);
-                let Some(chunk) = chunk.verify(self.thresholds, header, owner) else {
-                    return false;
-                };
-                self.accepted.push((slot, peer, owner));
-                if let Some(chunks) = chunks.add(self.thresholds, chunk) {
-                    buffer.gather(slot, Material::Chunks(chunks));
-                }
+            Holding::Missing => true,
+            Holding::Whole(bytes) if bytes.len() != header.length as usize => false,
+            // No bytes pass for an unclean batch.
+            Holding::Whole(_) if chunks.is_unclean() => false,
+            Holding::Whole(bytes) => {
+                buffer.gather(slot, Material::Whole(bytes, Some(peer).filter(|it| *it != self.me)));
+                true
             }
+            Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
+            Holding::Invalid(voted) => {
+                let passed = self.take_unclean(buffer, slot, source, voted);
+                self.take_invalid(buffer, slot, peer);
+                passed
+            }
+            Holding::Mended(voted, recoding) => {
+                self.take_unclean(buffer, slot, source, voted)
+                    && recoding.is_none_or(|it| self.take_recoding(buffer, slot, peer, *it))
+            }
+        }
+    }
+
+    fn take_chunk(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        (peer, form): Source,
+        chunk: Chunk,
+    ) -> bool {
+        let Some((header, chunks)) = buffer.chunks(slot) else { return true };
+        if chunks.is_unclean() && form != Form::Unclean {
+            // It answers a request of the first pass, and so has one path only.
+            return true;
+        }
+        let owner = form.owner(peer);
+        let Some(chunk) = chunk.verify(self.thresholds, header, owner) else { return false };
+        let material = if chunks.is_unclean() {
+            let Some(chunk) = chunk.verify_row(self.thresholds, header) else { return false };
+            chunks.add_fingerprinted(self.thresholds, chunk)
+        } else {
+            chunks.add(self.thresholds, chunk)
+        };
+        self.accepted.push((slot, peer, owner));
+        if let Some(material) = material {
+            buffer.gather(slot, material);
+        }
+        true
+    }
+
+    /// Counts that `peer` has judged the batch unclean, and takes the chunk that it `voted` for.
+    fn take_unclean(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        source @ (peer, _): Source,
+        voted: Option<Chunk>,
+    ) -> bool {
+        if let Some((_, chunks)) = buffer.chunks(slot)
+            && chunks.hear_unclean(self.thresholds, peer, peer == self.me)
+        {
+            self.accepted.retain(|(of, ..)| *of != slot);
+            self.unclean.push(slot);
+        }
+        voted.is_none_or(|chunk| self.take_chunk(buffer, slot, source, chunk))
+    }
+
+    fn take_invalid(&self, buffer: &mut DownloadBuffer, slot: Slot, peer: ValidatorId) {
+        if let Some((_, chunks)) = buffer.chunks(slot)
+            && let Some(material) = chunks.hear_invalid(self.thresholds, peer, peer == self.me)
+        {
+            buffer.gather(slot, material);
+        }
+    }
+
+    fn take_recoding(
+        &self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        peer: ValidatorId,
+        recoding: Recoding,
+    ) -> bool {
+        // Otherwise liars could double what is held for a clean batch.
+        let second_pass = buffer.chunks(slot).filter(|(_, chunks)| chunks.is_unclean());
+        let Some((header, chunks)) = second_pass else { return true };
+        let root = recoding.root;
+        let Some(chunk) = recoding.verify(self.thresholds, header, peer) else { return false };
+        if let Some(material) = chunks.add_recoded(self.thresholds, root, chunk) {
+            buffer.gather(slot, material);
         }
         true
     }

@@ -1,10 +1,10 @@
-//! From what was gathered for a slot to its entry in the log (rule R2).
+//! From what was gathered for a slot to its entry in the log (rules F6 and R2).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Chunk, Header, Leaf, Slot, Thresholds, ValidatorId, Verdict, VerifiedChunk, check,
-    rebuild,
+    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
+    Thresholds, ValidatorId, VerifiedChunk, check, mend, rebuild,
 };
 
 /// One slot of the log, judged.
@@ -16,7 +16,9 @@ pub struct Entry {
     pub leaf: Leaf,
     /// The batch, or `None` if it is invalid.
     pub batch: Option<Batch>,
-    /// The proof that it is invalid, if this validator has just found that out from chunks.
+    /// This validator's chunk of the batch coded afresh, if it is mended.
+    pub recoding: Option<Box<Recoding>>,
+    /// The proof of the verdict on an unclean batch, if this validator has the chunks for it.
     pub evidence: Option<Evidence>,
     /// How many of the bytes from which it has just been rebuilt came from peers. Padding, Merkle
     /// paths and surplus chunks are left out, so this is never more than the batch's length.
@@ -28,9 +30,30 @@ impl Entry {
     pub fn slot(&self) -> Slot {
         self.leaf.slot
     }
+
+    /// What proves its contents to a reader that has its header (rule O7). If it is unclean and its
+    /// chunks are gone, nothing here does, and that takes a checkpoint.
+    pub fn body(&self) -> Option<Body> {
+        match (&self.evidence, &self.batch) {
+            (Some(evidence), _) => Some(Body::Chunks(evidence.chunks.clone())),
+            (None, Some(batch)) if self.recoding.is_none() => {
+                Some(Body::Batch(batch.bytes().clone()))
+            }
+            (None, _) => None,
+        }
+    }
+
+    /// The bytes of its batch and its evidence, whose paths can far outweigh a small batch.
+    pub fn bytes(&self) -> usize {
+        let size = |(_, chunk): &(_, Chunk)| {
+            chunk.data.len() + size_of_val(&chunk.path[..]) + size_of_val(&chunk.row_path[..])
+        };
+        let evidence = self.evidence.iter().flat_map(|evidence| &evidence.chunks).map(size);
+        self.header.length as usize + evidence.sum::<usize>()
+    }
 }
 
-/// Chunks that rebuild to an invalid batch. With the block that orders the header at `slot`, it
+/// Chunks that show a batch to be unclean. With the block that orders the header at `slot`, it
 /// shows anybody that the lane's owner lied, since nobody votes for a header that it did not sign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -43,7 +66,7 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    /// Whether the chunks are the header's, and rebuild to an invalid batch.
+    /// Whether the chunks are the header's, and decode to bytes that do not code to its root.
     pub fn holds(&self, thresholds: Thresholds) -> bool {
         let verify = |(holder, chunk): &(ValidatorId, Chunk)| {
             chunk.clone().verify(thresholds, &self.header, *holder)
@@ -67,61 +90,75 @@ pub(super) enum Material {
     Chunks(Vec<VerifiedChunk>),
     /// Bytes that a peer, or else the own disk, says are the batch.
     Whole(Bytes, Option<ValidatorId>),
-    /// A checkpoint with f + 1 acks, or this validator's own log, says that the batch is invalid.
-    ProvenInvalid,
+    /// k different chunks with both paths, of a batch that is known to be unclean.
+    Unclean(Vec<FingerprintedChunk>),
+    /// The root to which k validators have coded a mended batch, and their chunks under it.
+    Recoded(Digest, Vec<VerifiedChunk>),
+    /// f + 1 validators, or this one's own log, say that the batch is invalid.
+    Invalid,
+}
+
+/// What it means that some material gives no verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// The bytes from this peer, or else the own disk, are not the batch. That proves nothing more.
+    FalseBytes(Option<ValidatorId>),
+    /// The batch is unclean, and chunks with both paths are needed.
+    Unclean,
 }
 
 impl Material {
-    /// The peer that is to blame if this fails the check.
-    pub fn source(&self) -> Option<ValidatorId> {
+    pub fn failure(&self) -> Failure {
         match self {
-            Self::Whole(_, source) => *source,
-            _ => None,
+            Self::Whole(_, source) => Failure::FalseBytes(*source),
+            _ => Failure::Unclean,
         }
     }
 
     fn bytes_from_peers(&self, me: ValidatorId, header: &Header) -> usize {
         let length = header.length as usize;
-        match self {
-            Self::Chunks(chunks) => {
-                let from_peers = chunks.iter().filter(|chunk| chunk.holder() != me).count();
-                length * from_peers / chunks.len().max(1)
+        let (chunks, has_own) = match self {
+            Self::Chunks(chunks) | Self::Recoded(_, chunks) => {
+                (chunks.len(), chunks.iter().any(|chunk| chunk.holder() == me))
             }
-            Self::Whole(_, Some(_)) => length,
-            Self::Whole(_, None) | Self::ProvenInvalid => 0,
-        }
+            Self::Unclean(chunks) => {
+                (chunks.len(), chunks.iter().any(|chunk| chunk.verified().holder() == me))
+            }
+            Self::Whole(_, Some(_)) => return length,
+            Self::Whole(_, None) | Self::Invalid => return 0,
+        };
+        length * (chunks - usize::from(has_own)) / chunks.max(1)
     }
 }
 
 impl Gathered {
     /// Rebuilds and checks the batch at validator `me`. This is most of retrieval's work for the
-    /// processor.
+    /// processor. There is no entry if more must be gathered.
     pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> (Slot, Option<Entry>) {
+        (self.slot, self.into_entry(me, thresholds))
+    }
+
+    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Option<Entry> {
         let Self { slot, header, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
-        let entry = |verdict: Verdict, evidence| Entry {
-            header,
-            leaf: Leaf::new(slot, &header, &verdict),
-            batch: verdict.ok(),
-            evidence,
-            downloaded,
-        };
-        let entry = match material {
-            Material::Chunks(chunks) => rebuild(thresholds, &header, &chunks).map(|verdict| {
-                let chunks = chunks.into_iter().map(|chunk| (chunk.holder(), chunk.into_chunk()));
-                let evidence =
-                    verdict.is_err().then(|| Evidence { slot, header, chunks: chunks.collect() });
-                entry(verdict, evidence)
-            }),
-            // Bytes that fail may be the fault of whoever gave them, so they prove nothing.
-            Material::Whole(bytes, _) => {
-                check(thresholds, &header, bytes).ok().map(|batch| entry(Ok(batch), None))
+        let is_clean = matches!(material, Material::Chunks(_) | Material::Whole(..));
+        let (verdict, evidence) = match material {
+            Material::Chunks(chunks) => (Ok(rebuild(thresholds, &header, &chunks)?.ok()?), None),
+            Material::Whole(bytes, _) => (Ok(check(thresholds, &header, bytes).ok()?), None),
+            Material::Unclean(chunks) => {
+                let verdict = mend(thresholds, &header, &chunks)?;
+                let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
+                (verdict, Some(Evidence { slot, header, chunks: chunks.collect() }))
             }
-            Material::ProvenInvalid => {
-                let leaf = Leaf { slot, header: header.digest(), contents: None };
-                Some(Entry { header, leaf, batch: None, evidence: None, downloaded })
+            Material::Recoded(root, chunks) => {
+                (Ok(rebuild(thresholds, &Header { root, ..header }, &chunks)?.ok()?), None)
             }
+            Material::Invalid => (Err(Invalid::Prints), None),
         };
-        (slot, entry)
+        let leaf = Leaf::new(slot, &header, &verdict);
+        let batch = verdict.ok();
+        let mended = batch.as_ref().filter(|_| !is_clean);
+        let recoding = mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me).into());
+        Some(Entry { header, leaf, batch, recoding, evidence, downloaded })
     }
 }

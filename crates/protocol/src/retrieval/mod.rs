@@ -7,7 +7,7 @@
 //! | file | does |
 //! | --- | --- |
 //! | `requests` | puts answers together from their parts, within a bound |
-//! | `holdings`, `chunks` | verify chunks, and keep them until there are k |
+//! | `holdings`, `chunks` | verify chunks and count verdicts, until there are enough |
 //! | `buffer`, `judge` | take each slot from its header to a durable entry |
 //! | `backfill` | checks the blocks that this validator skipped or lost, along their hash chain |
 //! | `signer`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
@@ -38,6 +38,7 @@ pub(crate) use self::buffer::{DownloadBuffer, Failed};
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::holdings::Holdings;
 pub(crate) use self::intervals::Intervals;
+pub(crate) use self::judge::Failure;
 pub use self::judge::{Entry, Evidence, Gathered};
 pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};

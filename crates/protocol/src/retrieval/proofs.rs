@@ -1,8 +1,7 @@
 //! Proving a slot that this validator has not retrieved yet (rule C5).
 //!
 //! It collects f + 1 acks on the checkpoint at the end of the slot's block, and asks one of the
-//! signers for the leaf and its path. That gives a client of a slow validator its compact receipt,
-//! and tells a laggard that a batch is invalid after the chunks have been released.
+//! signers for the leaf and its path. That gives a client of a slow validator its compact receipt.
 
 use std::collections::BTreeMap;
 

@@ -56,7 +56,7 @@ impl PeerQueue {
 }
 
 pub struct Serving {
-    /// The most that a request for one slot may weigh.
+    /// The most that a request for one slot may weigh: the two chunks of [`Form::Unclean`].
     largest_chunk: usize,
     /// How long a request may wait for a block.
     block_lag: Duration,
@@ -66,7 +66,7 @@ pub struct Serving {
 
 impl Serving {
     pub fn new(thresholds: Thresholds, block_lag: Duration) -> Self {
-        let largest_chunk = chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024;
+        let largest_chunk = 2 * (chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024);
         Self { largest_chunk, block_lag, queues: BTreeMap::new() }
     }
 

@@ -93,7 +93,7 @@ fn judge(buffer: &mut DownloadBuffer) -> Vec<(Slot, Option<Entry>)> {
 
 /// Takes `slot` from its header to the retrieved prefix, if the buffer lets it.
 fn retrieve(buffer: &mut DownloadBuffer, slot: Slot) {
-    buffer.gather(slot, Material::ProvenInvalid);
+    buffer.gather(slot, Material::Invalid);
     let verdicts = judge(buffer);
     buffer.judged(verdicts, &mut Step::default());
     poll(buffer);
@@ -105,13 +105,13 @@ fn a_verdict_from_before_the_log_was_cut_back_does_not_strand_its_slot() {
     let (storage, step) = (OneBlock::new(), &mut Step::default());
     let mut buffer = DownloadBuffer::new(Slot(1), Duration::ZERO);
     buffer.admit(Slot(3), &storage);
-    buffer.gather(Slot(1), Material::ProvenInvalid);
+    buffer.gather(Slot(1), Material::Invalid);
     let stale = judge(&mut buffer);
 
     buffer.appended(Duration::ZERO, Slot(0), step);
     buffer.admit(Slot(3), &storage);
     retrieve(&mut buffer, Slot(0));
-    buffer.gather(Slot(1), Material::ProvenInvalid);
+    buffer.gather(Slot(1), Material::Invalid);
     buffer.judged(stale, step);
 
     retrieve(&mut buffer, Slot(1));
@@ -123,18 +123,18 @@ fn a_repair_from_before_the_log_was_cut_back_does_not_strand_a_new_recall() {
     let (storage, step) = (OneBlock::new(), &mut Step::default());
     let mut buffer = DownloadBuffer::new(Slot(2), Duration::ZERO);
     buffer.recall(Slot(0)..Slot(1), &storage);
-    buffer.gather(Slot(0), Material::ProvenInvalid);
+    buffer.gather(Slot(0), Material::Invalid);
     let verdicts = judge(&mut buffer);
     buffer.judged(verdicts, step);
 
     buffer.appended(Duration::ZERO, Slot(1), step);
     buffer.recall(Slot(0)..Slot(1), &storage);
-    buffer.gather(Slot(0), Material::ProvenInvalid);
+    buffer.gather(Slot(0), Material::Invalid);
     buffer.repaired(&[Slot(0)]);
     buffer.recall(Slot(0)..Slot(1), &storage);
 
     let mut verdicts = judge(&mut buffer);
-    buffer.gather(Slot(0), Material::ProvenInvalid);
+    buffer.gather(Slot(0), Material::Invalid);
     verdicts.extend(judge(&mut buffer));
     assert_eq!(verdicts.len(), 1);
 }

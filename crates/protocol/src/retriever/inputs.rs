@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Failed, Input, Outcome, Received, Serving};
+use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Serving};
 use crate::wire::retrieval::{Message, Request};
 
 /// How many [`Input::Recall`]s one poll takes. Readers repeat theirs.
@@ -83,13 +83,18 @@ impl Retriever {
                 for (slot, holding) in holdings {
                     self.holdings.take_own(&mut self.buffer, slot, holding);
                 }
-                self.tell_progress(&slots);
+                self.tell_progress(now, &slots);
                 self.policy.handle_looked_up(&slots);
             }
             Outcome::Judged(verdicts) => {
-                for Failed { slot, header, source } in self.buffer.judged(verdicts, &mut self.step)
+                for Failed { slot, header, failure } in self.buffer.judged(verdicts, &mut self.step)
                 {
-                    self.policy.want_again(now, slot, header, source);
+                    match failure {
+                        Failure::FalseBytes(from) => {
+                            self.policy.want_again(now, slot, header, from)
+                        }
+                        Failure::Unclean => self.policy.want_unclean(now, slot, header),
+                    }
                 }
             }
             Outcome::Appended(durable) => {

@@ -18,7 +18,7 @@ impl Retriever {
         let timer = &mut Timer { now, next: None };
         self.policy.advance(now);
         while let Some(answer) = self.policy.next_answer() {
-            let grade = match self.check_answer(answer.id()) {
+            let grade = match self.check_answer(now, answer.id()) {
                 Check::Passed { missing } => Grade::True { missing },
                 Check::Failed => Grade::False,
                 Check::Unchecked => Grade::Unknown,
@@ -44,7 +44,7 @@ impl Retriever {
     }
 
     /// Has an answer checked. Its sender and question come from the rules' record, not the policy's.
-    fn check_answer(&mut self, id: RequestId) -> Check {
+    fn check_answer(&mut self, now: Duration, id: RequestId) -> Check {
         let Some((peer, question, answer)) = self.requests.take_answer(id) else {
             return Check::Unchecked;
         };
@@ -52,7 +52,7 @@ impl Retriever {
             Question::Batches { form, slots, .. } => {
                 let check =
                     self.holdings.take_answer(&mut self.buffer, (peer, form), &slots, answer);
-                self.tell_progress(&slots);
+                self.tell_progress(now, &slots);
                 check
             }
             Question::Blocks { last, .. } => {
@@ -64,8 +64,6 @@ impl Retriever {
             }
             Question::Leaf { slot, .. } => match self.proofs.handle_leaf(slot, answer) {
                 Ok(proof) => {
-                    self.holdings.take_proven(&mut self.buffer, &proof.leaf);
-                    self.tell_progress(&[slot]);
                     self.step.events.push(Event::Proved(proof));
                     Check::Passed { missing: 0 }
                 }
@@ -114,7 +112,6 @@ impl Retriever {
         self.policy.fetch_batches(self.buffer.retrieved(), timer);
         self.act();
         self.buffer.poll(timer, &mut self.step);
-        self.holdings.hints.drain(..).for_each(|slot| self.proofs.want(slot));
     }
 
     fn poll_checkpoints(&mut self, storage: &dyn Storage, timer: &mut Timer) {

@@ -94,7 +94,12 @@ impl Retriever {
     }
 
     /// Tells the policy which chunks the buffer has gained, and which of `slots` need no more.
-    pub(super) fn tell_progress(&mut self, slots: &[Slot]) {
+    pub(super) fn tell_progress(&mut self, now: Duration, slots: &[Slot]) {
+        for slot in self.holdings.unclean.drain(..) {
+            if let Some(header) = self.buffer.gathering(slot) {
+                self.policy.want_unclean(now, slot, *header);
+            }
+        }
         for (slot, from, owner) in self.holdings.accepted.drain(..) {
             self.policy.handle_chunk(slot, from, owner);
         }

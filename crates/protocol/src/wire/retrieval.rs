@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Signature, Slot, Thresholds,
-    ValidatorId, chunk_size,
+    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Recoding, Signature, Slot,
+    Thresholds, ValidatorId, chunk_size,
 };
 
 /// The most that one request may ask for, unless a single chunk or block is larger.
@@ -167,8 +167,10 @@ pub enum Holding {
     Chunk(Chunk),
     /// All its bytes.
     Whole(Bytes),
-    /// No chunk any more, only its verdict that the batch is invalid.
-    Invalid,
+    /// It has judged the batch invalid. With that comes the chunk that it voted for, if it has it.
+    Invalid(Option<Chunk>),
+    /// The same for a mended batch. For [`Form::Unclean`], it adds its chunk of the mended bytes.
+    Mended(Option<Chunk>, Option<Box<Recoding>>),
 }
 
 /// The ways to be given a batch.
@@ -181,6 +183,9 @@ pub enum Form {
     ChunkOf(ValidatorId),
     /// All of it, from one.
     Whole,
+    /// All that a validator has of an unclean batch: the chunk that it voted for with both paths, and
+    /// its chunk of the mended bytes (rule R6).
+    Unclean,
 }
 
 impl Form {
@@ -192,8 +197,10 @@ impl Form {
     /// An upper bound on the encoded size of a [`Holding`] of this batch.
     pub fn weight(self, thresholds: Thresholds, header: &Header) -> usize {
         let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
-        8 + match self {
-            Self::Chunk | Self::ChunkOf(_) => chunk_size(thresholds, header.length) + path,
+        let chunk = chunk_size(thresholds, header.length) + path;
+        9 + match self {
+            Self::Chunk | Self::ChunkOf(_) => chunk,
+            Self::Unclean => 2 * chunk + path + size_of::<Digest>() + 6,
             Self::Whole => header.length as usize,
         }
     }

@@ -1,7 +1,8 @@
 //! What a peer can make a validator do or keep (rule L7), and what an owner may seal (rules L1, D5).
 
 use tidelog_core::{
-    BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Rules, ValidatorId, codec,
+    BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Recoding, Rules,
+    ValidatorId, codec,
 };
 use tidelog_protocol::wire::retrieval::{Form, Holding};
 use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Message, Offer};
@@ -114,7 +115,14 @@ fn the_largest_honest_messages_fit_their_channels_with_no_more_than_as_much_to_s
 fn a_holding_is_never_heavier_than_its_weight_and_not_much_lighter() {
     let stored = Stored::of(&[7; 100_000]);
     let whole = Holding::Whole(stored.batch.bytes().clone());
-    for (form, holding) in [(Form::Chunk, stored.chunk(ValidatorId(1))), (Form::Whole, whole)] {
+    let (voted, id) = (stored.chunks[1].clone(), ValidatorId(1));
+    let recoding = Box::new(Recoding::of(THRESHOLDS, stored.batch.bytes(), id));
+    for (form, holding) in [
+        (Form::Chunk, stored.chunk(id)),
+        (Form::Chunk, Holding::Mended(Some(voted.clone().without_row_path()), None)),
+        (Form::Whole, whole),
+        (Form::Unclean, Holding::Mended(Some(voted), Some(recoding))),
+    ] {
         let size = codec::encode(&holding).len();
         assert!((size..size + 8).contains(&form.weight(THRESHOLDS, &stored.header)));
     }

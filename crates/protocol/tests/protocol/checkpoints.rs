@@ -1,4 +1,4 @@
-//! Signing checkpoints, collecting acks on them, and proving slots with them (rules C1 to C5, R6).
+//! Signing checkpoints, collecting acks on them, and proving slots with them (rules C1 to C5).
 
 use tidelog_core::{Checkpoint, Leaf, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{Event, Input};
@@ -92,17 +92,15 @@ fn those_that_have_not_signed_are_asked_again_on_a_new_connection_and_after_a_wh
 }
 
 /// Validator 0 that cannot get the batch, once validators 1 and 2 have signed `signed`. Then all
-/// peers show `shown` as the leaf, and say `holding` of the batch.
-fn lagging(signed: Leaf, shown: Leaf, holding: Holding) -> Reader {
+/// peers show `shown` as the leaf.
+fn lagging(signed: Leaf, shown: Leaf) -> Reader {
     let mut reader = Reader::new(payment().header);
-    if holding == Holding::Missing {
-        reader.input(Input::Prove(Slot(0)));
-    }
+    reader.input(Input::Prove(Slot(0)));
     reader.wait(MOMENT);
     [1, 2].into_iter().for_each(|id| reader.send(id, ack(id, signed)));
     reader.run(10 * SECOND, |_, question| match question {
         Question::Leaf { .. } => Answer::Leaf(shown, Vec::new()),
-        _ => Answer::Holdings(vec![holding.clone()]),
+        _ => Answer::Holdings(vec![Holding::Missing]),
     });
     reader
 }
@@ -110,16 +108,10 @@ fn lagging(signed: Leaf, shown: Leaf, holding: Holding) -> Reader {
 #[test]
 fn a_slot_that_is_not_retrieved_is_proved_by_a_leaf_under_f_plus_one_acks() {
     let leaf = payment().leaf();
-    let reader = lagging(leaf, leaf, Holding::Missing);
+    let reader = lagging(leaf, leaf);
     let proof = find!(&reader.events, Event::Proved(it) => it).unwrap();
     assert!(proof.leaf == leaf && proof.verify(&*verifier(with_leaders())).is_ok());
     assert!(reader.entry().is_none() && !any!(&reader.events, Event::Certified(_)));
 
-    assert!(!any!(lagging(leaf, invalid(), Holding::Missing).events, Event::Proved(_)));
-}
-
-#[test]
-fn a_batch_with_no_chunks_left_is_invalid_only_by_a_proven_leaf() {
-    assert_eq!(lagging(payment().leaf(), invalid(), Holding::Invalid).entry(), None);
-    assert_eq!(lagging(invalid(), invalid(), Holding::Invalid).entry().unwrap().leaf, invalid());
+    assert!(!any!(lagging(leaf, invalid()).events, Event::Proved(_)));
 }

@@ -1,21 +1,11 @@
 //! From chunks or bytes to an entry of the log (rules R1 to R3 and F6).
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{Digest, Header, Slot, ValidatorId};
 use tidelog_protocol::retrieval::Event;
-use tidelog_protocol::wire::retrieval::{Answer, Form, Holding, Message, Question};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Message};
 
 use crate::any;
 use crate::harness::*;
-
-/// Peers that answer every request for the batch with `holding(peer, form)`.
-fn holding(
-    holding: impl Fn(ValidatorId, Form) -> Holding,
-) -> impl Fn(ValidatorId, &Question) -> Answer {
-    move |peer, question| match question {
-        Question::Batches { form, .. } => Answer::Holdings(vec![holding(peer, *form)]),
-        _ => Answer::Nothing,
-    }
-}
 
 #[test]
 fn k_true_chunks_rebuild_a_batch_and_one_is_not_enough() {
@@ -48,19 +38,18 @@ fn its_own_chunk_or_batch_is_used_first() {
 }
 
 #[test]
-fn chunks_that_fail_the_check_make_a_batch_invalid_and_are_the_evidence() {
-    let (header, chunk) = Stored::unclean();
-    let mut reader = Reader::new(header);
-    reader.run(SECOND, holding(|peer, form| chunk(form.owner(peer))));
+fn a_clean_batch_is_valid_whatever_its_prints_and_needs_no_second_path() {
+    let stored = Stored::of(b"pay alice 10");
+    let mut reader = Reader::new(Header { prints: Digest::of(b"false"), ..stored.header });
+    reader.run(
+        SECOND,
+        holding(|peer, form| {
+            assert_ne!(form, Form::Unclean);
+            stored.chunk(form.owner(peer))
+        }),
+    );
     let entry = reader.entry().unwrap();
-    assert_eq!((&entry.batch, entry.leaf.contents), (&None, None));
-
-    let mut evidence = entry.evidence.clone().unwrap();
-    assert!(evidence.holds(THRESHOLDS));
-    evidence.header = Stored::of(b"pay alice 10").header;
-    assert!(!evidence.holds(THRESHOLDS), "the same bytes are true under a true header");
-    (evidence.header, _) = (entry.header, evidence.chunks.pop());
-    assert!(!evidence.holds(THRESHOLDS), "fewer than k prove nothing");
+    assert_eq!((entry.batch.as_ref(), &entry.recoding), (Some(&stored.batch), &None));
 }
 
 #[test]
@@ -79,13 +68,6 @@ fn whole_bytes_count_if_they_pass_and_prove_nothing_if_they_fail() {
         reader.run(60 * SECOND, holding(|peer, form| stored.chunk(form.owner(peer))));
         assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
     }
-}
-
-#[test]
-fn that_every_peer_calls_a_batch_invalid_is_only_a_hint() {
-    let mut reader = Reader::new(Stored::of(b"pay alice 10").header);
-    reader.run(10 * SECOND, holding(|_, _| Holding::Invalid));
-    assert_eq!(reader.entry(), None);
 }
 
 #[test]

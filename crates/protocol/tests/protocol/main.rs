@@ -17,6 +17,7 @@ mod own_lane;
 mod proposing;
 mod recovery;
 mod shapes;
+mod unclean;
 mod view_changes;
 mod views;
 mod vouching;

@@ -106,10 +106,8 @@ pub(super) fn usual_bytes(shape: &Shape, rng: &mut ChaCha8Rng) -> usize {
 pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
     let thresholds = shape.thresholds();
     let victims = vec![ValidatorId(rng.random_range(0..thresholds.n as u16))];
-    let bad_encoding = Lie::BadEncoding {
-        batches_per_s: one_of(rng, [1.0, 10.0]),
-        batch_bytes: one_of(rng, [4, 300, 3000]),
-    };
+    let (batches_per_s, batch_bytes) = (one_of(rng, [1.0, 10.0]), one_of(rng, [4, 300, 3000]));
+    let bad_encoding = Lie::BadEncoding { batches_per_s, batch_bytes };
     let squat =
         Lie::Squat { batch_bytes: one_of(rng, [20, 3000, 30_000]), bare_quorum: rng.random() };
     // Some lies cost every validator much, so a large committee has only a few who tell them.
@@ -117,6 +115,7 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
     let odds = [
         (Lie::Equivocate, 0.5),
         (bad_encoding, 0.2 * noise),
+        (Lie::Miscode { batches_per_s, batch_bytes }, 0.25 * noise),
         (squat, 0.15 * noise),
         (Lie::Reveal, 0.3),
         (Lie::Withhold, 0.25),

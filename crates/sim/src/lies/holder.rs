@@ -10,15 +10,16 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Aggregate, AggregateSignature, Ballot, BlockNumber, Checkpoint, Digest, FullBlock, Signature,
-    Signer, Slot, ValidatorId, View, codec,
+    Signer, Slot, Thresholds, ValidatorId, View, codec,
 };
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage};
 use tidelog_protocol::wire::retrieval::{
-    ANSWER_BYTES, Answer, Form, Holding, Message, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, Form, Message, Part, Question, Request, RequestId,
 };
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
 
+use super::false_holdings::FalseHoldings;
 use super::forger::made_up_block;
 use super::leech::DownloadLeech;
 use super::{Lie, Misbehaviour};
@@ -35,6 +36,7 @@ pub(super) struct LyingHolder {
     /// The last checkpoint ack that it has heard or given.
     last_ack: Option<Signature>,
     misbehaviour: Misbehaviour,
+    false_holdings: FalseHoldings,
     rng: ChaCha8Rng,
     peers: BTreeSet<ValidatorId>,
     trickles: VecDeque<(ValidatorId, Part)>,
@@ -46,17 +48,33 @@ impl LyingHolder {
     pub fn new(
         retriever: Box<dyn Retrieving>,
         signer: Arc<dyn Signer>,
+        thresholds: Thresholds,
         misbehaviour: Misbehaviour,
     ) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(misbehaviour.seed());
         let (peers, trickles, next_tick, leech) = Default::default();
-        let last_ack = None;
-        Self { retriever, signer, last_ack, misbehaviour, rng, peers, trickles, next_tick, leech }
+        let false_holdings = FalseHoldings::new(signer.id(), thresholds);
+        Self {
+            retriever,
+            signer,
+            last_ack: None,
+            misbehaviour,
+            false_holdings,
+            rng,
+            peers,
+            trickles,
+            next_tick,
+            leech,
+        }
     }
 
-    fn spoil(&mut self, answer: &mut Answer) {
+    fn spoil(&mut self, asker: ValidatorId, answer: &mut Answer) {
         match answer {
-            Answer::Holdings(holdings) => holdings.iter_mut().for_each(|it| self.spoil_holding(it)),
+            Answer::Holdings(holdings) => {
+                let miscoded =
+                    |it: &_| Some(self.misbehaviour.miscoding(it)?.batch().bytes().clone());
+                self.false_holdings.spoil(asker, holdings, miscoded, &mut self.rng);
+            }
             Answer::Blocks(blocks) => blocks.iter_mut().for_each(|full| match self.rng.random() {
                 true => full.headers.reverse(),
                 false => full.block.cut = Digest(self.rng.random()),
@@ -64,19 +82,6 @@ impl LyingHolder {
             Answer::BlockHash(hash) => *hash = Digest::ZERO,
             Answer::Leaf(leaf, _) => leaf.contents = None,
             Answer::Nothing => {}
-        }
-    }
-
-    fn spoil_holding(&mut self, holding: &mut Holding) {
-        if let Holding::Whole(bytes) = holding {
-            *bytes = bytes.iter().map(|byte| !byte).collect();
-        }
-        let Holding::Chunk(chunk) = holding else { return };
-        match self.rng.random_range(0..5) {
-            0 => *holding = Holding::Invalid,
-            1 => *holding = Holding::Whole(chunk.data.clone()),
-            2 => chunk.path.reverse(),
-            _ => chunk.data = chunk.data.iter().map(|byte| !byte).collect(),
         }
     }
 
@@ -191,8 +196,10 @@ impl Retrieving for LyingHolder {
                     return;
                 }
             }
-            Input::Done(Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::BadChunks) => {
-                self.spoil(answer);
+            Input::Done(Outcome::Served(asker, answer))
+                if self.misbehaviour.tells(&Lie::BadChunks) =>
+            {
+                self.spoil(*asker, answer);
             }
             Input::Done(Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
                 misplace(answer, &mut self.rng);
@@ -206,6 +213,7 @@ impl Retrieving for LyingHolder {
         let mut step = self.retriever.poll(now, storage);
         self.misplace_acks(&mut step);
         if self.misbehaviour.is_on(&Lie::BadChunks) {
+            self.false_holdings.note_questions(&step.tasks, storage);
             self.begin_trickles(&mut step);
         }
         if now >= self.next_tick {

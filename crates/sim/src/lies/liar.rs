@@ -142,6 +142,9 @@ impl Liar {
                     batch_bytes,
                     generation,
                 )),
+                &Lie::Miscode { batches_per_s, batch_bytes } => {
+                    Box::new(Takeover::new(Aim::Miscode, batches_per_s, batch_bytes, generation))
+                }
                 &Lie::Squat { batch_bytes, bare_quorum } => {
                     let quota = self.cx.setup.verifier.rules().quota;
                     let (aim, rate) = (Aim::Squat { bare_quorum }, quota.batches_per_s.into());

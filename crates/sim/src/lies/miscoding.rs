@@ -1,33 +1,117 @@
-//! Chunks that fit their root and are no codeword.
+//! Every way to disperse a batch other than by the rules, and what readers must make of each.
+//!
+//! | flaw | its chunk gets a vote | the batch is |
+//! | --- | --- | --- |
+//! | a false row | no | clean, and has no page receipts |
+//! | a garbage leaf, with the codeword's row | no | mended |
+//! | padding that is not zero | yes | mended |
+//! | a garbage leaf, with its own row | yes | invalid |
+//!
+//! A batch with a false row and any other flaw is invalid. Broken framing changes no verdict.
 
 use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{
-    Batch, Chunk, Commitment, Encoding, Fingerprinter, Layout, Thresholds, ValidatorId, chunk_tree,
-    row_tree,
+    Batch, Chunk, Commitment, Encoding, Fingerprinter, Generation, Header, Layout, Thresholds,
+    ValidatorId, ValidatorSet, chunk_tree, row_tree,
 };
+use tidelog_store::Judged;
 
-/// All chunks of a batch of which one has been changed before the trees were built. Any k of the
-/// others decode to the batch, and any k with the changed one to something else. Each has its true
-/// fingerprints, so all get votes, and the rows are no codeword either.
+/// What is wrong with a [`Miscoding`].
+#[derive(Clone, Debug, Default)]
+pub struct Flaws {
+    /// The chunks whose rows under `prints` are false.
+    pub false_rows: ValidatorSet,
+    /// The chunks that are garbage under `root`, while their rows are those of the codeword.
+    pub garbage_leaves: ValidatorSet,
+    /// Whether the padding, if there is any, is not zero.
+    pub padding: bool,
+    /// The chunks that are garbage under both roots.
+    pub spoiled: ValidatorSet,
+}
+
+impl Flaws {
+    /// Any mixture that a quorum would vote for. Half of them hit only data chunks.
+    pub(super) fn draw(thresholds: Thresholds, rng: &mut ChaCha8Rng) -> Self {
+        let among = if rng.random() { thresholds.k } else { thresholds.n };
+        let count = rng.random_range(1..=thresholds.f);
+        let chosen = thresholds.validators().take(among).sample(rng, count);
+        let mut some = |odds| chosen.iter().copied().filter(|_| rng.random_bool(odds)).collect();
+        let (false_rows, garbage_leaves, spoiled) = (some(0.25), some(0.5), some(0.15));
+        Self { false_rows, garbage_leaves, padding: rng.random_ratio(1, 4), spoiled }
+    }
+}
+
+/// All chunks and rows of a batch, which were changed before their trees were built.
 pub struct Miscoding {
+    batch: Batch,
     chunks: Vec<Bytes>,
     tree: Tree,
     row_tree: Tree,
+    voters: ValidatorSet,
+    verdict: Judged,
 }
 
 impl Miscoding {
-    /// Codes `batch`, which is not empty, and spoils the chunk of `holder`.
-    pub fn of(thresholds: Thresholds, batch: &Batch, holder: ValidatorId) -> Self {
-        let encoding = Encoding::of(thresholds, batch.bytes());
-        let mut chunks: Vec<_> =
-            thresholds.validators().map(|id| encoding.chunk_without_row_path(id).data).collect();
-        chunks[holder.index()] = chunks[holder.index()].iter().map(|byte| !byte).collect();
+    /// Codes `batch`, which is not empty, with `flaws` in at most f chunks.
+    pub fn of(thresholds: Thresholds, batch: &Batch, flaws: &Flaws) -> Self {
         let layout = Layout::new(thresholds, batch.bytes().len() as u32);
+        let mut padded = batch.bytes().to_vec();
+        padded.resize(thresholds.k * layout.chunk_bytes, u8::from(flaws.padding));
+        let encoding = Encoding::of(thresholds, &padded);
+        let ids = || thresholds.validators();
+        let codeword: Vec<_> = ids().map(|id| encoding.chunk_without_row_path(id).data).collect();
+        let chunk = |id: ValidatorId| {
+            let is_garbage = flaws.garbage_leaves.contains(id) || flaws.spoiled.contains(id);
+            let true_chunk = &codeword[id.index()];
+            if is_garbage {
+                true_chunk.iter().map(|byte| !byte).collect()
+            } else {
+                true_chunk.clone()
+            }
+        };
+        let chunks: Vec<Bytes> = ids().map(chunk).collect();
         let tree = chunk_tree(&layout, &chunks.iter().map(|it| &it[..]).collect::<Vec<_>>());
+
         let fingerprinter = Fingerprinter::new(&layout, &tree.root());
-        let rows: Vec<_> = chunks.iter().map(|chunk| fingerprinter.row(chunk)).collect();
-        Self { chunks, tree, row_tree: row_tree(&rows) }
+        let row = |id: ValidatorId| {
+            let of = if flaws.spoiled.contains(id) { &chunks } else { &codeword };
+            let mut row = fingerprinter.row(&of[id.index()]);
+            row[0] ^= u8::from(flaws.false_rows.contains(id));
+            row
+        };
+        let row_tree = row_tree(&ids().map(row).collect::<Vec<_>>());
+
+        let has_true_row = |id: &ValidatorId| {
+            !flaws.false_rows.contains(*id)
+                && (flaws.spoiled.contains(*id) || !flaws.garbage_leaves.contains(*id))
+        };
+        let has_zeros = !padded[batch.bytes().len()..].contains(&1);
+        let verdict = match (has_zeros && chunks == codeword, &flaws.false_rows, &flaws.spoiled) {
+            (true, ..) => Judged::Clean,
+            (_, rows, spoiled) if rows.is_empty() && spoiled.is_empty() => Judged::Mended,
+            _ => Judged::Invalid,
+        };
+        let voters = ids().filter(has_true_row).collect();
+        Self { batch: batch.clone(), chunks, tree, row_tree, voters, verdict }
+    }
+
+    /// The batch that was coded.
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+
+    /// What every reader must find, by the table above.
+    pub fn verdict(&self) -> Judged {
+        self.verdict
+    }
+
+    /// The validators whose chunks pass both paths. Any other would stop listening to the owner.
+    pub fn voters(&self) -> &ValidatorSet {
+        &self.voters
     }
 
     /// The roots of the trees over the chunks and their rows.
@@ -35,9 +119,26 @@ impl Miscoding {
         Commitment { root: self.tree.root(), prints: self.row_tree.root() }
     }
 
-    /// The chunk of `holder`, with true paths.
+    /// The chunk of `holder`, with the paths of its leaves.
     pub fn chunk(&self, holder: ValidatorId) -> Chunk {
         let [path, row_path] = [&self.tree, &self.row_tree].map(|it| it.path(holder.index()));
         Chunk { data: self.chunks[holder.index()].clone(), path, row_path }
     }
+}
+
+/// The bytes of `batch` under a table of lengths of which some are zero, too large or overrun it.
+pub(super) fn misframe(batch: &Batch, rng: &mut ChaCha8Rng) -> Batch {
+    let mut bytes = batch.bytes().to_vec();
+    let length = bytes.len() as u32;
+    let count = rng.random_range(0..=(length / 4).min(20));
+    for entry in bytes.chunks_mut(Batch::LENGTH_BYTES).take(count as usize) {
+        let claimed = match rng.random_range(0..20) {
+            0..4 => 0,
+            4 => u32::MAX,
+            _ => rng.random_range(1..=2 * length / count),
+        };
+        entry.copy_from_slice(&claimed.to_be_bytes()[1..]);
+    }
+    let header = Header { length, count, ..Header::opening(ValidatorId(0), Generation(1)) };
+    Batch::framed(&header, bytes.into()).expect("every index has four bytes")
 }

@@ -4,9 +4,10 @@
 //! | lie | around the orderer | around retrieval | elsewhere |
 //! | --- | --- | --- | --- |
 //! | `bad-encoding` | batches that are no codeword | | |
+//! | `miscode` | false fingerprints, garbage leaves, padding and framing, in any mixture | | |
 //! | `equivocate` | rival batches, proposals and votes; cuts across the fork | | |
 //! | `withhold` | disperses to a bare quorum | ignores requests for chunks | |
-//! | `bad-chunks` | | garbage, or a trickle | |
+//! | `bad-chunks` | | garbage, false verdicts, or a trickle | |
 //! | `censor` | hides its victims' batches | | |
 //! | `stall` | leads late, gives no vote | | |
 //! | `flood` | far futures, requests, forgeries | requests, forgeries | oversized and random frames |
@@ -25,6 +26,7 @@
 
 mod cheat;
 mod equivocate;
+mod false_holdings;
 mod flood;
 mod forger;
 mod frames;
@@ -45,7 +47,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Signer, ValidatorId};
+use tidelog_core::{Header, Signer, Thresholds, ValidatorId};
 use tidelog_node::Hooks;
 use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup};
 
@@ -53,14 +55,22 @@ use self::cheat::Cheat;
 use self::full_disk::FillableDisk;
 use self::holder::LyingHolder;
 use self::liar::Liar;
-pub use self::miscoding::Miscoding;
+pub use self::miscoding::{Flaws, Miscoding};
 use self::pool::Pool;
 
 /// One way to be Byzantine.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Lie {
-    /// Offers batches whose chunks fit their root and are no codeword, ignoring any pacing.
+    /// Offers batches whose chunks fit their root and are no codeword, ignoring any pacing. One in
+    /// eight can be mended.
     BadEncoding {
+        /// How many it offers a second.
+        batches_per_s: f64,
+        /// The size of each.
+        batch_bytes: usize,
+    },
+    /// The same with any [`Flaws`], so that its batches are clean, mended or invalid.
+    Miscode {
         /// How many it offers a second.
         batches_per_s: f64,
         /// The size of each.
@@ -113,6 +123,7 @@ impl Lie {
     pub fn name(&self) -> &'static str {
         match self {
             Self::BadEncoding { .. } => "bad-encoding",
+            Self::Miscode { .. } => "miscode",
             Self::Equivocate => "equivocate",
             Self::Withhold => "withhold",
             Self::BadChunks => "bad-chunks",
@@ -164,7 +175,7 @@ impl Misbehaviour {
         Hooks {
             ordering: Some(Box::new(move |honest, setup| orderer.wrap_orderer(honest, setup))),
             retrieval: Some(Box::new(move |honest, setup| {
-                retriever.wrap_retriever(honest, setup.signer.clone())
+                retriever.wrap_retriever(honest, setup.signer.clone(), setup.verifier.thresholds())
             })),
             port: Some(Arc::new(Cheat::new(self.clone()))),
             disk: Some(Box::new(|honest| {
@@ -208,8 +219,14 @@ impl Misbehaviour {
         &self,
         honest: Retriever,
         signer: Arc<dyn Signer>,
+        thresholds: Thresholds,
     ) -> Box<dyn Retrieving> {
-        Box::new(LyingHolder::new(Box::new(honest), signer, self.clone()))
+        Box::new(LyingHolder::new(Box::new(honest), signer, thresholds, self.clone()))
+    }
+
+    /// How the liars coded the batch of `header`, if that was for [`Lie::Miscode`].
+    pub(crate) fn miscoding(&self, header: &Header) -> Option<Arc<Miscoding>> {
+        self.pool.lock().miscoded.get(&header.digest()).cloned()
     }
 
     fn seed(&self) -> u64 {

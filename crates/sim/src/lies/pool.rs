@@ -8,14 +8,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ballot, BlockNumber, Coin, Header, Signature, Signer, Statement, ValidatorId, ValidatorSet,
-    View, Vote,
+    Ballot, BlockNumber, Coin, Digest, Header, Signature, Signer, Statement, ValidatorId,
+    ValidatorSet, View, Vote,
 };
 use tidelog_protocol::Outgoing;
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, DispersalMessage, ElectedCertificate, LedgerMessage,
     Message, QuorumCertificate, ViewChangeCertificate, ViewMessage,
 };
+
+use super::miscoding::Miscoding;
 
 const KEPT: usize = 64;
 
@@ -38,6 +40,8 @@ pub(super) struct Pool {
     pub offered: VecDeque<(Header, BlockNumber)>,
     /// True certificates of the liars' lanes that nobody else has seen.
     pub withheld: Vec<AvailabilityCertificate>,
+    /// All batches of `miscode`, by their headers' digests. Only the simulator tells that lie.
+    pub miscoded: BTreeMap<Digest, Arc<Miscoding>>,
 }
 
 /// What the votes on a ballot are.

@@ -1,18 +1,19 @@
 //! The lies that make batches of their own. Those of `bad-encoding` fit their root and are no
-//! codeword. Those of `squat` gather votes and are not ordered, unless `reveal` shows their
-//! certificates later. Those of `junk` are valid, and get ordered.
+//! codeword, and those of `miscode` have any flaws. Those of `squat` gather votes and are not ordered,
+//! unless `reveal` shows their certificates later. Those of `junk` are valid, and get ordered.
 //!
 //! The strategy takes over the liar's lane, in a generation of its own, and keeps to no quota. A
 //! voter queues only a few offers, so a longer chain would be dropped unseen: when it is that far
 //! ahead of its certificates, it spends its rate on offering the same batches again.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Chunk, Commitment, Digest, Encoding, Generation, Header,
+    Batch, BatchId, BlockNumber, Chunk, Digest, Encoding, Generation, Header,
     MAX_TRANSACTION_BYTES, Statement, Tip, ValidatorId, ValidatorSet, Vote,
 };
 use tidelog_protocol::wire::{
@@ -20,13 +21,15 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Event, Input, Outgoing, Refusal};
 
-use super::Miscoding;
 use super::liar::{Context, Strategy};
+use super::miscoding::{Flaws, Miscoding, misframe};
 
 const MOST_IN_FLIGHT: usize = 4;
 /// The size of a transaction of `junk`.
 const JUNK_BYTES: usize = 100;
 const MOST_WITHHELD: usize = 256;
+/// Few, because scenarios count the batches that are invalid.
+const MENDED_EVERY: u64 = 8;
 const REVEAL_EVERY: Duration = Duration::from_secs(1);
 /// A liar that was paused does not make up for more lost time than this.
 const BACKLOG: Duration = Duration::from_millis(50);
@@ -36,6 +39,8 @@ const BACKLOG: Duration = Duration::from_millis(50);
 pub(super) enum Aim {
     /// They are no codeword, and their certificates go to everybody.
     BadEncoding,
+    /// The same with any flaws.
+    Miscode,
     /// They are valid and made of short transactions, and their certificates go to everybody.
     Junk,
     /// They are valid, and their certificates stay in the liars' pool.
@@ -58,9 +63,12 @@ pub(super) struct Takeover {
     turn: usize,
 }
 
+/// What is offered to each voter.
+type Chunks = Vec<(ValidatorId, Chunk)>;
+
 struct Flight {
     signed: SignedHeader,
-    chunks: Vec<Chunk>,
+    chunks: Chunks,
     as_of: BlockNumber,
     votes: BTreeMap<ValidatorId, Vote>,
 }
@@ -93,9 +101,11 @@ impl Takeover {
         let each = if self.aim == Aim::Junk { JUNK_BYTES } else { MAX_TRANSACTION_BYTES };
         let mut bytes = vec![0_u8; (length - length / (each + 1) * Batch::LENGTH_BYTES).max(1)];
         cx.rng.fill(&mut bytes[..]);
-        let batch = Batch::of(bytes.chunks(each)).expect("sizes within limits");
-        let (commitment, chunks) = self.code(cx, &batch);
-        let header = Header::after(&parent, &batch, commitment, Digest::ZERO);
+        let mut batch = Batch::of(bytes.chunks(each)).expect("sizes within limits");
+        if self.aim == Aim::Miscode && cx.rng.random_ratio(1, 3) {
+            batch = misframe(&batch, &mut cx.rng);
+        }
+        let (header, chunks) = self.code(cx, &parent, &batch);
         let as_of = cx.fences.newest();
         let (statement, pool) = (Statement::Batch { tip: header.tip(), as_of }, cx.pool.lock());
         let votes = pool.signers.iter().map(|(id, liar)| (*id, liar.vote(&statement))).collect();
@@ -116,25 +126,38 @@ impl Takeover {
         honest.into_iter().collect()
     }
 
-    fn code(&self, cx: &mut Context, batch: &Batch) -> (Commitment, Vec<Chunk>) {
-        let holders = cx.thresholds.validators();
-        if self.aim == Aim::BadEncoding {
-            let spoiled = ValidatorId(cx.rng.random_range(0..cx.thresholds.n as u16));
-            let coding = Miscoding::of(cx.thresholds, batch, spoiled);
-            return (coding.commitment(), holders.map(|holder| coding.chunk(holder)).collect());
+    fn code(&self, cx: &mut Context, parent: &Tip, batch: &Batch) -> (Header, Chunks) {
+        let header = |commitment| Header::after(parent, batch, commitment, Digest::ZERO);
+        let flaws = match self.aim {
+            // Only its own chunk lacks a vote then, so the batch needs no more voters than others.
+            Aim::BadEncoding if parent.height.0.is_multiple_of(MENDED_EVERY) => {
+                Flaws { garbage_leaves: [cx.me].into_iter().collect(), ..Flaws::default() }
+            }
+            Aim::BadEncoding => {
+                let spoiled = ValidatorId(cx.rng.random_range(0..cx.thresholds.n as u16));
+                Flaws { spoiled: [spoiled].into_iter().collect(), ..Flaws::default() }
+            }
+            Aim::Miscode => Flaws::draw(cx.thresholds, &mut cx.rng),
+            Aim::Junk | Aim::Squat { .. } => {
+                let coding = Encoding::of(cx.thresholds, batch.bytes());
+                let chunks = self.voters.iter().map(|voter| (voter, coding.chunk(voter)));
+                return (header(coding.commitment()), chunks.collect());
+            }
+        };
+        let coding = Miscoding::of(cx.thresholds, batch, &flaws);
+        let header = header(coding.commitment());
+        let voters = self.voters.iter().filter(|voter| coding.voters().contains(*voter));
+        let chunks = voters.map(|voter| (voter, coding.chunk(voter))).collect();
+        if self.aim == Aim::Miscode {
+            cx.pool.lock().miscoded.insert(header.digest(), Arc::new(coding));
         }
-        let coding = Encoding::of(cx.thresholds, batch.bytes());
-        (coding.commitment(), holders.map(|holder| coding.chunk(holder)).collect())
+        (header, chunks)
     }
 
     fn offer(&self, cx: &mut Context, flight: &Flight) {
-        for peer in self.voters.iter().filter(|peer| !flight.votes.contains_key(peer)) {
-            let offer = Offer {
-                signed: flight.signed,
-                chunk: flight.chunks[peer.index()].clone(),
-                as_of: flight.as_of,
-            };
-            cx.send([peer], DispersalMessage::Offer(Box::new(offer)));
+        for (peer, chunk) in flight.chunks.iter().filter(|it| !flight.votes.contains_key(&it.0)) {
+            let offer = Offer { signed: flight.signed, chunk: chunk.clone(), as_of: flight.as_of };
+            cx.send([*peer], DispersalMessage::Offer(Box::new(offer)));
         }
         cx.count_lie();
     }

@@ -1,8 +1,9 @@
 //! Rule S1, checked on the disks: an honest validator can produce every chunk that it voted for,
-//! until the batch is void, or is in its whole log, or a checkpoint of q releases it.
+//! until the batch is void, or is clean and in its whole log, or a checkpoint of q releases it.
 
-use tidelog_core::{Header, Leaf, Slot};
+use tidelog_core::{Header, Slot};
 use tidelog_protocol::Write;
+use tidelog_store::Judged;
 
 use super::World;
 use crate::network::HostId;
@@ -39,8 +40,7 @@ impl World {
         let Holding { chunks, released } = &mut host.holding;
         chunks.retain(|header| {
             let slot = truth.slot_of(header);
-            let is_whole =
-                |slot| matches!(store.log().leaf(slot), Ok(Some(Leaf { contents: Some(_), .. })));
+            let is_whole = |slot| matches!(store.log().judged(slot), Ok(Some(Judged::Clean)));
             let is_owed = match slot {
                 Some(slot) => slot >= *released && !is_whole(slot),
                 None => truth.is_unordered(&header.tip()),

@@ -145,7 +145,11 @@ impl World {
         self.hosts[host].process = Some(Process {
             stores: LogStores::new(store.clone(), *id, self.shape.thresholds()),
             retriever: match misbehaviour {
-                Some(misbehaviour) => misbehaviour.wrap_retriever(retriever, self.keys.signer(*id)),
+                Some(misbehaviour) => misbehaviour.wrap_retriever(
+                    retriever,
+                    self.keys.signer(*id),
+                    self.shape.thresholds(),
+                ),
                 None => Box::new(retriever),
             },
             started: self.now,

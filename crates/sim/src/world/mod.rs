@@ -5,6 +5,7 @@
 
 mod holding;
 mod host;
+mod miscoded;
 mod ordering;
 mod reading;
 mod wires;

@@ -75,6 +75,9 @@ impl World {
     /// Shows the audit what a reader of this host would be given.
     fn read(&mut self, host: HostId, event: Event) {
         self.truth.on_retrieval(self.hosts[host].id, &event);
+        if let Event::Retrieved(entries) | Event::Recalled(entries) = &event {
+            entries.iter().for_each(|entry| self.check_miscoded(entry));
+        }
         let Some(process) = &mut self.hosts[host].process else { return };
         match event {
             Event::Retrieved(entries) => {

@@ -12,6 +12,7 @@ mod liars;
 mod listening;
 mod liveness;
 mod lost_chunks;
+mod mending;
 mod read_errors;
 mod reads;
 mod restarts;

@@ -7,7 +7,7 @@ use tidelog_core::{
     Ack, Batch, Digest, Header, Invalid, Proof, ProofError, Receipt, Slot, ValidatorId,
 };
 use tidelog_protocol::wire::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
-use tidelog_sim::lies::Miscoding;
+use tidelog_sim::lies::{Flaws, Miscoding};
 use tidelog_sim::{Cluster, Shape};
 
 use crate::listening::Listen;
@@ -89,7 +89,8 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     let thresholds = cluster.kill(3).verifier().thresholds();
     let batch = Batch::of(["pay alice 10"]).unwrap();
     // Only the liar's own chunk is spoiled, so any k of the honest chunks decode to the payment.
-    let coding = Miscoding::of(thresholds, &batch, ValidatorId(3));
+    let flaws = Flaws { spoiled: [ValidatorId(3)].into_iter().collect(), ..Flaws::default() };
+    let coding = Miscoding::of(thresholds, &batch, &flaws);
     let header = Header::after(&opening(3, 1).tip(), &batch, coding.commitment(), Digest::ZERO);
     let signed = SignedHeader::new(header, &*cluster.signer(3));
     let as_of = tidelog_core::BlockNumber(0);

@@ -4,8 +4,8 @@
 //! | --- | --- |
 //! | void | deleted |
 //! | covered by a checkpoint with q signers | deleted: k honest validators can produce theirs |
-//! | valid and in the whole log | deleted: encoding the batch gives it back |
-//! | ordered, and invalid or not yet retrieved | spilled to the archive |
+//! | clean and in the whole log | deleted: encoding the batch gives it back |
+//! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | not known to be ordered | copied to the newest segment; lane quotas bound these |
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,7 +4,7 @@
 //! frames of the last segment just what appending did, and takes no longer for a long log.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Leaf, Slot};
+use tidelog_core::{Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, LogEntry, Row, WholeLog, tree::Edge};
 use crate::{
@@ -58,9 +58,10 @@ impl Appender {
         log.extent.lock().first_segment = first;
 
         for segment in if from_scratch { first } else { last }..=last {
-            for (location, leaf) in Location::scan::<Leaf>(&log.files, FOLDER, segment)? {
+            let frames = Location::scan::<(Leaf, Option<Recoding>)>(&log.files, FOLDER, segment)?;
+            for (location, (leaf, recoding)) in frames {
                 if appender.bridge(log, leaf.slot, replay)? {
-                    appender.note(location, leaf);
+                    appender.note(location, leaf, recoding.is_some());
                 }
             }
             appender.write_tables(log)?;
@@ -116,16 +117,16 @@ impl Appender {
             self.roll(log)?;
         }
         let location = self.series.push(entry);
-        self.note(location, entry.leaf);
+        self.note(location, entry.leaf, entry.recoding.is_some());
         Ok(())
     }
 
-    fn note(&mut self, location: Location, leaf: Leaf) {
+    fn note(&mut self, location: Location, leaf: Leaf, mended: bool) {
         let repaired = leaf.slot < self.len();
         if !repaired {
             self.edge.push(leaf.hash());
         }
-        self.rows.push((leaf.slot.0, Row { leaf, location, repaired }));
+        self.rows.push((leaf.slot.0, Row { leaf, mended, location, repaired }));
     }
 
     /// Makes all that was pushed durable, and then visible.

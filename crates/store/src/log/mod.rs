@@ -17,7 +17,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Header, Leaf, Slot};
+use tidelog_core::{Chunk, Header, Leaf, Recoding, Slot, ValidatorId};
 
 pub(crate) use self::{append::Closed, thin::Archived};
 use self::{
@@ -36,19 +36,46 @@ pub(crate) const FOLDER: &str = "log";
 /// Damage beyond this many runs of slots is listed when it is met again.
 const DAMAGED_RUNS: usize = 1024;
 
-/// One judged slot.
+/// One judged slot. Recovery decodes only the first two fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The slot and its verdict.
     pub leaf: Leaf,
+    /// This validator's chunk of the batch coded afresh, if it is mended (rule S3).
+    pub recoding: Option<Box<Recoding>>,
     /// The header that was ordered there.
     pub header: Header,
     /// The batch, or nothing if it is invalid.
     pub bytes: Bytes,
+    /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
+    /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
+    pub chunks: Vec<(ValidatorId, Chunk)>,
+}
+
+/// How a slot was judged (rule F6).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Judged {
+    /// Its bytes code to its header's root, and so give every chunk back.
+    Clean,
+    /// It is valid, but its bytes code to another root.
+    Mended,
+    /// It has no bytes.
+    Invalid,
+}
+
+impl Judged {
+    fn of(leaf: &Leaf, mended: bool) -> Self {
+        match leaf.contents {
+            None => Self::Invalid,
+            Some(_) if mended => Self::Mended,
+            Some(_) => Self::Clean,
+        }
+    }
 }
 
 /// What the whole log has of a slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub enum Held {
     /// Everything.
     Whole(LogEntry),
@@ -62,6 +89,7 @@ pub enum Held {
 #[derive(Serialize, Deserialize)]
 struct Row {
     leaf: Leaf,
+    mended: bool,
     location: Location,
     /// Whether the frame is a repair, and so lies out of slot order.
     repaired: bool,
@@ -69,12 +97,13 @@ struct Row {
 
 impl Row {
     /// The row of a slot that only the archive has. It names the first segment that was deleted.
-    fn archived(leaf: Leaf) -> Self {
-        Self { leaf, location: Location { segment: 0, offset: 0, size: 0 }, repaired: false }
+    fn archived(slot: &Archived) -> Self {
+        let location = Location { segment: 0, offset: 0, size: 0 };
+        Self { leaf: slot.leaf(), mended: slot.recoding().is_some(), location, repaired: false }
     }
 }
 
-type Rows = Table<Row, 96>;
+type Rows = Table<Row, 97>;
 
 fn rows(files: &Files) -> Rows {
     Table::new(files, "log/index")

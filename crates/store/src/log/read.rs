@@ -1,8 +1,8 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
-use tidelog_core::{Digest, Leaf, Slot};
+use tidelog_core::{Digest, Leaf, Recoding, Slot};
 
-use super::{Archived, FOLDER, Held, LogEntry, Row, WholeLog, list};
+use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
 use crate::{Result, archive::packs::Section};
 
 impl WholeLog {
@@ -38,14 +38,14 @@ impl WholeLog {
             (found, _) => found?,
         };
         let Some(archived) = archived else { return Ok(self.damaged(slot)) };
-        let mended = Row::archived(archived.leaf());
-        if row.is_none() && !self.is_local(&mended.location) {
+        let new_row = Row::archived(&archived);
+        if row.is_none() && !self.is_local(&new_row.location) {
             // If the repair cannot be written, the next reader asks the archive again.
-            self.rows.put(&[(slot.0, mended)]).ok();
+            self.rows.put(&[(slot.0, new_row)]).ok();
         }
         Ok(match archived {
             Archived::Whole(entry) => Held::Whole(entry),
-            Archived::Thinned { leaf, .. } => Held::Thinned(leaf),
+            thinned => Held::Thinned(thinned.leaf()),
         })
     }
 
@@ -59,6 +59,30 @@ impl WholeLog {
         }
         Ok(match self.read(slot)? {
             Some(Held::Whole(LogEntry { leaf, .. }) | Held::Thinned(leaf)) => Some(leaf),
+            Some(Held::Damaged) | None => None,
+        })
+    }
+
+    /// How `slot` was judged, if the log is that long and that is not lost to damage.
+    pub fn judged(&self, slot: Slot) -> Result<Option<Judged>> {
+        if slot >= self.len() {
+            return Ok(None);
+        }
+        let row = match self.row(slot)? {
+            None => self.packs.find(Section::Log, slot)?.as_ref().map(Row::archived),
+            row => row,
+        };
+        Ok(row.map(|row| Judged::of(&row.leaf, row.mended)))
+    }
+
+    /// This validator's chunk of the mended batch at `slot`, coded afresh. Thinning keeps it.
+    pub fn recoding(&self, slot: Slot) -> Result<Option<Box<Recoding>>> {
+        Ok(match self.read(slot)? {
+            Some(Held::Whole(entry)) => entry.recoding,
+            Some(Held::Thinned(_)) => {
+                let archived = self.packs.find::<Archived>(Section::Log, slot)?;
+                archived.and_then(|archived| archived.recoding().cloned()).map(Box::new)
+            }
             Some(Held::Damaged) | None => None,
         })
     }
@@ -91,13 +115,14 @@ impl WholeLog {
         self.tree.verify(self.len())
     }
 
-    /// Whether the log can give back this validator's chunk of `slot`. Never so for an invalid
+    /// Whether the log can give back this validator's chunk of `slot`. Never so for an unclean
     /// batch, since no bytes encode to its chunks.
     pub(crate) fn can_encode(&self, slot: Slot) -> Result<bool> {
         let extent = self.extent.lock();
         let in_doubt = extent.damaged.contains(&slot.0) || extent.unreadable.contains(&slot.0);
         let is_held = slot < extent.len && !in_doubt;
         drop(extent);
-        Ok(is_held && self.row(slot)?.is_some_and(|row| row.leaf.contents.is_some()))
+        let is_clean = |row: Row| Judged::of(&row.leaf, row.mended) == Judged::Clean;
+        Ok(is_held && self.row(slot)?.is_some_and(is_clean))
     }
 }

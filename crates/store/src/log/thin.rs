@@ -2,12 +2,12 @@
 //!
 //! A validator that signed a checkpoint over a valid batch must be able to produce its chunk for
 //! ever. So the segment is deleted only once the archive holds, for each slot, the batch or that
-//! chunk.
+//! chunk. Of a mended batch, it is the chunk of the mended bytes (rule S3).
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Encoding, Header, Leaf, Slot};
+use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
 
 use super::{FOLDER, LogEntry, WholeLog};
 use crate::{
@@ -21,31 +21,49 @@ use crate::{
 pub(crate) enum Archived {
     Whole(LogEntry),
     Thinned { leaf: Leaf, header: Header, chunk: Chunk },
+    Recoded { leaf: Leaf, header: Header, recoding: Box<Recoding> },
 }
 
 impl Archived {
     fn of(entry: LogEntry, settings: &Settings) -> Self {
         if settings.retention == Retention::Whole || entry.bytes.is_empty() {
-            return Self::Whole(entry);
+            return Self::Whole(LogEntry { chunks: Vec::new(), ..entry });
         }
-        let LogEntry { leaf, header, bytes } = entry;
-        Self::Thinned { leaf, header, chunk: own_chunk(&bytes, settings) }
+        let LogEntry { leaf, recoding, header, bytes, .. } = entry;
+        match recoding {
+            Some(recoding) => Self::Recoded { leaf, header, recoding },
+            None => Self::Thinned { leaf, header, chunk: own_chunk(&bytes, settings) },
+        }
     }
 
     pub fn leaf(&self) -> Leaf {
         match self {
-            Self::Whole(LogEntry { leaf, .. }) | Self::Thinned { leaf, .. } => *leaf,
+            Self::Whole(LogEntry { leaf, .. })
+            | Self::Thinned { leaf, .. }
+            | Self::Recoded { leaf, .. } => *leaf,
         }
     }
 
     pub fn header(&self) -> &Header {
         match self {
-            Self::Whole(LogEntry { header, .. }) | Self::Thinned { header, .. } => header,
+            Self::Whole(LogEntry { header, .. })
+            | Self::Thinned { header, .. }
+            | Self::Recoded { header, .. } => header,
         }
     }
 
+    pub fn recoding(&self) -> Option<&Recoding> {
+        match self {
+            Self::Whole(entry) => entry.recoding.as_deref(),
+            Self::Thinned { .. } => None,
+            Self::Recoded { recoding, .. } => Some(recoding),
+        }
+    }
+
+    /// The own chunk under the header's root, which only a clean batch gives.
     pub fn into_chunk(self, settings: &Settings) -> Option<Chunk> {
         match self {
+            Self::Whole(LogEntry { recoding: Some(_), .. }) | Self::Recoded { .. } => None,
             Self::Whole(entry) => entry.leaf.contents.map(|_| own_chunk(&entry.bytes, settings)),
             Self::Thinned { chunk, .. } => Some(chunk),
         }

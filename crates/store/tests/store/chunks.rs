@@ -83,18 +83,22 @@ fn chunks_of_batches_that_are_held_whole_need_no_archive() {
 }
 
 #[test]
-fn the_chunk_of_an_invalid_batch_is_kept_until_it_is_released() {
-    let mut voter = Voter::new();
-    let invalid = voter.history.disperse_invalid(1, 400);
-    let invalid = voter.vote_for(invalid);
-    voter.order(&invalid);
-    voter.run(Voter::retrieve);
-    assert!(voter.has(&invalid, 0));
+fn the_chunk_of_an_unclean_batch_is_kept_and_not_restored_until_it_is_released() {
+    for disperse in [History::disperse_invalid, History::disperse_mended] {
+        let mut voter = Voter::new();
+        let unclean = disperse(&mut voter.history, 1, 400);
+        let unclean = voter.vote_for(unclean);
+        voter.order(&unclean);
+        voter.run(Voter::retrieve);
+        assert!(voter.has(&unclean, 0));
+        assert_eq!(voter.store.health().restored, Slot(0));
 
-    voter.store.release(Slot(1));
-    voter.run(Voter::retrieve);
-    tidy(&voter.store).unwrap();
-    assert!(!voter.has(&invalid, 0));
+        voter.store.release(Slot(1));
+        voter.run(Voter::retrieve);
+        tidy(&voter.store).unwrap();
+        assert!(!voter.has(&unclean, 0));
+        assert!(voter.store.health().restored > Slot(1));
+    }
 }
 
 #[test]

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Leaf, Slot, Thresholds, Tip,
-    ValidatorId, check, merkle::Tree,
+    Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Invalid, Layout, Leaf, Recoding,
+    Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree,
 };
-use tidelog_store::{Commit, LogEntry, Settings};
+use tidelog_store::{Commit, Judged, LogEntry, Settings};
 
 pub const ME: ValidatorId = ValidatorId(2);
 
@@ -25,6 +25,7 @@ pub struct Dispersed {
     pub header: Header,
     pub bytes: Bytes,
     pub chunk: Chunk,
+    pub judged: Judged,
 }
 
 pub struct History {
@@ -58,17 +59,29 @@ impl History {
         let encoding = Encoding::of(thresholds(), batch.bytes());
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         self.proposed[lane] = header.tip();
-        Dispersed {
-            header,
-            bytes: batch.bytes().clone(),
-            chunk: encoding.chunk_without_row_path(ME),
-        }
+        let (bytes, chunk) = (batch.bytes().clone(), encoding.chunk_without_row_path(ME));
+        Dispersed { header, bytes, chunk, judged: Judged::Clean }
     }
 
-    /// A batch whose chunks decode to bytes that fail the check.
+    /// An unclean batch, which retrieval is to call invalid.
     pub fn disperse_invalid(&mut self, lane: usize, size: usize) -> Dispersed {
-        let dispersed = self.disperse(lane, size);
-        Dispersed { bytes: dispersed.bytes.iter().map(|byte| !byte).collect(), ..dispersed }
+        Dispersed { judged: Judged::Invalid, ..self.disperse_mended(lane, size) }
+    }
+
+    /// A batch whose padding is not zero, so that no bytes code to its root.
+    pub fn disperse_mended(&mut self, lane: usize, size: usize) -> Dispersed {
+        let Dispersed { header, bytes, .. } = self.disperse(lane, size);
+        let layout = Layout::new(thresholds(), header.length);
+        let mut padded = bytes.to_vec();
+        padded.resize(thresholds().k * layout.chunk_bytes, 1);
+        let encoding = Encoding::of(thresholds(), &padded);
+        let chunks =
+            Vec::from_iter(thresholds().validators().map(|id| encoding.chunk_without_row_path(id)));
+        let tree = chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it.data[..])));
+        let header = Header { root: tree.root(), ..header };
+        self.proposed[lane] = header.tip();
+        let chunk = Chunk { path: tree.path(ME.index()), ..chunks[ME.index()].clone() };
+        Dispersed { header, bytes, chunk, judged: Judged::Mended }
     }
 
     /// Voids what `lane` has not had ordered, as soon as its next batch is.
@@ -89,10 +102,21 @@ impl History {
     }
 
     pub fn entry(&self, slot: u64) -> LogEntry {
-        let Dispersed { header, bytes, .. } = self.slots[slot as usize].clone();
-        let verdict = check(thresholds(), &header, bytes);
+        let Dispersed { header, bytes, judged, .. } = self.slots[slot as usize].clone();
+        let recoding =
+            (judged == Judged::Mended).then(|| Recoding::of(thresholds(), &bytes, ME).into());
+        let verdict = match judged {
+            Judged::Invalid => Err(Invalid::Prints),
+            _ => Batch::framed(&header, bytes),
+        };
         let leaf = Leaf::new(Slot(slot), &header, &verdict);
-        LogEntry { leaf, header, bytes: verdict.unwrap_or_default().bytes().clone() }
+        LogEntry {
+            leaf,
+            recoding,
+            header,
+            chunks: Vec::new(),
+            bytes: verdict.unwrap_or_default().bytes().clone(),
+        }
     }
 
     pub fn entries(&self, slots: std::ops::Range<u64>) -> Vec<LogEntry> {

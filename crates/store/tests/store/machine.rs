@@ -96,7 +96,8 @@ pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
     store.chunk(&batch.header, Slot(slot)).unwrap().or_else(|| {
         match store.log().read(Slot(slot)).unwrap()? {
             Held::Whole(entry) if entry.header == batch.header && entry.leaf.contents.is_some() => {
-                Some(Encoding::of(thresholds(), &entry.bytes).chunk_without_row_path(ME))
+                let encoding = Encoding::of(thresholds(), &entry.bytes);
+                entry.recoding.is_none().then(|| encoding.chunk_without_row_path(ME))
             }
             _ => None,
         }

@@ -10,6 +10,7 @@ mod forgery;
 mod fsck;
 mod history;
 mod machine;
+mod mended;
 mod owner;
 mod read_errors;
 mod safety;

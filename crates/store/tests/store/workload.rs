@@ -39,8 +39,11 @@ impl Workload {
         let mut steps = vec![Step::Vote(vec![late.clone()])];
         let mut retrieved = 0;
         for round in 0..ROUNDS {
-            let disperse =
-                if round % 5 == 1 { History::disperse_invalid } else { History::disperse };
+            let disperse = match round % 5 {
+                1 => History::disperse_invalid,
+                3 => History::disperse_mended,
+                _ => History::disperse,
+            };
             let mut batches = vec![history.disperse(2, 300), disperse(&mut history, 0, 200)];
             steps.push(Step::Vote(batches.clone()));
             batches.extend((round == ROUNDS - 2).then(|| late.clone()));
@@ -157,6 +160,7 @@ impl Workload {
                 Some(Held::Thinned(leaf)) => assert_eq!(leaf, entry.leaf),
                 Some(Held::Damaged) | None => {}
             }
+            assert!(store.log().judged(Slot(slot)).unwrap().is_none_or(|it| it == batch.judged));
             assert!(
                 store
                     .chunk(&batch.header, Slot(slot))
@@ -196,14 +200,17 @@ impl Workload {
     /// Asserts that every block, every slot and the chunk of every valid batch can be served.
     pub fn assert_complete(&self, store: &Store) {
         for (slot, batch) in (0..).zip(&self.history.slots) {
-            let leaf = self.history.entry(slot).leaf;
+            let LogEntry { leaf, recoding, .. } = self.history.entry(slot);
             assert!(
                 store.blocks().containing(Slot(slot)).unwrap().is_some(),
                 "slot {slot} has no block"
             );
             assert_eq!(store.log().leaf(Slot(slot)).unwrap(), Some(leaf));
+            assert_eq!(store.log().recoding(Slot(slot)).unwrap(), recoding);
             assert!(
-                leaf.contents.is_none() || produce(store, batch, slot).is_some(),
+                leaf.contents.is_none()
+                    || recoding.is_some()
+                    || produce(store, batch, slot).is_some(),
                 "slot {slot}"
             );
         }

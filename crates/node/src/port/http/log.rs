@@ -91,7 +91,8 @@ pub async fn read(
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
     let request = ReadRequest { from, limit, current, proofs, ..ReadRequest::default() };
-    let mut read_stream = ReadStream::open(shared.services()?, permit, &request).await?;
+    let mut read_stream =
+        ReadStream::open(shared.services()?, permit, &request).await?.without_chunks();
 
     let proofs = proofs.then(Vec::new);
     let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current, proofs };

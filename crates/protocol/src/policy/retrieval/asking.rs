@@ -98,10 +98,10 @@ impl Downloads {
 
         // A suspect may be the best left for `first`, but a slot that has asked nobody can do better.
         let (is_trusted, form) = (!in_flight.is_suspect(peer), search.form(thresholds, peer));
-        let owner = |form: Form| form.owner(peer);
+        let kind = |form: Form| (form.owner(peer), form == Form::Unclean);
         let fits = |slot, search: &Search| {
             search.may_ask(peer)
-                && owner(search.form(thresholds, peer)) == owner(form)
+                && kind(search.form(thresholds, peer)) == kind(form)
                 && (slot == first || is_trusted || search.is_under_way())
         };
         let question =

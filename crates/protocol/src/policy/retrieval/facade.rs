@@ -125,6 +125,12 @@ impl RetrievalPolicy {
         }
     }
 
+    /// This batch is unclean. The search starts again, in the own stores and for `Form::Unclean`.
+    pub fn want_unclean(&mut self, now: Duration, slot: Slot, header: Header) {
+        self.downloads.start(now, &[(slot, header)]);
+        self.downloads.searches.entry(slot).and_modify(|search| search.unclean());
+    }
+
     /// The buffer has the chunk of `owner` at `slot`, which `from` gave.
     pub fn handle_chunk(&mut self, slot: Slot, from: ValidatorId, owner: ValidatorId) {
         if let Some(search) = self.downloads.searches.get_mut(&slot) {

@@ -40,6 +40,7 @@ pub(super) struct Search {
     /// How many requests beyond the k needed it sends in this round.
     spare: usize,
     whole: WholeRequest,
+    is_unclean: bool,
     round: u32,
     pub pause: Option<Pause>,
     /// Whether somebody was busy in this round, and in how many earlier ones.
@@ -58,6 +59,7 @@ impl Search {
             awaited,
             spare: 0,
             whole: WholeRequest::Possible,
+            is_unclean: false,
             round: 0,
             pause: None,
             met_busy: false,
@@ -75,6 +77,10 @@ impl Search {
     /// A search for a batch whose whole bytes have turned out false.
     pub fn by_chunks(header: Header) -> Self {
         Self { whole: WholeRequest::Spent, ..Self::new(header) }
+    }
+
+    pub fn unclean(&mut self) {
+        (self.is_unclean, self.whole) = (true, WholeRequest::Spent);
     }
 
     pub fn may_ask_whole(&self) -> bool {
@@ -111,6 +117,9 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
+        if self.is_unclean {
+            return Form::Unclean;
+        }
         let in_vain = self.tried.len().saturating_sub(self.open.len() + self.held.len());
         if self.round == 0 && 2 * in_vain < thresholds.k {
             return Form::Chunk;

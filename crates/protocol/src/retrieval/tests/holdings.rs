@@ -7,6 +7,7 @@ use tidelog_core::{Slot, ValidatorId};
 use super::{ME, OneBlock, judge, thresholds};
 use crate::retrieval::buffer::DownloadBuffer;
 use crate::retrieval::holdings::Holdings;
+use crate::retrieval::judge::Failure;
 use crate::retrieval::requests::Check;
 use crate::retrieval::step::Step;
 use crate::wire::retrieval::{Answer, Form, Holding};
@@ -37,5 +38,8 @@ fn whole_bytes_that_fail_the_check_are_held_against_the_peer_that_sent_them() {
     let (_, mut buffer) = answer(Form::Whole, vec![Holding::Whole("a".into())]);
     let verdicts = judge(&mut buffer);
     let failed = buffer.judged(verdicts, &mut Step::default());
-    assert_eq!(Vec::from_iter(failed.iter().map(|it| it.source)), [Some(PEER)]);
+    assert_eq!(
+        Vec::from_iter(failed.iter().map(|it| it.failure)),
+        [Failure::FalseBytes(Some(PEER))]
+    );
 }

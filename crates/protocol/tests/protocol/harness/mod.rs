@@ -14,7 +14,7 @@ use tidelog_core::{BlockNumber, Rules};
 pub use answers::Answers;
 pub use keys::{THRESHOLDS, signer, verifier};
 pub use proofs::*;
-pub use reader::{Reader, Stored};
+pub use reader::{Reader, Stored, holding};
 pub use solo::Solo;
 
 pub const MOMENT: Duration = Duration::from_millis(100);

@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{
-    Batch, BlockNumber, Digest, Encoding, FullBlock, Header, Leaf, Slot, ValidatorId, codec,
+    Batch, BlockNumber, Chunk, Digest, Encoding, Fingerprinter, FullBlock, Header, Layout, Leaf,
+    Slot, ValidatorId, chunk_tree, codec, row_tree,
 };
 use tidelog_protocol::retrieval::{Entry, Event, Input, Outcome, Storage, Task};
-use tidelog_protocol::wire::retrieval::{Answer, Envelope, Holding, Message, Part, Question};
+use tidelog_protocol::wire::retrieval::{Answer, Envelope, Form, Holding, Message, Part, Question};
 use tidelog_protocol::{Retriever, Retrieving};
 
 use super::{THRESHOLDS, opening, signer, verifier, with_leaders};
@@ -19,7 +20,8 @@ use super::{THRESHOLDS, opening, signer, verifier, with_leaders};
 pub struct Stored {
     pub header: Header,
     pub batch: Batch,
-    encoding: Encoding,
+    /// Each with both paths.
+    pub chunks: Vec<Chunk>,
 }
 
 impl Stored {
@@ -28,30 +30,53 @@ impl Stored {
         let encoding = Encoding::of(THRESHOLDS, batch.bytes());
         let header =
             Header::after(&opening(1, 1).tip(), &batch, encoding.commitment(), Digest::ZERO);
-        Self { header, batch, encoding }
+        let chunks = THRESHOLDS.validators().map(|id| encoding.chunk(id)).collect();
+        Self { header, batch, chunks }
     }
 
-    /// Chunks of a longer batch under a header that cuts it short, so that its padding is not zeros.
-    pub fn unclean() -> (Header, impl Fn(ValidatorId) -> Holding) {
-        let Self { header, encoding, .. } = Self::of(b"pay alice 10");
-        let chunks = Vec::from_iter(THRESHOLDS.validators().map(|id| encoding.chunk(id).data));
-        let layout = tidelog_core::Layout::new(THRESHOLDS, header.length - 1);
-        let tree =
-            tidelog_core::chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it[..])));
-        let header = Header { length: layout.length, root: tree.root(), ..header };
-        (header, move |id| {
-            let (data, path) = (chunks[id.index()].clone(), tree.path(id.index()));
-            Holding::Chunk(tidelog_core::Chunk { data, path, row_path: Vec::new() })
-        })
+    /// A batch in which garbage stands for the chunk of validator 0. It is mended if the row for that
+    /// chunk is still the codeword's, and otherwise invalid.
+    pub fn unclean(transaction: &[u8], mended: bool) -> Self {
+        let Self { header, batch, chunks: codeword } = Self::of(transaction);
+        let mut data = Vec::from_iter(codeword.iter().map(|chunk| chunk.data.clone()));
+        data[0] = data[0].iter().map(|byte| !byte).collect();
+        let layout = Layout::new(THRESHOLDS, header.length);
+        let tree = chunk_tree(&layout, &Vec::from_iter(data.iter().map(|it| &it[..])));
+        let fingerprinter = Fingerprinter::new(&layout, &tree.root());
+        let row =
+            |at: usize| fingerprinter.row(if mended { &codeword[at].data } else { &data[at] });
+        let rows = row_tree(&[0, 1, 2, 3].map(row));
+        let chunk = |(at, data)| Chunk { data, path: tree.path(at), row_path: rows.path(at) };
+        let header = Header { root: tree.root(), prints: rows.root(), ..header };
+        Self { header, batch, chunks: data.into_iter().enumerate().map(chunk).collect() }
     }
 
     pub fn chunk(&self, holder: ValidatorId) -> Holding {
-        Holding::Chunk(self.encoding.chunk_without_row_path(holder))
+        Holding::Chunk(self.chunks[holder.index()].clone().without_row_path())
+    }
+
+    /// What a voter that has not judged the batch gives for `form`.
+    pub fn voted(&self, voter: ValidatorId, form: Form) -> Holding {
+        match form {
+            Form::Unclean => Holding::Chunk(self.chunks[voter.index()].clone()),
+            _ if form.owner(voter) == voter => self.chunk(voter),
+            _ => Holding::Missing,
+        }
     }
 
     /// The leaf that says that it is valid.
     pub fn leaf(&self) -> Leaf {
         Leaf::new(Slot(0), &self.header, &Ok(self.batch.clone()))
+    }
+}
+
+/// Peers that answer every request for the batch with `holding(peer, form)`.
+pub fn holding(
+    holding: impl Fn(ValidatorId, Form) -> Holding,
+) -> impl Fn(ValidatorId, &Question) -> Answer {
+    move |peer, question| match question {
+        Question::Batches { form, .. } => Answer::Holdings(vec![holding(peer, *form)]),
+        _ => Answer::Nothing,
     }
 }
 

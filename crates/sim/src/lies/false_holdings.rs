@@ -1,0 +1,75 @@
+//! What `bad-chunks` gives for a batch. All liars tell the same story, so that their words add up.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Chunk, Header, Recoding, Thresholds, ValidatorId};
+use tidelog_protocol::retrieval::{Storage, Task};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Question};
+
+pub(super) struct FalseHoldings {
+    me: ValidatorId,
+    thresholds: Thresholds,
+    /// What each peer has asked for, while the stores look for it.
+    asked: BTreeMap<ValidatorId, (Form, Vec<Option<Header>>)>,
+}
+
+impl FalseHoldings {
+    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+        Self { me, thresholds, asked: BTreeMap::new() }
+    }
+
+    pub fn note_questions(&mut self, tasks: &[Task], storage: &dyn Storage) {
+        for task in tasks {
+            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = task {
+                let header = |slot: &_| storage.block_of(*slot)?.header(*slot).copied();
+                self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
+            }
+        }
+    }
+
+    /// Changes the true `holdings` for `asker`. `miscoded` gives the bytes of the liars' batches.
+    pub fn spoil(
+        &mut self,
+        asker: ValidatorId,
+        holdings: &mut [Holding],
+        miscoded: impl Fn(&Header) -> Option<Bytes>,
+        rng: &mut ChaCha8Rng,
+    ) {
+        let Some((form, headers)) = self.asked.remove(&asker) else { return };
+        for (holding, header) in holdings.iter_mut().zip(headers) {
+            let Some(header) = header else { continue };
+            *holding = match (std::mem::replace(holding, Holding::Missing), form) {
+                (Holding::Whole(bytes), _) => Holding::Whole(garble(&bytes)),
+                // The very bytes that an unclean batch is mended to, or would be.
+                (_, Form::Whole) => miscoded(&header).map_or(Holding::Missing, Holding::Whole),
+                (
+                    Holding::Chunk(it) | Holding::Invalid(Some(it)) | Holding::Mended(Some(it), _),
+                    _,
+                ) if rng.random_ratio(3, 5) => spoil_chunk(it, rng),
+                _ if rng.random() => Holding::Invalid(None),
+                _ => {
+                    let zeros = vec![0; header.length as usize];
+                    let recoding = Recoding::of(self.thresholds, &zeros, self.me);
+                    Holding::Mended(None, Some(Box::new(recoding)))
+                }
+            };
+        }
+    }
+}
+
+fn garble(bytes: &Bytes) -> Bytes {
+    bytes.iter().map(|byte| !byte).collect()
+}
+
+fn spoil_chunk(mut chunk: Chunk, rng: &mut ChaCha8Rng) -> Holding {
+    match rng.random_range(0..5) {
+        0 => return Holding::Whole(chunk.data),
+        1 => chunk.path.reverse(),
+        2 if !chunk.row_path.is_empty() => chunk.row_path.truncate(rng.random_range(0..2)),
+        _ => chunk.data = garble(&chunk.data),
+    }
+    Holding::Chunk(chunk)
+}

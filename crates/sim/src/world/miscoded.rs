@@ -1,0 +1,29 @@
+//! Rule F6, checked against what the liars know: each of their batches gets the verdict that its
+//! flaws call for, and is read as the bytes that they coded, also by a client that verifies it (O7).
+
+use tidelog_core::Body;
+use tidelog_protocol::retrieval::Entry;
+use tidelog_store::Judged;
+
+use super::World;
+
+impl World {
+    /// Checks an entry that an honest validator gives its readers.
+    pub(super) fn check_miscoded(&self, entry: &Entry) {
+        let liars =
+            self.hosts.get(entry.header.lane.index()).and_then(|it| it.misbehaviour.as_ref());
+        let Some(coding) = liars.and_then(|it| it.miscoding(&entry.header)) else { return };
+        let (slot, expected) = (entry.slot(), coding.verdict());
+        let batch = (expected != Judged::Invalid).then(|| coding.batch());
+        assert!(
+            entry.batch.as_ref() == batch
+                && entry.recoding.is_some() == (expected == Judged::Mended),
+            "same bytes: slot {slot} is not read as the {expected:?} batch that it is"
+        );
+        let judge = |body: Body| body.judge(self.shape.thresholds(), slot, &entry.header);
+        assert!(
+            entry.body().is_none_or(|body| judge(body) == Ok(entry.batch.clone())),
+            "same bytes: a verified read of slot {slot} would fail or differ"
+        );
+    }
+}
