@@ -61,7 +61,10 @@ impl Choice {
         // With no spare, even an overtaken home is better than waiting for ever.
         let patience = if home.overtaken.is_some() { LATE } else { HOME_WAIT };
         let at_home = at_home.filter(|_| waited >= patience && home.is_working(now));
-        let spare = self.best_spare(state, now, |route| !route.owes_part_of(run));
+        let homeless = is_homeless(state, now);
+        let room =
+            |route: &Route| route.room(|it| if homeless { it.bytes } else { it.spare_bytes });
+        let spare = self.best_spare(state, now, run, room);
         if spare.is_none() && (at_home.is_none() || waited >= LATE) {
             self.search(state, now, waited);
         }
@@ -73,34 +76,32 @@ impl Choice {
         if !needs_probe(state, now) {
             return None;
         }
-        let spare =
-            self.best_spare(state, now, |route| !route.is_late(now) && !route.owes_part_of(run));
+        // It needs no room to spare, or a liar could keep its clients while the cluster is busy.
+        let room = |route: &Route| if route.is_late(now) { 0 } else { route.room(|it| it.bytes) };
+        let spare = self.best_spare(state, now, run, room);
         if spare.is_none() {
             self.search(state, now, LATE);
         }
         spare.map(|(rank, _)| rank)
     }
 
-    /// The best spare among those that are `suitable`, and its room. One that has delivered comes
-    /// first, since a liar can claim any room.
+    /// The spare that has the most `room` for `run`, and that room.
     fn best_spare(
         &mut self,
         state: &State,
         now: Instant,
-        suitable: impl Fn(&Route) -> bool,
+        run: &Run,
+        room: impl Fn(&Route) -> usize,
     ) -> Option<(usize, usize)> {
-        let home = &state.routes[HOME];
-        let homeless = !home.is_working(now) || home.window.is_some_and(|it| it.bytes == 0);
-        let at_home = home.window.filter(|_| !homeless).map_or(u64::MAX, |it| it.link_bytes_per_s);
+        let home = state.routes[HOME].window.filter(|_| !is_homeless(state, now));
+        let at_home = home.map_or(u64::MAX, |it| it.link_bytes_per_s);
         let least = self.usual_link(state, now).min(at_home) / THIN;
-        let spares = state.routes.iter().enumerate().skip(1).filter_map(|(rank, route)| {
+        let spares = state.routes.iter().enumerate().skip(1).filter(|(_, route)| {
             let thick = route.window.is_some_and(|it| it.link_bytes_per_s >= least);
-            let usable = thick && route.is_working(now) && !route.is_banned(now) && suitable(route);
-            let room = route.room(|it| if homeless { it.bytes } else { it.spare_bytes });
-            let room = if usable { room.min(route.room_on_path(now)) } else { 0 };
-            (room > 0).then_some((route.proven, room, rank))
+            thick && route.is_working(now) && !route.is_banned(now) && !route.owes_part_of(run)
         });
-        spares.max().map(|(_, room, rank)| (rank, room))
+        let rooms = spares.map(|(rank, route)| (rank, room(route).min(route.room_on_path(now))));
+        rooms.filter(|(_, room)| *room > 0).max_by_key(|(_, room)| *room)
     }
 
     /// What over a third of the working validators claim that their links carry. If links were
@@ -134,6 +135,12 @@ impl Choice {
             state.open(now, rank);
         }
     }
+}
+
+/// Whether there is no use in waiting for home, so that this client competes with the others' own.
+fn is_homeless(state: &State, now: Instant) -> bool {
+    let home = &state.routes[HOME];
+    !home.is_working(now) || home.window.is_some_and(|it| it.bytes == 0)
 }
 
 /// Whether a validator is late, and no other has lately been given a chance to overtake it.

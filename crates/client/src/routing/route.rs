@@ -40,8 +40,6 @@ pub(super) struct Route {
     pub heard: Option<Instant>,
     /// When it was last sent a transaction.
     pub used: Option<Instant>,
-    /// Whether it has saved anything on this stream.
-    pub proven: bool,
     /// How long the latest transaction that it saved took.
     delay: Duration,
     pub owed: Runs<Attempt>,
@@ -69,7 +67,6 @@ impl Route {
             heard: None,
             used: None,
             delay: LATE / 2,
-            proven: false,
             owed: Runs::default(),
             oldest: None,
             overtaken: None,
@@ -93,7 +90,6 @@ impl Route {
 
     pub fn close(&mut self, until: Instant) {
         (self.stream, self.window, self.heard) = (Stream::Closed { until }, None, None);
-        self.proven = false;
         // No late receipt can come now. One abandoned transaction is kept for the next stream, or
         // a validator could clear its record by hanging up.
         let abandoned = self.owed.iter().filter(|(_, attempt)| attempt.abandoned);
@@ -202,7 +198,7 @@ impl Route {
     pub fn saved(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
         let attempts = self.settle(numbers);
         self.delay = attempts.first().map_or(self.delay, |(_, attempt)| now - attempt.sent);
-        (self.proven, self.pause) = (true, RECONNECT.0);
+        self.pause = RECONNECT.0;
         attempts
     }
 

@@ -14,18 +14,18 @@ fn a_home_that_is_down_is_passed_over_without_waiting() {
 
 #[test]
 fn a_lost_home_costs_a_few_seconds_and_gets_its_load_back_when_it_returns() {
-    for (manner, in_flight_ms) in [(Manner::Dead, 800), (Manner::Frozen, 2800)] {
+    for (manner, in_flight_ms) in [(Manner::Dead, 800), (Manner::Frozen, 2700)] {
         let mut world = World::roaming(16);
         let before = world.offer(5000, 10);
         world.home().manner = manner;
-        let at_first = world.offer(5000, 3);
+        let at_first = world.offer(5000, 2);
         let later = world.offer(5000, 60);
         world.home().manner = Manner::Honest;
         world.offer(5000, 4);
         let afterwards = world.offer(5000, 10);
         world.settle();
         assert_eq!(world.share_within(&(before.start..at_first.end), 5000), 1.0);
-        assert_eq!(world.share_within(&later, 1000), 1.0);
+        assert_eq!(world.share_within(&later, 1500), 1.0);
         assert_eq!(world.share_at_home(&afterwards), 1.0);
         assert!(world.repeats() <= 5 * in_flight_ms + 100, "{}", world.repeats());
     }

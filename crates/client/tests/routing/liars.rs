@@ -34,6 +34,17 @@ fn a_lone_transaction_gets_past_a_silent_home() {
 }
 
 #[test]
+fn a_home_that_swallows_is_found_out_even_when_nobody_has_room_to_spare() {
+    let mut world = World::with_gateways(4, 4);
+    world.change_all(|validator| validator.per_second = 1000);
+    world.offer(1200, 5);
+    world.home().manner = Manner::Swallows;
+    let first = world.submit(1).start;
+    world.offer(1200, 15);
+    assert_eq!(world.share_within(&(first..first + 1), 12_000), 1.0);
+}
+
+#[test]
 fn a_backlog_far_beyond_the_budget_gets_past_a_home_that_swallows_it() {
     let mut world = World::roaming(4);
     (world.home().manner, world.home().claim) = (Manner::Swallows, Some(BOAST));

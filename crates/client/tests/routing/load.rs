@@ -97,6 +97,27 @@ fn a_very_slow_home_loses_new_load_but_keeps_what_it_is_delivering() {
 }
 
 #[test]
+fn a_home_that_is_working_off_a_backlog_is_waited_for() {
+    let mut world = World::roaming(16);
+    world.offer(10, 5);
+    world.home().manner = Manner::Trickles;
+    let load = world.offer(5, 30);
+    world.settle();
+    assert!(world.share_at_home(&load) < 0.5);
+    assert_eq!(world.repeats(), 0);
+}
+
+#[test]
+fn a_very_slow_home_is_still_used_when_nobody_has_room_to_spare() {
+    let mut world = World::with_gateways(4, 4);
+    world.change_all(|validator| validator.per_second = 1000);
+    world.home().delay_ms = 4000;
+    world.offer(1500, 60);
+    assert!(world.saved() > 4 * 1000 * 57, "{}", world.saved());
+    assert_eq!(world.repeats(), 0);
+}
+
+#[test]
 fn a_stall_of_the_whole_cluster_repeats_nothing() {
     let mut world = World::roaming(16);
     world.offer(2000, 10);
