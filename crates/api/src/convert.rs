@@ -9,7 +9,7 @@ use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, 
 use crate::slot_proof::Body;
 use crate::{
     Ack, Block, ChainLink, ChainProof, CheckpointProof, Checkpointed, Chunk, Chunks, Contents,
-    Header, Numbers, OrderProof, SlotProof,
+    Header, Numbers, OrderProof, PageProof, SlotProof,
 };
 
 /// A message lacks a part, or has one of the wrong size.
@@ -155,6 +155,21 @@ impl TryFrom<OrderProof> for core::OrderProof {
             header: present(proof.header, "header")?.try_into()?,
             path: digests(&proof.path)?,
         })
+    }
+}
+
+impl From<core::PageProof> for PageProof {
+    fn from(proof: core::PageProof) -> Self {
+        Self { path: path(&proof.path), bytes: proof.bytes, fingerprints: proof.fingerprints }
+    }
+}
+
+impl TryFrom<PageProof> for core::PageProof {
+    type Error = Malformed;
+
+    fn try_from(proof: PageProof) -> Result<Self, Malformed> {
+        let PageProof { bytes, path, fingerprints } = proof;
+        Ok(Self { bytes, path: digests(&path)?, fingerprints })
     }
 }
 

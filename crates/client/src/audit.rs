@@ -12,7 +12,8 @@ use tidelog_api::{self as api, Malformed, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
     Ack, Batch, Body, ChainProof, CheckpointProof, Committee, Digest, Header, Invalid, OrderProof,
-    Position, Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, check, verify_acks,
+    PageProof, Position, Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, check,
+    verify_acks,
 };
 
 use crate::error::Lie;
@@ -34,6 +35,12 @@ pub struct Claim {
 impl Claim {
     fn transactions(&self) -> impl Iterator<Item = &Bytes> {
         self.runs.iter().flat_map(Run::transactions)
+    }
+
+    /// Each transaction with its index. No batch has the last index, so a claim beyond it fails.
+    fn indexed(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        let indices = (0..).map(|offset| self.index.saturating_add(offset));
+        indices.zip(self.transactions().map(|bytes| &bytes[..]))
     }
 }
 
@@ -69,6 +76,24 @@ impl Auditor {
             Ok(Arc::new(Evidence::Compact { log: log.clone(), branch }))
         };
         Ok((log.leaf.slot, claims.iter().map(verify).collect::<Result<_, Lie>>()?))
+    }
+
+    /// Verifies claims against the header of an ordered batch, by one proof for them all.
+    pub fn pages(
+        &mut self,
+        order: Option<api::OrderProof>,
+        pages: Option<api::PageProof>,
+        claims: &[Claim],
+    ) -> Result<Proven, Lie> {
+        let mut order = OrderProof::try_from(present(order, "order proof")?)?;
+        order.verify_path()?;
+        self.acks(order.block.statement(), &mut order.acks)?;
+        let proof = PageProof::try_from(present(pages, "page proof")?)?;
+        let claimed = claims.iter().flat_map(Claim::indexed);
+        let pages = proof.verify(self.committee.thresholds(), &order.header, claimed)?;
+        let slot = order.slot;
+        let evidence = Arc::new(Evidence::Pages { order: Box::new(order), pages });
+        Ok((slot, vec![evidence; claims.len()]))
     }
 
     /// Verifies claims by putting the batch together from them and `others`, and judging it.

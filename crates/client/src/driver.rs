@@ -140,6 +140,7 @@ impl Driver {
         let kind = match self.validators.options.receipts {
             Receipts::Quickest => ReceiptKind::Quickest,
             Receipts::Batch => ReceiptKind::Batch,
+            Receipts::Pages => ReceiptKind::Pages,
             Receipts::Compact => ReceiptKind::Compact,
         };
         let speed = stream.speed.map_or(0.0, |(speed, measured)| {
@@ -211,6 +212,11 @@ impl Driver {
             Outcome::Compact(saved) => {
                 let claims = self.claims(validator, saved.placements)?;
                 let proven = self.auditor.compact(saved.log, &claims)?;
+                self.deliver(now, validator, &claims, proven);
+            }
+            Outcome::Pages(saved) => {
+                let claims = self.claims(validator, saved.placements)?;
+                let proven = self.auditor.pages(saved.order, saved.pages, &claims)?;
                 self.deliver(now, validator, &claims, proven);
             }
             Outcome::BatchFollows(_) => stream.announced = Some(arrived),

@@ -15,6 +15,8 @@ pub enum Receipts {
     Quickest,
     /// Batch receipts, which wait for no validator's download, as far as validators will send them.
     Batch,
+    /// Page receipts, which wait for no validator's download.
+    Pages,
     /// Compact receipts, which wait until f + 1 validators have downloaded the batch.
     Compact,
 }

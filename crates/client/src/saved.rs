@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::merkle::Branch;
-use tidelog_core::{CheckpointProof, OrderProof, Position, Proof, Receipt, ValidatorId};
+use tidelog_core::{CheckpointProof, OrderProof, Pages, Position, Proof, Receipt, ValidatorId};
 
 use crate::routing::Run;
 
@@ -14,6 +14,8 @@ use crate::routing::Run;
 pub enum Kind {
     /// Order acks and the whole batch.
     Batch,
+    /// Order acks and a few pages of the batch.
+    Pages,
     /// Checkpoint acks and two Merkle paths.
     Compact,
 }
@@ -22,6 +24,7 @@ pub enum Kind {
 #[derive(Debug)]
 pub(crate) enum Evidence {
     Batch { order: Box<OrderProof>, batch: Bytes },
+    Pages { order: Box<OrderProof>, pages: Pages },
     Compact { log: Arc<CheckpointProof>, branch: Branch },
 }
 
@@ -47,7 +50,7 @@ impl Saved {
     /// How many validators' acks the proof holds.
     pub fn acks(&self) -> usize {
         match &*self.evidence {
-            Evidence::Batch { order, .. } => order.acks.len(),
+            Evidence::Batch { order, .. } | Evidence::Pages { order, .. } => order.acks.len(),
             Evidence::Compact { log, .. } => log.acks.len(),
         }
     }
@@ -56,6 +59,7 @@ impl Saved {
     pub fn kind(&self) -> Kind {
         match *self.evidence {
             Evidence::Batch { .. } => Kind::Batch,
+            Evidence::Pages { .. } => Kind::Pages,
             Evidence::Compact { .. } => Kind::Compact,
         }
     }
@@ -71,6 +75,10 @@ impl Saved {
         let proof = match &*self.evidence {
             Evidence::Batch { order, batch } => {
                 Proof::Batch { order: (**order).clone(), batch: batch.clone() }
+            }
+            Evidence::Pages { order, pages } => {
+                let pages = pages.prove([index]).expect("it is in the pages that were verified");
+                Proof::Pages { order: (**order).clone(), pages }
             }
             Evidence::Compact { log, branch } => {
                 Proof::Compact { log: (**log).clone(), path: branch.path(index as usize) }

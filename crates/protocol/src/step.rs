@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, OrderProof, Slot,
-    ValidatorId, ValidatorSet,
+    Batch, BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Height, OrderProof, Pages,
+    Slot, ValidatorId, ValidatorSet,
 };
 
 use crate::wire::Message;
@@ -70,6 +70,9 @@ pub enum Input {
     Submit {
         /// Comes back in [`Event::Accepted`] or [`Event::Refused`].
         ticket: Ticket,
+        /// Names the stream that they came on. All that one stream has in a batch is put side by side,
+        /// so that its proof opens few pages (rule P8).
+        session: u64,
         /// Up to 2 MB in all, counting [`Batch::LENGTH_BYTES`] for each.
         transactions: Vec<Bytes>,
     },
@@ -156,8 +159,8 @@ pub enum Event {
         why: Refusal,
     },
     /// An own batch with transactions or a barrier is durable. It comes before the `Accepted`
-    /// events of its submissions.
-    Sealed(Header, Batch),
+    /// events of its submissions, and has the pages that their receipts are made from.
+    Sealed(Header, Batch, Arc<Pages>),
     /// A submission is on disk, and will be ordered even after a restart.
     Accepted {
         /// Which one.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{Chunk, Digest, Header, Slot, ValidatorId};
+use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
     Archive, Blocks, Commit, Disk, Error, Found, Judged, OwnBatch, Result, Settings, WholeLog,
@@ -185,6 +185,11 @@ impl Store {
     /// Whose it is.
     pub fn validator(&self) -> ValidatorId {
         self.settings.me
+    }
+
+    /// Those of the cluster whose batches it holds.
+    pub fn thresholds(&self) -> Thresholds {
+        self.settings.thresholds
     }
 
     /// The decided blocks.

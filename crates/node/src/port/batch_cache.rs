@@ -1,5 +1,5 @@
 //! This validator's own batches, for making receipts. The newest are in memory, where all sessions
-//! share them and their Merkle trees. Older ones come from the store, and at last from the log.
+//! share them with their pages and Merkle trees. Older ones come from the store, and at last from the log.
 
 use std::hash::RandomState;
 use std::num::NonZeroUsize;
@@ -8,27 +8,26 @@ use std::sync::{Arc, OnceLock};
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
 use tidelog_core::merkle::Tree;
-use tidelog_core::{Batch, Digest, OrderProof};
+use tidelog_core::{Batch, Digest, OrderProof, Pages};
 use tidelog_store::Store;
 
 use super::rejection::Rejection;
 use super::storage::{entry, off_runtime};
 use crate::reading::Reader;
 
-const BYTES: NonZeroUsize = NonZeroUsize::new(16 << 20).unwrap();
+/// More than the default quota lets a lane have unordered, so that a busy lane's batches are still here
+/// when they are ordered. Until then the orderer holds the same bytes anyway.
+const BYTES: NonZeroUsize = NonZeroUsize::new(32 << 20).unwrap();
 /// Keeps the cache to 64 batches, however small.
 const LEAST_WEIGHT: usize = BYTES.get() / 64;
 
 pub struct CachedBatch {
     pub batch: Batch,
+    pub pages: Arc<Pages>,
     tree: OnceLock<Tree>,
 }
 
 impl CachedBatch {
-    fn new(batch: Batch) -> Arc<Self> {
-        Arc::new(Self { batch, tree: OnceLock::new() })
-    }
-
     /// The first call hashes the whole batch.
     pub fn tree(&self) -> &Tree {
         self.tree.get_or_init(|| self.batch.tree())
@@ -57,9 +56,11 @@ impl BatchCache {
         Self { newest: Mutex::new(CLruCache::with_scale(BYTES, ByMemory)), store, log }
     }
 
-    pub fn put(&self, root: Digest, batch: Batch) {
+    pub fn put(&self, root: Digest, batch: Batch, pages: Arc<Pages>) -> Arc<CachedBatch> {
+        let cached = Arc::new(CachedBatch { batch, pages, tree: OnceLock::new() });
         // One that outweighs the whole cache is read from the store instead.
-        let _ = self.newest.lock().put_with_weight(root, CachedBatch::new(batch));
+        let _ = self.newest.lock().put_with_weight(root, cached.clone());
+        cached
     }
 
     /// The own batch that `order` is about.
@@ -71,10 +72,13 @@ impl BatchCache {
         let store = self.store.clone();
         // If the store cannot read it, the log may.
         let stored = off_runtime(move || Batch::parse(store.own_batch(&root).ok()??)).await?;
-        if let Some(batch) = stored {
-            return Ok(CachedBatch::new(batch));
-        }
-        let entry = entry(&self.log, order.slot).await?;
-        entry.batch.map(CachedBatch::new).ok_or_else(Rejection::away)
+        let batch = match stored {
+            Some(batch) => batch,
+            None => entry(&self.log, order.slot).await?.batch.ok_or_else(Rejection::away)?,
+        };
+        // It is kept, because a client that has reconnected retries one batch in many groups.
+        let (thresholds, coded) = (self.store.thresholds(), batch.clone());
+        let pages = off_runtime(move || Pages::of(thresholds, &coded)).await?;
+        Ok(self.put(root, batch, Arc::new(pages)))
     }
 }

@@ -26,6 +26,8 @@ pub struct Metrics {
     pub refused: Counter,
     pub recognised: Counter,
     pub batch_receipts: Counter,
+    pub page_receipts: Counter,
+    pub page_proof_bytes: Counter,
     pub compact_receipts: Counter,
     pub batch_receipt_bytes: Counter,
     pub save_seconds: WeightedHistogram,
@@ -40,6 +42,7 @@ impl Metrics {
     pub fn new(status: StatusSource) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
         let batch_receipt_bytes = Counter::default();
+        let page_proof_bytes = Counter::default();
         let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
         let save_seconds = WeightedHistogram::default();
         let stage_seconds = Labelled::<WeightedHistogram>::default();
@@ -53,6 +56,8 @@ impl Metrics {
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
         let help = "Bytes of other clients' transactions that were streamed in batch receipts";
         registry.register("batch_receipt_bytes", help, batch_receipt_bytes.clone());
+        let help = "Bytes of pages, paths and fingerprints that were streamed in page receipts";
+        registry.register("page_proof_bytes", help, page_proof_bytes.clone());
         let help = "From the arrival of a transaction to the order acks of its batch";
         registry.register("save_seconds", help, save_seconds.clone());
         let help =
@@ -71,6 +76,8 @@ impl Metrics {
             refused: outcome("refused"),
             recognised: outcome("recognised"),
             batch_receipts: kind("batch"),
+            page_receipts: kind("pages"),
+            page_proof_bytes,
             compact_receipts: kind("compact"),
             batch_receipt_bytes,
             save_seconds,

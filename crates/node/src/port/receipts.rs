@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tidelog_api::{ReceiptKind, ReceiptWish};
-use tidelog_core::{Batch, CheckpointProof, Digest, MAX_BATCH_BYTES};
+use tidelog_core::{Batch, CheckpointProof, Digest, MAX_BATCH_BYTES, PageProof, Pages};
 use tidelog_store::Store;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -39,6 +39,7 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 /// Receipts that can be sent now. None holds a batch, so many may wait for a slow client.
 pub enum ReadyReceipts {
     Batch(Settled),
+    Pages(Settled),
     Compact { places: Vec<Place>, paths: Vec<Vec<Digest>>, log: CheckpointProof },
 }
 
@@ -46,7 +47,7 @@ impl ReadyReceipts {
     /// The memory that their batch or their paths take.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Batch(settled) => settled.order.header.length as usize,
+            Self::Batch(settled) | Self::Pages(settled) => settled.order.header.length as usize,
             Self::Compact { paths, .. } => paths.iter().map(|path| size_of_val(&path[..])).sum(),
         }
     }
@@ -65,9 +66,9 @@ impl Receipts {
     }
 
     /// The lane has sealed `batch`.
-    pub fn sealed(&self, root: Digest, batch: Batch) {
+    pub fn sealed(&self, root: Digest, batch: Batch, pages: Arc<Pages>) {
         if batch.count() > 0 {
-            self.batch_cache.put(root, batch);
+            self.batch_cache.put(root, batch, pages);
         }
     }
 
@@ -85,6 +86,9 @@ impl Receipts {
         wish: ReceiptWish,
         permit: &Permit,
     ) -> Result<BoxFuture<'static, Result<ReadyReceipts, Rejection>>, Rejection> {
+        if wish.kind() == ReceiptKind::Pages {
+            return Ok(ready(Ok(ReadyReceipts::Pages(settled))).boxed());
+        }
         let own: usize = settled.places.iter().map(|place| place.bytes).sum();
         let others = (settled.order.header.length as usize).saturating_sub(own);
         let cost = if wish.remote { others.saturating_sub(own + FREE_BYTES) as u32 } else { 0 };
@@ -124,6 +128,14 @@ impl Receipts {
         self.batch_cache.get(&settled.order).await
     }
 
+    /// One proof of all the client's transactions in the batch.
+    pub async fn pages(&self, settled: &Settled) -> Result<PageProof, Rejection> {
+        let pages = self.batch_cache.get(&settled.order).await?.pages.clone();
+        let ranges: Vec<_> = settled.places.iter().map(Place::indices).collect();
+        let indices = ranges.into_iter().flatten().map(|index| index as u32);
+        off_runtime(move || pages.prove(indices)).await?.ok_or_else(Rejection::away)
+    }
+
     /// The batch without the client's own transactions.
     pub async fn others(&self, settled: &Settled) -> Result<Bytes, Rejection> {
         let batch = &self.batch(settled).await?.batch;
@@ -142,7 +154,7 @@ impl Receipts {
     /// sending the batch would take, a wrong guess at most doubles the delay.
     fn head_start(&self, wish: ReceiptWish, bytes: usize) -> Option<Duration> {
         match (wish.kind(), wish.link_bytes_per_s) {
-            (ReceiptKind::Compact, _) => None,
+            (ReceiptKind::Compact | ReceiptKind::Pages, _) => None,
             (ReceiptKind::Batch, _) | (ReceiptKind::Quickest, 0) => Some(Duration::ZERO),
             (ReceiptKind::Quickest, speed) => {
                 let download = Duration::from_secs_f64(bytes as f64 / speed as f64);

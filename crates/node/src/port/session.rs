@@ -12,7 +12,7 @@ use futures::stream::{self, FuturesUnordered};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
     BatchFollows, MAX_REQUEST_BYTES, Numbers, Placement, ReceiptWish, Refused, SavedBatch,
-    SavedCompact, SubmitRequest, SubmitResponse,
+    SavedCompact, SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::Digest;
 use tokio::sync::mpsc;
@@ -126,6 +126,19 @@ impl Session {
                 self.send(Outcome::BatchFollows(BatchFollows {})).await;
                 let batch = Outcome::Batch(SavedBatch { order, placements, others });
                 self.send_charged(batch, Some(charge)).await;
+                metrics.time_stages(&settled.places);
+            }
+            ReadyReceipts::Pages(settled) => {
+                let pages =
+                    tidelog_api::PageProof::from(self.services.receipts.pages(&settled).await?);
+                let bytes = prost::Message::encoded_len(&pages);
+                charge.shrink_to(bytes);
+                metrics.page_receipts.inc_by(count(&settled.places));
+                metrics.page_proof_bytes.inc_by(bytes as u64);
+                let placements = settled.places.iter().map(|place| placement(place, &[])).collect();
+                let (order, pages) = (Some((&*settled.order).into()), Some(pages));
+                let saved = Outcome::Pages(SavedPages { order, placements, pages });
+                self.send_charged(saved, Some(charge)).await;
                 metrics.time_stages(&settled.places);
             }
             ReadyReceipts::Compact { places, paths, log } => {

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Digest, Encoding, FullBlock, Generation, Header, Quota, Slot, Tip,
-    ValidatorId,
+    Batch, BatchId, BlockNumber, Digest, Encoding, FullBlock, Generation, Header, Pages, Quota,
+    Slot, Tip, ValidatorId,
 };
 
 use super::disperser::Disperser;
@@ -313,7 +313,7 @@ impl Owner {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
         }
         if header.length > 0 || barrier.is_some() {
-            cx.emit(Event::Sealed(header, batch.clone()));
+            cx.emit(Event::Sealed(header, batch.clone(), Pages::coded(&batch, &encoding).into()));
         }
         for (ticket, first_index) in tickets {
             cx.emit(Event::Accepted { ticket, root: header.root, first_index });

@@ -1,6 +1,6 @@
 //! The pending queue: submissions that wait for the next batch. They are in memory only, and so not yet accepted.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +22,7 @@ pub(crate) struct PendingQueue {
 
 struct Submission {
     ticket: Ticket,
+    session: u64,
     transactions: Vec<Bytes>,
     bytes: usize,
     at: Duration,
@@ -48,6 +49,7 @@ impl PendingQueue {
         &mut self,
         now: Duration,
         ticket: Ticket,
+        session: u64,
         transactions: Vec<Bytes>,
         room: usize,
     ) -> Result<(), Refusal> {
@@ -61,7 +63,7 @@ impl PendingQueue {
             return Err(Refusal::Overloaded);
         }
         self.bytes += bytes;
-        self.submissions.push_back(Submission { ticket, transactions, bytes, at: now });
+        self.submissions.push_back(Submission { ticket, session, transactions, bytes, at: now });
         Ok(())
     }
 
@@ -100,15 +102,22 @@ impl PendingQueue {
         self.submissions.front().map_or(0, |first| first.bytes)
     }
 
-    /// Takes the oldest submissions up to `limit` bytes, and the oldest one in any case.
+    /// Takes the oldest submissions up to `limit` bytes, and the oldest one in any case. Each session's
+    /// go together (rule P8), in the place of its first.
     pub(super) fn take(&mut self, limit: usize) -> Contents {
         let mut room = limit.max(self.least_bytes());
-        let (mut transactions, mut tickets) = (Vec::new(), Vec::new());
+        let (mut taken, mut firsts) = (Vec::new(), BTreeMap::new());
         while let Some(next) = self.submissions.pop_front_if(|next| next.bytes <= room) {
             room -= next.bytes;
             self.bytes -= next.bytes;
-            tickets.push((next.ticket, transactions.len() as u32));
-            transactions.extend(next.transactions);
+            firsts.entry(next.session).or_insert(taken.len());
+            taken.push(next);
+        }
+        taken.sort_by_key(|submission| firsts[&submission.session]);
+        let (mut transactions, mut tickets) = (Vec::new(), Vec::new());
+        for submission in taken {
+            tickets.push((submission.ticket, transactions.len() as u32));
+            transactions.extend(submission.transactions);
         }
         let batch = Batch::of(transactions).expect("sizes were checked on submission");
         Contents { batch, tickets, barrier: self.barriers.pop_front() }

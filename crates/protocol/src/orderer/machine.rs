@@ -281,9 +281,9 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
-            Input::Submit { ticket, transactions } => self.admit(ticket, |it| {
+            Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
                 let room = it.policy.queue_bytes(&it.cx.env);
-                it.owner.pending.submit(now, ticket, transactions, room)
+                it.owner.pending.submit(now, ticket, session, transactions, room)
             }),
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))

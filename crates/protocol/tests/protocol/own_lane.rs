@@ -27,10 +27,14 @@ fn vote(solo: &mut Solo, from: u16, on: &Header, block: u64) -> Option<Availabil
 #[test]
 fn submissions_share_a_batch_in_their_order() {
     let mut solo = Solo::new();
-    solo.input(Input::Submit { ticket: Ticket(1), transactions: vec!["a".into(), "b".into()] });
+    solo.input(Input::Submit {
+        ticket: Ticket(1),
+        session: 0,
+        transactions: vec!["a".into(), "b".into()],
+    });
     let events = solo.submit(2, &[b"c"]).0.events;
     let [
-        Event::Sealed(header, batch),
+        Event::Sealed(header, batch, _),
         Event::Accepted { ticket: Ticket(1), first_index: 0, .. },
         Event::Accepted { ticket: Ticket(2), first_index: 2, root },
     ] = &events[..]
@@ -40,6 +44,22 @@ fn submissions_share_a_batch_in_their_order() {
     assert_eq!(Vec::from_iter(batch.transactions()), [b"a", b"b", b"c"]);
     assert_eq!(solo.disk.contents().own_batches[root], batch.bytes());
     assert_eq!((header.root, header.parent_tip()), (*root, opening(0, 1).tip()));
+}
+
+#[test]
+fn the_submissions_of_one_session_go_together_in_the_place_of_its_first() {
+    let mut solo = Solo::new();
+    for (ticket, session, text) in [(1, 7, "a"), (2, 0, "b"), (3, 7, "c")] {
+        solo.input(Input::Submit {
+            ticket: Ticket(ticket),
+            session,
+            transactions: vec![text.into()],
+        });
+    }
+    let events = solo.submit(4, &[b"d"]).0.events;
+    let Event::Sealed(_, batch, _) = &events[0] else { panic!("{events:?}") };
+    assert_eq!(Vec::from_iter(batch.transactions()), [b"a", b"c", b"b", b"d"]);
+    assert!(any!(&events, Event::Accepted { ticket: Ticket(3), first_index: 1, .. }));
 }
 
 #[test]

@@ -34,6 +34,7 @@ const ASSUMED_BYTES_PER_S: u64 = 100_000;
 enum Kind {
     Compact,
     Batch,
+    Pages,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -81,6 +82,7 @@ pub async fn submit(
     let kind = match wish.map_err(|error| Rejection::Invalid(error.body_text()))?.receipt {
         Some(Kind::Compact) => ReceiptKind::Compact,
         Some(Kind::Batch) => ReceiptKind::Batch,
+        Some(Kind::Pages) => ReceiptKind::Pages,
         None => ReceiptKind::Quickest,
     };
     let transaction = Messages::new(body, permit.clone()).transaction().await?;
@@ -111,6 +113,12 @@ async fn save(
                 let batch = services.receipts.batch(&settled).await?.batch.bytes().clone();
                 shared.metrics.time_stages(&settled.places);
                 Proof::Batch { order: (*settled.order).clone(), batch }
+            }
+            ReadyReceipts::Pages(settled) => {
+                let pages = services.receipts.pages(&settled).await?;
+                shared.metrics.page_receipts.inc();
+                shared.metrics.time_stages(&settled.places);
+                Proof::Pages { order: (*settled.order).clone(), pages }
             }
             ReadyReceipts::Compact { places, paths, log } => {
                 shared.metrics.compact_receipts.inc();

@@ -191,9 +191,9 @@ impl Task {
             Event::Accepted { ticket, root, first_index } => {
                 self.tracker.accepted(ticket, root, first_index);
             }
-            Event::Sealed(header, batch) => {
+            Event::Sealed(header, batch, pages) => {
                 self.barriers.sealed(header.nonce);
-                self.receipts.sealed(header.root, batch);
+                self.receipts.sealed(header.root, batch, pages);
             }
             Event::Certified { root } => self.tracker.certified(root),
             Event::Ordered { root, slot } => {

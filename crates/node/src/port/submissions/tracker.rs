@@ -141,7 +141,11 @@ impl Tracker {
                 }
             }
         }
-        (!transactions.is_empty()).then_some(Input::Submit { ticket, transactions })
+        (!transactions.is_empty()).then_some(Input::Submit {
+            ticket,
+            session: mailbox.id,
+            transactions,
+        })
     }
 
     /// The slots whose order proofs should be asked for now.
