@@ -13,11 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
-from tidelog import Cluster, Unproven
+from tidelog import Cluster, Unproven, verify
 from tidelog.reads import Slots
 from tidelog.untrusted import untrusted
 
-from port import Port, entry_of
+from port import Port
 from record import Pen, fingerprint, id_of
 
 SUBMITTERS = 4
@@ -97,16 +97,15 @@ class Clients:
     def insist(self, port: Port, transaction: bytes):
         ids = [id_of(transaction)]
         while time.time() < self.deadline:
-            kind = random.choice(["batch", "compact"])
+            kind = random.choice(["pages", "compact"])
             self.note("sent", ids=ids, insists=True)
             status, answer = port.ask(f"/v1/transactions?receipt={kind}", transaction)
             if status == 200:
                 try:
-                    slot, index, data = entry_of(port.cluster, answer["receipt"])
+                    slot, index, data = verify(port.cluster, answer["receipt"])
                     if (slot, index, data) != (answer["slot"], answer["index"], transaction):
                         raise Unproven("the receipt is for something else")
-                    proven = "compact" in answer["receipt"]["proof"]
-                    return self.note("saved", ids=ids, slot=slot, index=index, proven=proven)
+                    return self.note("saved", ids=ids, slot=slot, index=index, proven=True)
                 except Unproven as error:
                     self.note("unproven", why=str(error))
             elif status in REFUSALS:
@@ -116,8 +115,8 @@ class Clients:
     def stream(self, port: Port):
         """The bulk of the load, over gRPC, which alone says *accepted*. It sends nothing twice."""
         messages, services = grpc.protos_and_services("tidelog.proto")
-        # Batch receipts come before anybody has downloaded the batch: the boldest "saved".
-        wish = messages.ReceiptWish(kind=messages.RECEIPT_KIND_BATCH)
+        # Page receipts come before anybody has downloaded the batch: the boldest "saved".
+        wish = messages.ReceiptWish(kind=messages.RECEIPT_KIND_PAGES)
         tls = grpc.ssl_channel_credentials(port.certificate.encode())
 
         def requests(ids):
@@ -147,8 +146,8 @@ class Clients:
                 self.note("accepted", ids=named(answer.accepted))
             case "refused":
                 self.note("refused", ids=named(answer.refused.numbers))
-            case "batch" | "compact" as kind:
-                slot = answer.batch.order.slot if kind == "batch" else answer.compact.log.slot
+            case "pages" | "compact" as kind:
+                slot = answer.pages.order.slot if kind == "pages" else answer.compact.log.slot
                 for it in getattr(answer, kind).placements:
                     self.note(
                         "saved", ids=named(it.numbers), slot=slot, index=it.index, proven=False

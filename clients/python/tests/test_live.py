@@ -15,8 +15,10 @@ def cluster():
     return Cluster.load(os.environ["TIDELOG_CLUSTER"])
 
 
-def test_a_saved_transaction_has_a_receipt_that_verifies_offline(cluster):
-    saved = Client(cluster).submit(b"pay alice 10")
+@pytest.mark.parametrize("kind", ["pages", "compact"])
+def test_a_saved_transaction_has_a_receipt_that_verifies_offline(cluster, kind):
+    saved = Client(cluster).submit(b"pay alice 10", compact=kind == "compact")
+    assert list(saved.receipt["proof"]) == [kind]
     assert verify(cluster, saved.receipt) == (saved.slot, saved.index, b"pay alice 10")
 
 

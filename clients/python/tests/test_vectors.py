@@ -2,6 +2,7 @@
 
 import copy
 import json
+from base64 import b64decode, b64encode
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 from tidelog import Cluster, Entry, Unproven, verify
 from tidelog.batch import root_of
 from tidelog.hashing import join, path_root, tree_root
+from tidelog.pages import check_pages
 from tidelog.reads import Slots
 from tidelog.untrusted import untrusted
 
@@ -118,3 +120,46 @@ def test_a_mended_batch_is_read_only_as_its_checkpoint_has_it():
     for other in ("", batch.replace("cGF5", "cGF6", 1)):
         with pytest.raises(Unproven, match="not the mended batch"):
             read(other)
+
+
+def test_the_page_receipt_proves_its_transaction_and_no_altered_one_verifies():
+    receipt, accepted = VECTORS["page_receipt"], 0
+    assert verify(CLUSTER, receipt) == Entry(slot=1, index=1, data=b"pay bob 20")
+    for altered in alterations(receipt):
+        with suppress(Unproven):
+            assert verify(CLUSTER, altered) == verify(CLUSTER, receipt)
+            accepted += 1
+    # Base64 has bits to spare in its last digit.
+    assert accepted <= 3
+
+
+@pytest.mark.parametrize("published", VECTORS["page_proofs_in_200_transactions"])
+def test_a_page_proof_holds_at_every_size_of_cluster_and_only_as_it_is(published):
+    cluster, proof = replace(CLUSTER, signing_keys=[b""] * published["n"]), published["pages"]
+    claimed = {it: bytes([it]) * (1 + 37 * it % 400) for it in published["indices"]}
+    check_pages(cluster, published["header"], claimed, proof)
+
+    def changed(part, change):
+        return {**proof, part: b64encode(change(b64decode(proof[part]))).decode()}
+
+    def flip(data):
+        return data[:-1] + bytes([data[-1] ^ 1])
+
+    for why, false in [
+        ("not under the root", changed("bytes", flip)),
+        ("too many bytes", changed("bytes", lambda it: it + b"\0")),
+        ("too few bytes", changed("bytes", lambda it: it[:-1])),
+        ("not have these fingerprints", changed("fingerprints", flip)),
+        ("wrong size", changed("fingerprints", lambda it: it + bytes(32))),
+        ("too long", {**proof, "path": proof["path"] * 2}),
+        ("too short", {**proof, "path": proof["path"][1:]}),
+    ]:
+        with pytest.raises(Unproven, match=why), untrusted():
+            check_pages(cluster, published["header"], claimed, false)
+    for why, header, false in [
+        ("not well formed", {"count": 20_000}, claimed),
+        ("no such index", {}, {200: b"x"}),
+        ("of that length", {}, {**claimed, 97: claimed[97][1:]}),
+    ]:
+        with pytest.raises(Unproven, match=why):
+            check_pages(cluster, published["header"] | header, false, proof)

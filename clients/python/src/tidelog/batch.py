@@ -12,12 +12,17 @@ MAX_TRANSACTION_BYTES = 1_000_000
 
 def transactions(batch: bytes, count: int) -> Iterator[tuple[int, bytes]]:
     """Each transaction of a batch of `count` indices, with its index. Empty ones are left out."""
+    for index, body in bodies(batch[: LENGTH_BYTES * count], count, len(batch)):
+        yield index, batch[body.start : body.stop]
+
+
+def bodies(table: bytes, count: int, size: int) -> Iterator[tuple[int, range]]:
+    """Where each transaction whose length is in `table` lies in a batch of `size` bytes (rule P1)."""
     end = LENGTH_BYTES * count
-    for index in range(count):
-        length = int.from_bytes(batch[LENGTH_BYTES * index : LENGTH_BYTES * (index + 1)])
+    for index, length in enumerate(map(int.from_bytes, split(table, LENGTH_BYTES))):
         end += length
-        if 1 <= length <= MAX_TRANSACTION_BYTES and end <= len(batch):
-            yield index, batch[end - length : end]
+        if 1 <= length <= MAX_TRANSACTION_BYTES and end <= size:
+            yield index, range(end - length, end)
 
 
 def chunk_size(cluster: Cluster, length: int) -> int:
@@ -25,17 +30,17 @@ def chunk_size(cluster: Cluster, length: int) -> int:
     return -(-length // (cluster.k * GROUP_BYTES)) * GROUP_BYTES
 
 
-def pages(chunk: bytes, length: int) -> list[bytes]:
-    """The pages of a chunk of a batch of `length` bytes."""
+def page_size(length: int) -> int:
+    """P: the size of the pages of a batch of `length` bytes. A chunk's last may be shorter."""
     size = GROUP_BYTES
     while size * size < 16 * length:
         size *= 2
-    return split(chunk, size)
+    return size
 
 
 def chunk_leaf(chunk: bytes, length: int) -> bytes:
     """What the tree under a header's `root` holds for a chunk."""
-    return join(length, tree_root(pages(chunk, length)))
+    return join(length, tree_root(split(chunk, page_size(length))))
 
 
 def root_of(cluster: Cluster, batch: bytes) -> bytes:

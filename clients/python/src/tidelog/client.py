@@ -61,14 +61,18 @@ class Client:
         self._tls = tls
         self._timeout = timeout
 
-    def submit(self, transaction: bytes) -> Saved:
+    def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
+
+        A `compact` receipt is smaller than one of pages and shows no other transaction, but it
+        waits until f + 1 validators have downloaded the batch.
 
         A retry is safe at the same validator within its retry cache: its newest 64 MB, 400,000
         transactions or 8,192 batches, which can pass in seconds. Later, or at another validator, it
         can save the bytes twice. That goes for the retries that this call makes by itself too.
         """
-        answer = self._ask("/v1/transactions?receipt=compact", transaction)
+        kind = "compact" if compact else "pages"
+        answer = self._ask(f"/v1/transactions?receipt={kind}", transaction)
         with untrusted():
             saved = Saved(verify(self._cluster, answer["receipt"]), answer["receipt"])
         if saved.entry.data != transaction:

@@ -14,7 +14,7 @@ HALF = GROUP_BYTES // 2
 ORDER = 0xFFFF
 
 
-def _span(basis: Sequence[int]) -> list[int]:
+def span(basis: Sequence[int]) -> list[int]:
     """At each index, the sum of the members of `basis` whose bits are set in it."""
     sums = [0]
     for member in basis:
@@ -25,7 +25,7 @@ def _span(basis: Sequence[int]) -> list[int]:
 @cache
 def _tables() -> tuple[list[int], list[int]]:
     """The symbol of each power of x, and the power of each symbol but 0."""
-    polynomials = _span([int.from_bytes(CANTOR_BASIS[at : at + 2], "big") for at in range(0, 32, 2)])
+    polynomials = span([int.from_bytes(CANTOR_BASIS[at : at + 2], "big") for at in range(0, 32, 2)])
     symbols = {polynomial: symbol for symbol, polynomial in enumerate(polynomials)}
     powers, logarithms, polynomial = [], [0] * (ORDER + 1), 1
     for exponent in range(ORDER):
@@ -66,7 +66,7 @@ def encode(n: int, data: Sequence[bytes]) -> list[bytes]:
 @cache
 def _look_ups(factor: int) -> list[bytes]:
     """What a symbol's low byte adds to the product's low and high byte, and then its high byte."""
-    halves = (_span([multiply(factor, 1 << bit) for bit in range(at, at + 8)]) for at in (0, 8))
+    halves = (span([multiply(factor, 1 << bit) for bit in range(at, at + 8)]) for at in (0, 8))
     return [bytes(it >> shift & 0xFF for it in products) for products in halves for shift in (0, 8)]
 
 

@@ -1,6 +1,6 @@
 """Hashes (rule F1) and trees (rule F2)."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from hashlib import sha256
 
 ZERO = bytes(32)
@@ -43,3 +43,17 @@ def path_root(leaf: bytes, index: int, size: int, path: Sequence[bytes]) -> byte
         return inner and digest(b"\x01", inner, sibling)
     inner = path_root(leaf, index - left, size - left, below)
     return inner and digest(b"\x01", sibling, inner)
+
+
+def joint_path_root(leaves: Mapping[int, bytes], size: int, path: Iterator[bytes]) -> bytes:
+    """The root to which the start of `path` leads from `leaves`, which are given by index."""
+    known = {index: digest(b"\x00", leaf) for index, leaf in leaves.items()}
+    while size > 1:
+        above = {}
+        for parent in sorted({index // 2 for index in known}):
+            pair = [known.get(it) or next(path, None) for it in range(size)[2 * parent :][:2]]
+            if None in pair:
+                raise ValueError("the path is too short")
+            above[parent] = digest(b"\x01", *pair) if len(pair) == 2 else pair[0]
+        known, size = above, -(-size // 2)
+    return known[0]

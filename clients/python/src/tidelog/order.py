@@ -4,8 +4,8 @@ from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from .cluster import Cluster
-from .hashing import digest
-from .untrusted import Unproven, as_digest, as_number, require
+from .hashing import digest, path_root
+from .untrusted import Unproven, as_digest, as_number, as_path, require
 
 ORDER_ACK = 1
 HEADER = "lane generation height parent length count root prints nonce".split()
@@ -19,6 +19,17 @@ def header_digest(header: dict) -> bytes:
 
 def block_hash(block: dict) -> bytes:
     return _hash(b"tidelog/block/", block, BLOCK)
+
+
+def ordered_header(cluster: Cluster, slot: int, proof: dict) -> dict:
+    """The header that an order proof shows to have `slot`."""
+    block, header = proof["block"], proof["header"]
+    check_order_acks(cluster, block_hash(block), proof["acks"])
+    index, path = slot - block["first_slot"], as_path(proof["path"])
+    found = path_root(header_digest(header), index, block["slot_count"], path)
+    holds = as_number(proof["slot"]) == slot and found == as_digest(block["slots_root"])
+    require(holds, f"the block does not have that header in slot {slot}")
+    return header
 
 
 def check_order_acks(cluster: Cluster, block: bytes, acks: list[dict]) -> None:

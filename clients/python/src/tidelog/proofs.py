@@ -1,11 +1,12 @@
-"""Checking compact receipts (rule F11), and leaves against checkpoints (rule F10)."""
+"""Checking receipts (rule F11), and leaves against checkpoints (rule F10)."""
 
 from base64 import b64decode
 from typing import NamedTuple
 
 from .cluster import Cluster
 from .hashing import ZERO, join, path_root
-from .order import check_acks
+from .order import check_acks, ordered_header
+from .pages import check_pages
 from .untrusted import as_digest, as_number, as_path, require, untrusted
 
 CHECKPOINT_ACK = 2
@@ -20,12 +21,16 @@ class Entry(NamedTuple):
 
 
 def verify(cluster: Cluster, receipt: dict) -> Entry:
-    """What a compact receipt proves. Raises `Unproven` if it proves nothing in this cluster."""
+    """What a receipt proves. Raises `Unproven` if it proves nothing in this cluster."""
     with untrusted():
-        require("compact" in receipt["proof"], "only compact receipts can be verified here")
-        proof = receipt["proof"]["compact"]
+        [(kind, proof)] = dict(receipt["proof"]).items()
         data = b64decode(receipt["transaction"], validate=True)
         entry = Entry(as_number(receipt["slot"]), as_number(receipt["index"]), data)
+        if kind == "pages":
+            header = ordered_header(cluster, entry.slot, proof["order"])
+            check_pages(cluster, header, {entry.index: data}, proof["pages"])
+            return entry
+        require(kind == "compact", f"{kind!r} is no kind of receipt")
         count, root = contents_of(cluster, entry.slot, proof["log"])
         found = path_root(data, entry.index, count, as_path(proof["path"]))
         require(data != b"" and found == root, "the transaction is not at that index of its batch")
