@@ -25,7 +25,6 @@ CLIENT = """
 name = "{name}"
 token_sha256 = "{token}"
 rights = ["submit", "read"]
-nearby = true
 """
 
 

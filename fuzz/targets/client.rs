@@ -66,7 +66,7 @@ enum Call {
 async fn make(call: Call, cluster: &Cluster, log: &[(Position, Bytes)]) {
     match call {
         Call::Submit { compact } => {
-            let receipts = if compact { Receipts::Compact } else { Receipts::Batch };
+            let receipts = if compact { Receipts::Compact } else { Receipts::Pages };
             let (mut sender, mut saves) =
                 cluster.client(Options { receipts, ..pinned(0) }).pipeline();
             sender.send(payments(1..4)).await.unwrap();
@@ -75,6 +75,7 @@ async fn make(call: Call, cluster: &Cluster, log: &[(Position, Bytes)]) {
                 let places = positions(std::slice::from_ref(&saved)).into_iter();
                 let mut claims = places.zip(saved.transactions().iter().cloned());
                 assert!(claims.all(|claim| log.contains(&claim)));
+                assert_eq!(saved.receipt(0).verify(&*cluster.committee), Ok(()));
             }
         }
         Call::Read { verify, current } => {

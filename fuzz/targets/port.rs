@@ -50,7 +50,7 @@ async fn send(address: &str, request: Request) -> Option<()> {
     let stub = async || TidelogClient::connect(format!("http://{address}")).await.ok();
     match request {
         Request::Submit(each) => {
-            let wish = tidelog_api::ReceiptWish { kind: 2, link_bytes_per_s: 1, remote: true };
+            let wish = tidelog_api::ReceiptWish { kind: tidelog_api::ReceiptKind::Pages.into() };
             let usual = SubmitRequest { first: 1, transactions: payments(0..2), wish: Some(wish) };
             let requests = Vec::from_iter(each.iter().filter_map(|it| bent(usual.clone(), it)));
             let mut answers = stub().await?.submit(futures::stream::iter(requests)).await.ok()?;

@@ -14,7 +14,7 @@ static LOG: LazyLock<fixture::Log> = LazyLock::new(fixture::log);
 
 libfuzzer_sys::fuzz_target!(|input: (bool, bool, Vec<Edit>)| {
     let (compact, json, edits) = input;
-    let receipt = if compact { &LOG.compact_receipt } else { &LOG.batch_receipt };
+    let receipt = if compact { &LOG.compact_receipt } else { &LOG.page_receipt };
     let bent = match json {
         true => serde_json::from_slice(&bend(&serde_json::to_vec(receipt).unwrap(), &edits)).ok(),
         false => bend_value(receipt, &edits),

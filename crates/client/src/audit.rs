@@ -8,12 +8,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_api::{self as api, Malformed, digests, present};
+use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, Batch, Body, ChainProof, CheckpointProof, Committee, Digest, Header, Invalid, OrderProof,
-    PageProof, Position, Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, check,
-    verify_acks,
+    Ack, Body, ChainProof, CheckpointProof, Committee, Digest, OrderProof, PageProof, Position,
+    Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -85,31 +84,12 @@ impl Auditor {
         pages: Option<api::PageProof>,
         claims: &[Claim],
     ) -> Result<Proven, Lie> {
-        let mut order = OrderProof::try_from(present(order, "order proof")?)?;
-        order.verify_path()?;
-        self.acks(order.block.statement(), &mut order.acks)?;
+        let order = self.order(order)?;
         let proof = PageProof::try_from(present(pages, "page proof")?)?;
         let claimed = claims.iter().flat_map(Claim::indexed);
         let pages = proof.verify(self.committee.thresholds(), &order.header, claimed)?;
         let slot = order.slot;
         let evidence = Arc::new(Evidence::Pages { order: Box::new(order), pages });
-        Ok((slot, vec![evidence; claims.len()]))
-    }
-
-    /// Verifies claims by putting the batch together from them and `others`, and judging it.
-    pub fn batch(
-        &mut self,
-        order: Option<api::OrderProof>,
-        others: Bytes,
-        claims: &[Claim],
-    ) -> Result<Proven, Lie> {
-        let order = self.order(order)?;
-        let others = Batch::parse(others).ok_or(Malformed("batch"))?;
-        let bytes = assemble(&order.header, &others, claims)?.bytes().clone();
-        check(self.committee.thresholds(), &order.header, bytes.clone())
-            .map_err(ProofError::from)?;
-        let slot = order.slot;
-        let evidence = Arc::new(Evidence::Batch { order: Box::new(order), batch: bytes });
         Ok((slot, vec![evidence; claims.len()]))
     }
 
@@ -167,28 +147,6 @@ impl Auditor {
         self.verified.push_front((statement, acks.clone()));
         Ok(())
     }
-}
-
-/// The batch that has the claimed transactions at their indices, and `others` in the gaps.
-fn assemble(header: &Header, others: &Batch, claims: &[Claim]) -> Result<Batch, ProofError> {
-    // A lying proposer chooses the header's count, so it must not size anything unchecked.
-    let own: usize = claims.iter().map(|claim| claim.transactions().count()).sum();
-    if header.count as usize > own + others.count() as usize {
-        return Err(Invalid::Length.into());
-    }
-    let mut places: Vec<Option<&[u8]>> = vec![None; header.count as usize];
-    for claim in claims {
-        for (index, transaction) in (claim.index as usize..).zip(claim.transactions()) {
-            // The same bytes, submitted twice, are claimed at one index twice.
-            let place = places.get_mut(index).ok_or(ProofError::Elsewhere)?;
-            if *place.get_or_insert(transaction) != transaction {
-                return Err(ProofError::Elsewhere);
-            }
-        }
-    }
-    let mut others = others.transactions();
-    let filled = places.into_iter().map(|own| own.or_else(|| others.next()).unwrap_or_default());
-    Batch::of(filled).ok_or(Invalid::Length.into())
 }
 
 /// Verifies the answer to a request for the receipt of `position`.

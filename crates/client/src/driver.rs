@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::channel::mpsc as feed;
 use parking_lot::Mutex;
@@ -22,11 +22,6 @@ use crate::{Error, Receipts, Saved};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
 const ANSWERS: usize = 16;
-/// A shorter download is too brief to be timed.
-const TIMED_BYTES: usize = 32 << 10;
-/// The assumed speed of a link doubles in this time, unless it is measured again. Otherwise a
-/// client that has turned to compact receipts would never learn that its link has recovered.
-const SPEED_DOUBLES: Duration = Duration::from_secs(5);
 
 enum News {
     Opened,
@@ -34,17 +29,14 @@ enum News {
     Ended(Error),
 }
 
-/// News from the stream to a validator, with that stream's serial number and the time of arrival.
-type Report = (ValidatorId, u64, Instant, News);
+/// News from the stream to a validator, with that stream's serial number.
+type Report = (ValidatorId, u64, News);
 
 struct Stream {
     serial: u64,
     /// Unbounded, but all that is in it is also owed by the validator, and so is in the pipeline.
     requests: feed::UnboundedSender<SubmitRequest>,
     task: AbortHandle,
-    announced: Option<Instant>,
-    /// Bytes a second at which the last batch came, and when.
-    speed: Option<(f64, Instant)>,
 }
 
 pub struct Driver {
@@ -90,7 +82,7 @@ impl Driver {
         while submitting || !self.router.is_done() {
             let now = Instant::now();
             for command in self.router.poll(now) {
-                self.perform(now, command, &reporter);
+                self.perform(command, &reporter);
             }
             let deadline = self.router.deadline();
             tokio::select! {
@@ -110,22 +102,21 @@ impl Driver {
         }
     }
 
-    fn perform(&mut self, now: Instant, command: Command, reporter: &mpsc::Sender<Report>) {
+    fn perform(&mut self, command: Command, reporter: &mpsc::Sender<Report>) {
         match command {
             Command::Open(validator) => {
                 self.serial += 1;
                 let (requests, feed) = feed::unbounded();
                 let (stub, serial) = (self.validators.stub(validator), self.serial);
                 let task = self.tasks.spawn(relay(stub, feed, validator, serial, reporter.clone()));
-                let stream = Stream { serial, requests, task, announced: None, speed: None };
-                self.streams.insert(validator, stream);
+                self.streams.insert(validator, Stream { serial, requests, task });
             }
             Command::Send(validator, run) => {
                 let Some(stream) = self.streams.get(&validator) else { return };
                 let _ = stream.requests.unbounded_send(SubmitRequest {
                     first: run.numbers().start,
                     transactions: run.transactions().to_vec(),
-                    wish: Some(self.wish(now, stream)),
+                    wish: Some(self.wish()),
                 });
             }
             Command::Close(validator) => {
@@ -136,22 +127,16 @@ impl Driver {
         }
     }
 
-    fn wish(&self, now: Instant, stream: &Stream) -> ReceiptWish {
+    fn wish(&self) -> ReceiptWish {
         let kind = match self.validators.options.receipts {
-            Receipts::Quickest => ReceiptKind::Quickest,
-            Receipts::Batch => ReceiptKind::Batch,
             Receipts::Pages => ReceiptKind::Pages,
             Receipts::Compact => ReceiptKind::Compact,
         };
-        let speed = stream.speed.map_or(0.0, |(speed, measured)| {
-            speed * (now - measured).div_duration_f64(SPEED_DOUBLES).exp2()
-        });
-        let remote = self.validators.options.remote;
-        ReceiptWish { kind: kind.into(), link_bytes_per_s: speed as u64, remote }
+        ReceiptWish { kind: kind.into() }
     }
 
     /// Fails only if no retry can help.
-    fn hear(&mut self, (validator, serial, arrived, news): Report) -> Result<(), Error> {
+    fn hear(&mut self, (validator, serial, news): Report) -> Result<(), Error> {
         if self.streams.get(&validator).is_none_or(|stream| stream.serial != serial) {
             return Ok(());
         }
@@ -162,7 +147,7 @@ impl Driver {
                 self.router.opened(now, validator);
             }
             News::Answer(outcome) => {
-                if let Err(lie) = self.handle_answer(now, validator, arrived, *outcome) {
+                if let Err(lie) = self.handle_answer(now, validator, *outcome) {
                     self.router.lied(now, validator);
                     let error = lie.by(validator);
                     tracing::warn!(%error, "leaving a validator");
@@ -192,10 +177,8 @@ impl Driver {
         &mut self,
         now: Instant,
         validator: ValidatorId,
-        arrived: Instant,
         outcome: Outcome,
     ) -> Result<(), Lie> {
-        let Some(stream) = self.streams.get_mut(&validator) else { return Ok(()) };
         match outcome {
             Outcome::Refused(refused) => {
                 self.router.refused(validator, present(refused.numbers, "numbers")?.range());
@@ -217,17 +200,6 @@ impl Driver {
             Outcome::Pages(saved) => {
                 let claims = self.claims(validator, saved.placements)?;
                 let proven = self.auditor.pages(saved.order, saved.pages, &claims)?;
-                self.deliver(now, validator, &claims, proven);
-            }
-            Outcome::BatchFollows(_) => stream.announced = Some(arrived),
-            Outcome::Batch(saved) => {
-                let bytes = saved.others.len();
-                if let Some(announced) = stream.announced.take().filter(|_| bytes >= TIMED_BYTES) {
-                    let took = (arrived - announced).max(Duration::from_micros(1));
-                    stream.speed = Some((bytes as f64 / took.as_secs_f64(), now));
-                }
-                let claims = self.claims(validator, saved.placements)?;
-                let proven = self.auditor.batch(saved.order, saved.others, &claims)?;
                 self.deliver(now, validator, &claims, proven);
             }
         }
@@ -276,7 +248,7 @@ async fn relay(
     serial: u64,
     reporter: mpsc::Sender<Report>,
 ) {
-    let report = |news| reporter.send((validator, serial, Instant::now(), news));
+    let report = |news| reporter.send((validator, serial, news));
     let error = match answered(validator, ATTEMPT_TIMEOUT, stub.submit(requests)).await {
         Err(error) => error,
         Ok(response) => {

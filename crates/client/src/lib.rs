@@ -47,6 +47,6 @@ pub use options::{Options, Receipts};
 pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
-pub use saved::{Kind, Saved};
+pub use saved::Saved;
 pub use tidelog_api::{RETRY_ADVICE, State, Status};
 pub use tls::Identity;

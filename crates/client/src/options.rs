@@ -10,14 +10,11 @@ use crate::Credentials;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Receipts {
-    /// Batch by batch, whichever kind should arrive first over this client's link.
+    /// Page receipts: about 10 KB with their acks, and ready once the batch is ordered.
     #[default]
-    Quickest,
-    /// Batch receipts, which wait for no validator's download, as far as validators will send them.
-    Batch,
-    /// Page receipts, which wait for no validator's download.
     Pages,
-    /// Compact receipts, which wait until f + 1 validators have downloaded the batch.
+    /// Compact receipts: two Merkle paths, which show no other transaction. They wait until f + 1
+    /// validators have downloaded the batch.
     Compact,
 }
 
@@ -31,9 +28,6 @@ pub struct Options {
     pub failover: bool,
     /// Which receipts to ask for.
     pub receipts: Receipts,
-    /// Whether this client reaches validators over the links that they need for each other. Its
-    /// batch receipts then count against their bandwidth budget.
-    pub remote: bool,
     /// Token and certificates.
     pub credentials: Credentials,
     /// How long [`Client::submit`](crate::Client::submit), [`Client::receipt`](crate::Client::receipt) and a read that does not follow may wait.
@@ -48,7 +42,6 @@ impl Default for Options {
             home: ValidatorId(0),
             failover: true,
             receipts: Receipts::default(),
-            remote: false,
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),
             pipeline_bytes: 64 << 20,

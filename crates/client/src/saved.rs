@@ -7,23 +7,12 @@ use bytes::Bytes;
 use tidelog_core::merkle::Branch;
 use tidelog_core::{CheckpointProof, OrderProof, Pages, Position, Proof, Receipt, ValidatorId};
 
+use crate::options::Receipts;
 use crate::routing::Run;
-
-/// The kind of a receipt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Order acks and the whole batch.
-    Batch,
-    /// Order acks and a few pages of the batch.
-    Pages,
-    /// Checkpoint acks and two Merkle paths.
-    Compact,
-}
 
 /// A verified proof, shared by all the transactions that it is about.
 #[derive(Debug)]
 pub(crate) enum Evidence {
-    Batch { order: Box<OrderProof>, batch: Bytes },
     Pages { order: Box<OrderProof>, pages: Pages },
     Compact { log: Arc<CheckpointProof>, branch: Branch },
 }
@@ -50,17 +39,16 @@ impl Saved {
     /// How many validators' acks the proof holds.
     pub fn acks(&self) -> usize {
         match &*self.evidence {
-            Evidence::Batch { order, .. } | Evidence::Pages { order, .. } => order.acks.len(),
+            Evidence::Pages { order, .. } => order.acks.len(),
             Evidence::Compact { log, .. } => log.acks.len(),
         }
     }
 
     /// The kind of the proof.
-    pub fn kind(&self) -> Kind {
+    pub fn kind(&self) -> Receipts {
         match *self.evidence {
-            Evidence::Batch { .. } => Kind::Batch,
-            Evidence::Pages { .. } => Kind::Pages,
-            Evidence::Compact { .. } => Kind::Compact,
+            Evidence::Pages { .. } => Receipts::Pages,
+            Evidence::Compact { .. } => Receipts::Compact,
         }
     }
 
@@ -73,9 +61,6 @@ impl Saved {
         let transaction = self.transactions()[offset].clone();
         let index = self.position.index + offset as u32;
         let proof = match &*self.evidence {
-            Evidence::Batch { order, batch } => {
-                Proof::Batch { order: (**order).clone(), batch: batch.clone() }
-            }
             Evidence::Pages { order, pages } => {
                 let pages = pages.prove([index]).expect("it is in the pages that were verified");
                 Proof::Pages { order: (**order).clone(), pages }

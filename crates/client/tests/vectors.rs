@@ -13,7 +13,7 @@ fn both_kinds_of_receipt_verify_and_only_at_their_own_position() {
     let vectors = vectors();
     let committee = Committee::new(from_value(vectors["charter"].clone()).unwrap()).unwrap();
     assert_eq!(json!(committee.id()), vectors["cluster_id"]);
-    for kind in ["batch_receipt", "page_receipt", "compact_receipt"] {
+    for kind in ["page_receipt", "compact_receipt"] {
         let verifies = |receipt| from_value::<Receipt>(receipt).unwrap().verify(&committee).is_ok();
         let mut receipt = vectors[kind].clone();
         assert!(verifies(receipt.clone()));

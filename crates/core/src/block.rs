@@ -154,7 +154,7 @@ fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
 }
 
 /// That a header has a slot for good. It says nothing about any transaction, since the batch may
-/// turn out invalid: that takes [`check`](crate::check) as well.
+/// turn out invalid: that takes a [`PageProof`](crate::PageProof) as well.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OrderProof {

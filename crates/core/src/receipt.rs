@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use crate::codec::blob;
 use crate::{
     CheckpointProof, Digest, Invalid, OrderProof, PageProof, Position, Slot, ValidatorId, Verifier,
-    check,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -30,14 +29,6 @@ pub struct Receipt {
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 #[allow(clippy::large_enum_variant, reason = "a receipt holds kilobytes on the heap anyway")]
 pub enum Proof {
-    /// The verifier judges the batch itself, so no validator need have downloaded it.
-    Batch {
-        /// That the batch's header has the slot.
-        order: OrderProof,
-        /// The whole batch.
-        #[serde(with = "blob")]
-        batch: Bytes,
-    },
     /// The verifier checks a few pages against the header, so no validator need have downloaded it.
     Pages {
         /// That the batch's header has the slot.
@@ -97,7 +88,7 @@ impl Receipt {
     /// The acks that it rests on.
     pub fn acks(&self) -> &[crate::Ack] {
         match &self.proof {
-            Proof::Batch { order, .. } | Proof::Pages { order, .. } => &order.acks,
+            Proof::Pages { order, .. } => &order.acks,
             Proof::Compact { log, .. } => &log.acks,
         }
     }
@@ -105,14 +96,6 @@ impl Receipt {
     /// Succeeds only if the transaction is at the position in the verifier's cluster.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let holds = match &self.proof {
-            Proof::Batch { order, batch } => {
-                order.verify(verifier)?;
-                let batch = check(verifier.thresholds(), &order.header, batch.clone())?;
-                let found = batch.transactions().nth(self.index as usize);
-                order.slot == self.slot
-                    && found == Some(&self.transaction)
-                    && !self.transaction.is_empty()
-            }
             Proof::Pages { order, pages } => {
                 order.verify(verifier)?;
                 let claim = (self.index, &self.transaction[..]);

@@ -28,7 +28,8 @@ pub struct Args {
     /// Write the receipt to this file; with --lines, one on each line
     #[arg(long, value_name = "F")]
     receipt: Option<PathBuf>,
-    /// Wait for a compact receipt, which is small but waits for f + 1 downloads
+    /// Wait for a compact receipt, which is smaller and shows no other transaction, but waits for
+    /// f + 1 downloads
     #[arg(long)]
     compact: bool,
     /// Keep to --node even when it is slow or down, so that only a retry beyond its retry cache
@@ -65,12 +66,12 @@ struct Job {
 
 pub async fn run(args: Args) -> Result<()> {
     let Source { text, file, lines } = args.source;
-    // A file of batch receipts would hold each batch once for every transaction in it.
+    // A file of page receipts would repeat some 10 KB of its batch for every transaction in it.
     let compact = args.compact || (lines.is_some() && args.receipt.is_some());
     let timeout = Duration::from_secs(args.timeout.into());
     let options = Options {
         failover: !args.no_failover,
-        receipts: if compact { Receipts::Compact } else { Receipts::Quickest },
+        receipts: if compact { Receipts::Compact } else { Receipts::Pages },
         timeout,
         ..Options::default()
     };

@@ -37,7 +37,7 @@ fn every_validator_runs_out_of_descriptors_for_a_while_and_nothing_is_lost() {
         prlimit(pid, Resource::Nofile, Rlimit { current: limit(maximum), maximum }).unwrap();
     };
     (0..4).for_each(|node| set_limit(node, |_| Some(0)));
-    ask(&mut client, "POST", "/v1/transactions?receipt=batch", "during");
+    ask(&mut client, "POST", "/v1/transactions?receipt=pages", "during");
     for node in 0..4 {
         until("a read fails", || cluster.logged(node).contains("Too many open files"));
     }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{self as api, CompactReceipt, Numbers, Placement, SavedBatch, SavedCompact};
-use tidelog_client::{Error, Kind, Saved};
-use tidelog_core::{Batch, Position, Slot};
+use tidelog_api::{self as api, CompactReceipt, Numbers, Placement, SavedCompact, SavedPages};
+use tidelog_client::{Error, Receipts, Saved};
+use tidelog_core::{Pages, Position, Slot, Verifier};
 
 use crate::assert_false;
 use crate::log::{COMMITTEE, INVALID, Log, SLOTS, batch, bytes};
@@ -42,18 +42,23 @@ fn compact(placements: Vec<Placement>) -> SavedCompact {
     SavedCompact { log: Some(Log::new(&[]).checkpoint_proof(1, SLOTS.len())), placements }
 }
 
-fn whole(placements: Vec<Placement>, others: &[&str]) -> SavedBatch {
-    let others = Batch::of(others).unwrap().bytes().clone();
-    SavedBatch { order: Some(Log::new(&[]).order_proof(1)), placements, others }
+/// With the true proof of the transactions at `indices` of slot 1.
+fn pages(placements: Vec<Placement>, indices: &[u32]) -> SavedPages {
+    let proof = Pages::of(COMMITTEE.thresholds(), &batch(1)).prove(indices.iter().copied());
+    SavedPages {
+        order: Some(Log::new(&[]).order_proof(1)),
+        placements,
+        pages: proof.map(Into::into),
+    }
 }
 
-/// The client sends these, and so the others of slot 1 are "b" and "c".
+/// The client sends these, which are at the indices 0, 3 and 4 of slot 1.
 const SENT: [&str; 3] = ["a", "d", "e"];
 
-fn both_kinds(placements: Vec<Placement>) -> [(Kind, Outcome); 2] {
+fn both_kinds(placements: Vec<Placement>) -> [(Receipts, Outcome); 2] {
     [
-        (Kind::Compact, Outcome::Compact(compact(placements.clone()))),
-        (Kind::Batch, Outcome::Batch(whole(placements, &["b", "c"]))),
+        (Receipts::Compact, Outcome::Compact(compact(placements.clone()))),
+        (Receipts::Pages, Outcome::Pages(pages(placements, &[0, 3, 4]))),
     ]
 }
 
@@ -76,19 +81,17 @@ async fn a_true_answer_gives_each_transaction_its_position_and_a_receipt_that_ve
 }
 
 #[tokio::test]
-async fn one_transaction_and_all_the_others_make_a_batch() {
-    let answer = Outcome::Batch(whole(vec![placed(0..1, 2)], &["a", "b", "d", "e"]));
-    assert_eq!(submit(&["c"], vec![answer]).await.unwrap()[0].position.index, 2);
-}
-
-#[tokio::test]
 async fn each_transaction_of_a_group_has_a_receipt_of_its_own() {
-    let answer = Outcome::Compact(compact(vec![placed(0..3, 2)]));
-    let (mut sender, mut saves) = Script::Submit(3, vec![answer]).client(false).pipeline();
-    sender.send(bytes(&["c", "d", "e"])).await.unwrap();
-    let saved = saves.next().await.unwrap().unwrap();
-    for offset in 0..3 {
-        assert_eq!(saved.receipt(offset).verify(&**COMMITTEE), Ok(()));
+    let group = vec![placed(0..3, 2)];
+    for answer in
+        [Outcome::Pages(pages(group.clone(), &[2, 3, 4])), Outcome::Compact(compact(group))]
+    {
+        let (mut sender, mut saves) = Script::Submit(3, vec![answer]).client(false).pipeline();
+        sender.send(bytes(&["c", "d", "e"])).await.unwrap();
+        let saved = saves.next().await.unwrap().unwrap();
+        for offset in 0..3 {
+            assert_eq!(saved.receipt(offset).verify(&**COMMITTEE), Ok(()));
+        }
     }
 }
 
@@ -108,7 +111,7 @@ async fn a_true_proof_of_other_bytes_or_at_another_index_saves_nothing() {
 #[tokio::test]
 async fn the_same_bytes_sent_twice_may_share_an_index_and_different_bytes_may_not() {
     let placements = vec![placed(0..1, 0), placed(1..2, 0)];
-    let answer = Outcome::Batch(whole(placements, &SLOTS[1][1..]));
+    let answer = Outcome::Pages(pages(placements, &[0]));
     assert_eq!(submit(&["a", "a"], vec![answer.clone()]).await.unwrap().len(), 2);
     assert_false(submit(&["a", "x"], vec![answer]).await, "other bytes");
 }
@@ -137,7 +140,7 @@ async fn acks_and_paths_are_checked_in_both_kinds_of_answer() {
                 Outcome::Compact(SavedCompact { log: Some(it), .. }) => {
                     cheat(&mut it.acks, &mut it.path);
                 }
-                Outcome::Batch(SavedBatch { order: Some(it), .. }) => {
+                Outcome::Pages(SavedPages { order: Some(it), .. }) => {
                     cheat(&mut it.acks, &mut it.path);
                 }
                 _ => unreachable!(),
@@ -155,11 +158,15 @@ async fn nothing_is_saved_in_an_invalid_slot() {
 }
 
 #[tokio::test]
-async fn a_header_that_counts_more_transactions_than_came_sizes_nothing() {
+async fn a_liar_s_header_or_index_sizes_nothing() {
     let mut log = Log::new(&[]);
     log.headers[1].count = u32::MAX;
-    let saved = SavedBatch { order: Some(log.order_proof(1)), ..whole(true_placements(), &["b"]) };
-    assert_false(submit(&SENT, vec![Outcome::Batch(saved)]).await, "header's length");
+    let saved =
+        SavedPages { order: Some(log.order_proof(1)), ..pages(true_placements(), &[0, 3, 4]) };
+    assert_false(submit(&SENT, vec![Outcome::Pages(saved)]).await, "not well formed");
+
+    let saved = pages(vec![Placement { index: u32::MAX, ..placed(0..3, 2) }], &[2, 3, 4]);
+    assert_false(submit(&SENT, vec![Outcome::Pages(saved)]).await, "another position");
 }
 
 #[tokio::test]

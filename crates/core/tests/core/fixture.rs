@@ -28,7 +28,6 @@ pub struct Log {
     pub header: Header,
     pub encoding: Encoding,
     pub block: FullBlock,
-    pub batch_receipt: Receipt,
     pub page_receipt: Receipt,
     pub compact_receipt: Receipt,
 }
@@ -63,10 +62,9 @@ pub fn log() -> Log {
     let log = CheckpointProof { checkpoint, acks, leaf: leaves[1], path: tree.path(1) };
     Log {
         page_receipt: receipt(Proof::Pages {
-            order: order.clone(),
+            order,
             pages: Pages::of(thresholds, &batch).prove([1]).unwrap(),
         }),
-        batch_receipt: receipt(Proof::Batch { order, batch: batch.bytes().clone() }),
         compact_receipt: receipt(Proof::Compact { log, path: batch.tree().path(1) }),
         committee,
         batch,

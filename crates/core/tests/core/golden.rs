@@ -27,7 +27,7 @@ fn the_formats_are_those_of_the_published_vectors() {
         let Commitment { root, prints } = Encoding::of(Thresholds::of(n), &ramp).commitment();
         json!({ "n": n, "root": root, "prints": prints })
     };
-    let Proof::Batch { order, .. } = &log.batch_receipt.proof else { unreachable!() };
+    let Proof::Pages { order, .. } = &log.page_receipt.proof else { unreachable!() };
     let genesis = FullBlock::genesis(log.committee.thresholds());
     let links = [&genesis, &log.block].map(ChainLink::of).into();
     let chain = Some(ChainProof { links, acks: order.acks.clone() });
@@ -58,7 +58,6 @@ fn the_formats_are_those_of_the_published_vectors() {
         "order_ack_message": hex::encode(log.committee.message(&log.block.block.statement())),
         "reads_of_the_batch_when_miscoded": flawed.map(unclean),
         "read_of_slot_1": read,
-        "batch_receipt": log.batch_receipt,
         "page_receipt": log.page_receipt,
         "page_proofs_in_200_transactions": ([4, 16, 40, 128].map(page_proof)),
         "compact_receipt": log.compact_receipt,

@@ -121,6 +121,30 @@ fn a_page_under_the_root_is_no_receipt_if_readers_will_mend_it_to_other_bytes() 
 }
 
 #[test]
+fn a_receipt_stays_true_if_the_owner_lied_about_another_chunk() {
+    let batch = batch_paying(PAYMENT);
+    let mut chunks = chunks_of(&batch);
+    chunks[1] = vec![9; 64].into();
+    let liar = Liar::new(batch.len(), 2, chunks, &chunks_of(&batch));
+    assert_eq!(liar.claim(0, 6..18), Ok(()));
+
+    let layout = Layout::new(FOUR, liar.header.length);
+    let tree = chunk_tree(&layout, &Vec::from_iter(liar.chunks.iter().map(|it| &it[..])));
+    let verify = |id: ValidatorId| {
+        let [path, row_path] = [&tree, &row_tree(&liar.rows)].map(|it| it.path(id.index()));
+        let chunk = Chunk { data: liar.chunks[id.index()].clone(), path, row_path };
+        chunk.verify(FOUR, &liar.header, id).unwrap()
+    };
+    let under_root = Vec::from_iter(FOUR.validators().map(verify));
+    assert_eq!(rebuild(FOUR, &liar.header, &under_root), Some(Err(Invalid::Root)));
+    let both =
+        Vec::from_iter(under_root.into_iter().filter_map(|it| it.verify_row(FOUR, &liar.header)));
+    for chosen in both.windows(FOUR.k) {
+        assert_eq!(mend(FOUR, &liar.header, chosen).unwrap().unwrap().bytes(), &batch);
+    }
+}
+
+#[test]
 fn bytes_that_are_chosen_after_the_points_have_the_fingerprint_and_are_no_receipt() {
     let batch = batch_paying(&[1; 58]);
     let mut liar = Liar::framing(2, &batch);

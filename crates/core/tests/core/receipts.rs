@@ -7,7 +7,7 @@ use crate::fixture;
 #[test]
 fn no_single_changed_byte_of_a_receipt_still_verifies() {
     let log = fixture::log();
-    for receipt in [log.batch_receipt, log.page_receipt, log.compact_receipt] {
+    for receipt in [log.page_receipt, log.compact_receipt] {
         assert_eq!(receipt.verify(&*log.committee), Ok(()));
         assert_eq!((receipt.position().to_string(), receipt.acks().len()), ("1.1".into(), 2));
         let bytes = codec::encode(&receipt);
@@ -35,27 +35,11 @@ fn a_receipt_means_nothing_in_another_cluster() {
 #[test]
 fn one_validator_cannot_ack_twice_and_f_are_too_few() {
     let log = fixture::log();
-    let Proof::Batch { mut order, .. } = log.batch_receipt.proof else { panic!("a batch receipt") };
+    let Proof::Pages { mut order, .. } = log.page_receipt.proof else { panic!("a page receipt") };
     order.acks[1] = order.acks[0];
     assert_eq!(order.verify(&*log.committee), Err(ProofError::FalseAck(ValidatorId(0))));
     order.acks.pop();
     assert_eq!(order.verify(&*log.committee), Err(ProofError::TooFewAcks { held: 1, needed: 2 }));
-}
-
-#[test]
-fn true_order_acks_on_an_invalid_batch_are_no_receipt() {
-    let log = fixture::log();
-    let (_, keys) = fixture::cluster(4, 1);
-    let lying = Header { root: Digest::of(b"chunks that are no codeword"), ..log.header };
-    let block =
-        log.block.child(Digest::ZERO, vec![lying], log.block.tips.clone(), Default::default());
-    let ack =
-        |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&block.block.statement()) };
-    let order = block.prove(Slot(2), keys.iter().map(ack).collect()).unwrap();
-    assert_eq!(order.verify(&*log.committee), Ok(()));
-    let proof = Proof::Batch { order, batch: log.batch.bytes().clone() };
-    let receipt = Receipt { slot: Slot(2), proof, ..log.batch_receipt };
-    assert_eq!(receipt.verify(&*log.committee), Err(ProofError::Batch(Invalid::Root)));
 }
 
 #[test]

@@ -56,8 +56,8 @@ pub async fn submit(scene: &Scene, source: Source) {
     let gateway = Gateway { scene, load, group, unsaved: Mutex::default() };
     let mut arrivals = source.arrivals(&scene.stage.scenario).peekable();
     let work = async {
-        let Load { failover, remote, receipts, .. } = *load;
-        let options = Options { failover, remote, receipts, ..Options::default() };
+        let Load { failover, receipts, .. } = *load;
+        let options = Options { failover, receipts, ..Options::default() };
         let access = &scene.stage.accesses.clients[&source.client];
         gateway.run(&scene.client(access, source.node, options)?, &mut arrivals).await
     };

@@ -14,7 +14,7 @@ use tidelog_core::Digest;
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
 
 use crate::clients::traffic::{Source, Traffic};
-use crate::scenario::{Place, Scenario};
+use crate::scenario::Scenario;
 
 /// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const ED25519_PKCS8: [u8; 16] =
@@ -46,9 +46,6 @@ impl<'a> Authority<'a> {
     }
 
     /// Locks a port that is called at `ips`, and writes its certificate and key into `folder`.
-    ///
-    /// A client with a place gets the port's defaults. The others are told to be nearby, as all
-    /// clients of an open port are.
     pub fn port(&self, ips: &[IpAddr], folder: &Path) -> anyhow::Result<PortConfig> {
         let key = KeyPair::generate()?;
         let names: Vec<_> = ips.iter().map(IpAddr::to_string).collect();
@@ -58,12 +55,9 @@ impl<'a> Authority<'a> {
         fs::write(&certificate_path, certificate.pem())?;
         fs::write(&key_path, key.serialize_pem())?;
 
-        let lab = ClientEntry { nearby: true, requests: Some(LAB_REQUESTS), ..self.entry(None) };
+        let lab = ClientEntry { requests: Some(LAB_REQUESTS), ..self.entry(None) };
         let traffic = Traffic::new(self.scenario);
-        let clients = traffic.sources().iter().map(|source| ClientEntry {
-            nearby: self.scenario.loads[source.load].place == Place::Anywhere,
-            ..self.entry(Some(source))
-        });
+        let clients = traffic.sources().iter().map(|source| self.entry(Some(source)));
         let clients = clients.chain([lab]).collect();
         Ok(PortConfig { certificate: Some(certificate_path), key: Some(key_path), clients })
     }

@@ -32,10 +32,6 @@ pub struct ClientEntry {
     pub certificate_sha256: Option<Digest>,
     /// What it may do.
     pub rights: Vec<Right>,
-    /// Whether it is reached without crossing the link to the other validators. If not, the bytes
-    /// of its batch receipts count against a bandwidth budget.
-    #[serde(default)]
-    pub nearby: bool,
     /// Submissions above this rate are refused.
     pub submit_bytes_per_s: Option<u64>,
     /// Reads are slowed to this rate.
@@ -48,7 +44,7 @@ pub struct ClientEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Right {
-    /// Submit transactions. A batch receipt also shows it the rest of their batch.
+    /// Submit transactions. A page receipt also shows it a few KB of the rest of their batch.
     Submit,
     /// Read the log, and get the receipt of any position.
     Read,

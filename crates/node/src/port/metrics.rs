@@ -25,11 +25,9 @@ pub struct Metrics {
     pub accepted: Counter,
     pub refused: Counter,
     pub recognised: Counter,
-    pub batch_receipts: Counter,
     pub page_receipts: Counter,
     pub page_proof_bytes: Counter,
     pub compact_receipts: Counter,
-    pub batch_receipt_bytes: Counter,
     pub save_seconds: WeightedHistogram,
     stage_seconds: Labelled<WeightedHistogram>,
     sent_bytes: Counter,
@@ -41,7 +39,6 @@ type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
 impl Metrics {
     pub fn new(status: StatusSource) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
-        let batch_receipt_bytes = Counter::default();
         let page_proof_bytes = Counter::default();
         let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
         let save_seconds = WeightedHistogram::default();
@@ -54,8 +51,6 @@ impl Metrics {
         let help = "Transactions submitted here: accepted, refused, or recognised as a retry";
         registry.register("transactions", help, transactions.clone());
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
-        let help = "Bytes of other clients' transactions that were streamed in batch receipts";
-        registry.register("batch_receipt_bytes", help, batch_receipt_bytes.clone());
         let help = "Bytes of pages, paths and fingerprints that were streamed in page receipts";
         registry.register("page_proof_bytes", help, page_proof_bytes.clone());
         let help = "From the arrival of a transaction to the order acks of its batch";
@@ -75,11 +70,9 @@ impl Metrics {
             accepted: outcome("accepted"),
             refused: outcome("refused"),
             recognised: outcome("recognised"),
-            batch_receipts: kind("batch"),
             page_receipts: kind("pages"),
             page_proof_bytes,
             compact_receipts: kind("compact"),
-            batch_receipt_bytes,
             save_seconds,
             stage_seconds,
             sent_bytes,

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
+use prost::Message;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
-    BatchFollows, MAX_REQUEST_BYTES, Numbers, Placement, ReceiptWish, Refused, SavedBatch,
-    SavedCompact, SavedPages, SubmitRequest, SubmitResponse,
+    MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptWish, Refused, SavedCompact,
+    SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::Digest;
 use tokio::sync::mpsc;
@@ -63,7 +64,7 @@ impl Session {
                         self.send(Outcome::Accepted(Numbers { first, count })).await;
                     }
                     Notice::Settled(settled) => {
-                        let wait = self.services.receipts.prepare(settled, wish, &self.permit).await?;
+                        let wait = self.services.receipts.prepare(settled, wish.kind(), &self.permit).await?;
                         pending.push(wait);
                     }
                 },
@@ -83,7 +84,6 @@ impl Session {
         // The list of many tiny transactions is larger than their message.
         let _list = self.permit.message(request.transactions.capacity() * size_of::<Bytes>())?;
         *wish = request.wish.unwrap_or(*wish);
-        wish.remote |= !self.permit.is_nearby();
         if let Some(tamper) = &self.shared.tamper {
             tamper.submission(&mut request);
         }
@@ -113,25 +113,12 @@ impl Session {
 
     async fn deliver(&self, due: ReadyReceipts) -> Result<(), Rejection> {
         let metrics = &self.shared.metrics;
-        // For the batch or the paths, and the copy of them that goes into the answer.
+        // For the batch or the paths, and what of them goes into the answer.
         let mut charge = self.permit.answers().charge(2 * due.weight()).await;
         match due {
-            ReadyReceipts::Batch(settled) => {
-                let others = self.services.receipts.others(&settled).await?;
-                charge.shrink_to(others.len());
-                metrics.batch_receipts.inc_by(count(&settled.places));
-                metrics.batch_receipt_bytes.inc_by(others.len() as u64);
-                let placements = settled.places.iter().map(|place| placement(place, &[])).collect();
-                let order = Some((&*settled.order).into());
-                self.send(Outcome::BatchFollows(BatchFollows {})).await;
-                let batch = Outcome::Batch(SavedBatch { order, placements, others });
-                self.send_charged(batch, Some(charge)).await;
-                metrics.time_stages(&settled.places);
-            }
             ReadyReceipts::Pages(settled) => {
-                let pages =
-                    tidelog_api::PageProof::from(self.services.receipts.pages(&settled).await?);
-                let bytes = prost::Message::encoded_len(&pages);
+                let pages = PageProof::from(self.services.receipts.pages(&settled).await?);
+                let bytes = pages.encoded_len();
                 charge.shrink_to(bytes);
                 metrics.page_receipts.inc_by(count(&settled.places));
                 metrics.page_proof_bytes.inc_by(bytes as u64);

@@ -1,4 +1,4 @@
-//! Voting on the lanes of others (rules L3 and L7 to L10).
+//! Voting on the lanes of others (rules L3, L7 to L10 and P6).
 
 use tidelog_core::{BlockNumber, Digest, Header, Height, Statement, ValidatorId};
 use tidelog_protocol::Write;
@@ -30,6 +30,17 @@ fn a_vote_signs_the_tip_and_a_repeated_offer_gets_it_again_with_no_second_write(
         any!(&first.0.writes, Write::Chunk(of, chunk) if *of == header && *chunk == payment().chunk)
     );
     assert!(second.0.writes.is_empty());
+}
+
+#[test]
+fn an_offer_gets_no_vote_without_a_true_path_from_its_row_to_prints() {
+    let false_prints = signed(Header { prints: Digest([1; 32]), ..payment().signed.header });
+    for offer in [
+        Offer { signed: false_prints, ..payment() },
+        Offer { chunk: payment().chunk.without_row_path(), ..payment() },
+    ] {
+        assert!(!Solo::new().tell(1, DispersalMessage::Offer(Box::new(offer))).has_lane_vote());
+    }
 }
 
 #[test]

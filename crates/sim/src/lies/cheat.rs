@@ -1,30 +1,50 @@
 //! `cheat-clients`: what an entry node can do to those who talk to it.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_api::slot_proof::Body;
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{Ack, Page, Placement, ReadRequest, SlotContent, SubmitRequest, SubmitResponse};
+use tidelog_api::{
+    Ack, Page, Placement, ReadRequest, SavedPages, SlotContent, SubmitRequest, SubmitResponse,
+};
+use tidelog_core::Thresholds;
 use tidelog_node::port::Tamper;
 
-use super::{Lie, Misbehaviour};
+use super::{Lie, Misbehaviour, false_pages};
 
 pub(super) struct Cheat {
     misbehaviour: Misbehaviour,
     rng: Mutex<ChaCha8Rng>,
+    /// Known once the validator has started, and so before it gives any receipt.
+    pub thresholds: OnceLock<Thresholds>,
 }
 
 impl Cheat {
     pub fn new(misbehaviour: Misbehaviour) -> Self {
-        Self { rng: Mutex::new(ChaCha8Rng::seed_from_u64(misbehaviour.seed())), misbehaviour }
+        let rng = Mutex::new(ChaCha8Rng::seed_from_u64(misbehaviour.seed()));
+        Self { rng, misbehaviour, thresholds: OnceLock::new() }
     }
 
     /// Which of `ways` to cheat in. It is honest half of the time, to keep its clients coming.
     fn choose(&self, ways: u32) -> Option<u32> {
         let way = self.rng.lock().random_range(0..2 * ways);
         (way < ways && self.misbehaviour.tells(&Lie::CheatClients)).then_some(way)
+    }
+
+    fn falsify_pages(&self, saved: &mut SavedPages) -> Option<()> {
+        let (way, order) = (self.choose(5 + false_pages::WAYS)?, saved.order.as_mut()?);
+        let Some(way) = way.checked_sub(5) else {
+            falsify(way, &mut order.acks, &mut order.slot, &mut saved.placements);
+            return Some(());
+        };
+        let ends = saved.placements.iter().filter_map(|it| Some(it.index + it.numbers?.count));
+        let (thresholds, header) = (*self.thresholds.get()?, order.header.as_ref()?);
+        false_pages::falsify(way, thresholds, header, ends.max()? - 1, saved.pages.as_mut()?);
+        Some(())
     }
 }
 
@@ -82,14 +102,7 @@ impl Tamper for Cheat {
                 }
                 _ => {}
             },
-            Some(Outcome::Batch(saved)) => match (self.choose(6), &mut saved.order) {
-                // True order acks, for bytes that fail the check.
-                (Some(5), _) => saved.others = [&saved.others[..], &[0, 0, 1, 0]].concat().into(),
-                (Some(way), Some(order)) => {
-                    falsify(way, &mut order.acks, &mut order.slot, &mut saved.placements);
-                }
-                _ => {}
-            },
+            Some(Outcome::Pages(saved)) => _ = self.falsify_pages(saved),
             _ => {}
         }
     }

@@ -27,6 +27,7 @@
 mod cheat;
 mod equivocate;
 mod false_holdings;
+mod false_pages;
 mod flood;
 mod forger;
 mod frames;
@@ -172,12 +173,16 @@ impl Misbehaviour {
     /// What makes a real validator obey these switches.
     pub fn hooks(&self) -> Hooks {
         let [orderer, retriever, disk, mesh] = [(); 4].map(|()| self.clone());
+        let cheat = Arc::new(Cheat::new(self.clone()));
         Hooks {
-            ordering: Some(Box::new(move |honest, setup| orderer.wrap_orderer(honest, setup))),
+            port: Some(cheat.clone()),
+            ordering: Some(Box::new(move |honest, setup| {
+                cheat.thresholds.get_or_init(|| setup.verifier.thresholds());
+                orderer.wrap_orderer(honest, setup)
+            })),
             retrieval: Some(Box::new(move |honest, setup| {
                 retriever.wrap_retriever(honest, setup.signer.clone(), setup.verifier.thresholds())
             })),
-            port: Some(Arc::new(Cheat::new(self.clone()))),
             disk: Some(Box::new(|honest| {
                 Arc::new(FillableDisk { disk: honest, misbehaviour: disk })
             })),

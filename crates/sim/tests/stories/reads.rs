@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Ack, Batch, Digest, Header, Invalid, Proof, ProofError, Receipt, Slot, ValidatorId,
+    Ack, Batch, Digest, Header, Invalid, Layout, PageProof, Proof, ProofError, Receipt, Slot,
+    ValidatorId,
 };
 use tidelog_protocol::wire::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
 use tidelog_sim::lies::{Flaws, Miscoding};
@@ -121,8 +122,12 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     };
     let order = full.prove(Slot(1), vec![ack(0), ack(1)]).unwrap();
     assert_eq!(order.verify(cluster.verifier()), Ok(()));
-    let (transaction, proof) =
-        (Bytes::from("pay alice 10"), Proof::Batch { order, batch: batch.bytes().clone() });
+    // The pages are the true ones under `root`, and only `prints` gives the batch away.
+    let layout = Layout::new(thresholds, header.length);
+    assert!(header.length as usize <= layout.span(0).len(), "the first page is all there is");
+    let (bytes, path) = (batch.bytes().slice(..3), coding.chunk(ValidatorId(0)).path);
+    let pages = PageProof { bytes, path, fingerprints: Bytes::new() };
+    let (transaction, proof) = (Bytes::from("pay alice 10"), Proof::Pages { order, pages });
     let receipt = Receipt { slot: Slot(1), index: 0, transaction, proof };
-    assert_eq!(receipt.verify(cluster.verifier()), Err(ProofError::Batch(Invalid::Root)));
+    assert_eq!(receipt.verify(cluster.verifier()), Err(ProofError::Batch(Invalid::Prints)));
 }

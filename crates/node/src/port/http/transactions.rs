@@ -10,7 +10,7 @@ use axum::extract::{Query, State};
 use axum::http::request::Parts;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_api::{ReceiptKind, ReceiptWish};
+use tidelog_api::ReceiptKind;
 use tidelog_core::{Digest, Proof, Receipt};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -25,22 +25,18 @@ use crate::port::shared::{Services, Shared};
 use crate::port::submissions::{Mailbox, Notice, Settled};
 
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(15);
-/// Stands in for the speed of an HTTP client's link. It is low because each answer brings the whole
-/// batch again, so that a large one is sent only when a compact receipt would be very late.
-const ASSUMED_BYTES_PER_S: u64 = 100_000;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 enum Kind {
-    Compact,
-    Batch,
     Pages,
+    Compact,
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Wish {
-    /// The kind of receipt. Without it, whichever is quicker.
+    /// The kind of receipt. The default is `pages`, which waits for no download.
     #[param(inline, nullable = false)]
     receipt: Option<Kind>,
 }
@@ -81,9 +77,7 @@ pub async fn submit(
     let permit = Permit::of(&request.extensions)?.require(Right::Submit)?;
     let kind = match wish.map_err(|error| Rejection::Invalid(error.body_text()))?.receipt {
         Some(Kind::Compact) => ReceiptKind::Compact,
-        Some(Kind::Batch) => ReceiptKind::Batch,
-        Some(Kind::Pages) => ReceiptKind::Pages,
-        None => ReceiptKind::Quickest,
+        Some(Kind::Pages) | None => ReceiptKind::Pages,
     };
     let transaction = Messages::new(body, permit.clone()).transaction().await?;
     let id = Digest::of(&transaction);
@@ -101,19 +95,11 @@ async fn save(
     let services = shared.services()?;
     let settled = settle(&services, permit, transaction.clone()).await?;
     let (slot, index) = (settled.order.slot, settled.places[0].index);
-    let remote = !permit.is_nearby();
-    let wish = ReceiptWish { kind: kind.into(), link_bytes_per_s: ASSUMED_BYTES_PER_S, remote };
     let prove = async {
-        let due = services.receipts.prepare(settled, wish, permit).await?.await?;
+        let due = services.receipts.prepare(settled, kind, permit).await?.await?;
         // Base64, and then the JSON around it, are two more copies.
         let _charge = permit.answers().charge(4 * (due.weight() + transaction.len())).await;
         Ok(match due {
-            ReadyReceipts::Batch(settled) => {
-                shared.metrics.batch_receipts.inc();
-                let batch = services.receipts.batch(&settled).await?.batch.bytes().clone();
-                shared.metrics.time_stages(&settled.places);
-                Proof::Batch { order: (*settled.order).clone(), batch }
-            }
             ReadyReceipts::Pages(settled) => {
                 let pages = services.receipts.pages(&settled).await?;
                 shared.metrics.page_receipts.inc();

@@ -51,7 +51,6 @@ impl Client {
         let entry = entry.cloned().unwrap_or_else(|| ClientEntry {
             name: "anonymous".into(),
             rights: vec![Right::Submit, Right::Read],
-            nearby: true,
             requests: Some(OPEN_REQUESTS),
             ..ClientEntry::default()
         });
@@ -125,10 +124,6 @@ impl Permit {
         }
         let verb = if right == Right::Submit { "submit" } else { "read" };
         Err(Rejection::Forbidden(format!("client \"{name}\" has no right to {verb}")))
-    }
-
-    pub fn is_nearby(&self) -> bool {
-        self.client.entry().nearby
     }
 
     /// Room for a message of `bytes` that is about to arrive.

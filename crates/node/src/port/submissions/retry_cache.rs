@@ -85,14 +85,11 @@ impl RetryCache {
         self.bytes += bytes;
     }
 
-    /// Notes a batch's slot, and returns its size.
-    pub fn ordered(&mut self, root: Digest, slot: Slot) -> usize {
-        let Some(serial) = self.serials.get(&root) else { return 0 };
-        let entry = &mut self.batches[serial.wrapping_sub(self.oldest) as usize];
-        entry.slot = Some(slot);
-        let bytes = entry.bytes;
+    /// Notes a batch's slot.
+    pub fn ordered(&mut self, root: Digest, slot: Slot) {
+        let Some(serial) = self.serials.get(&root) else { return };
+        self.batches[serial.wrapping_sub(self.oldest) as usize].slot = Some(slot);
         self.evict();
-        bytes
     }
 
     fn evict(&mut self) {

@@ -196,9 +196,7 @@ impl Task {
                 self.receipts.sealed(header.root, batch, pages);
             }
             Event::Certified { root } => self.tracker.certified(root),
-            Event::Ordered { root, slot } => {
-                self.receipts.ordered(self.tracker.ordered(root, slot))
-            }
+            Event::Ordered { root, slot } => self.tracker.ordered(root, slot),
             Event::Saved(order) => {
                 self.acks.learn(&order);
                 // Readers ask about any lane, and a liar can copy the root of an own batch.

@@ -183,10 +183,9 @@ impl Tracker {
         self.end_stage(root, |timing| &mut timing.certified);
     }
 
-    /// Returns the size of the batch.
-    pub fn ordered(&mut self, root: Digest, slot: Slot) -> usize {
+    pub fn ordered(&mut self, root: Digest, slot: Slot) {
         self.end_stage(root, |timing| &mut timing.ordered);
-        self.retry_cache.ordered(root, slot)
+        self.retry_cache.ordered(root, slot);
     }
 
     /// Sends each session one notice for all that it has in the batch.

@@ -50,7 +50,7 @@ impl Tamper for Cheater {
             Some(Outcome::Compact(saved)) => {
                 change(&mut saved.log.as_mut().unwrap().acks, &mut saved.placements);
             }
-            Some(Outcome::Batch(saved)) => {
+            Some(Outcome::Pages(saved)) => {
                 change(&mut saved.order.as_mut().unwrap().acks, &mut saved.placements);
             }
             _ => {}
@@ -81,7 +81,7 @@ async fn cheating(cheat: Cheat) -> (Cluster, Arc<Cheater>) {
 }
 
 async fn submissions_survive(cheat: impl Fn() -> Cheat) {
-    for receipts in [Receipts::Compact, Receipts::Batch] {
+    for receipts in [Receipts::Compact, Receipts::Pages] {
         let (cluster, cheater) = cheating(cheat()).await;
         let client = cluster.client(Options { receipts, timeout: LONG, ..Options::default() });
         let sent = payments(0..20);

@@ -32,10 +32,13 @@ async fn ready() -> Cluster {
 async fn a_posted_transaction_comes_back_with_a_receipt_file() {
     let cluster = ready().await;
     let mut positions = Vec::new();
-    for query in ["", "?receipt=compact", "?receipt=batch"] {
+    for (query, kind) in
+        [("", "pages"), ("?receipt=compact", "compact"), ("?receipt=pages", "pages")]
+    {
         let path = format!("/v1/transactions{query}");
         let saved = json(send(&cluster, Method::POST, &path, b"pay alice").await).await;
         assert_eq!(saved["id"], Digest::of(b"pay alice").to_string());
+        assert!(saved["receipt"]["proof"][kind].is_object());
         let receipt: Receipt = serde_json::from_str(&saved["receipt"].to_string()).unwrap();
         assert_eq!(receipt.verify(&*cluster.committee), Ok(()));
         assert_eq!((&saved["slot"], &saved["index"]), (&receipt.slot.0.into(), &0.into()));

@@ -1,11 +1,11 @@
 //! The client port and the client library together, on four validators inside this process.
 
 mod access;
-mod batch_receipts;
 mod cheats;
 mod connections;
 mod http;
 mod metrics;
+mod page_receipts;
 mod raw;
 mod reads;
 mod reload;

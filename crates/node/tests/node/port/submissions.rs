@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_client::{Error, Kind, Options, Receipts};
+use tidelog_client::{Error, Options, Receipts};
 use tidelog_core::{MAX_TRANSACTION_BYTES, Position, Proof, ValidatorId};
 
 use crate::cluster::{Cluster, payments, pinned, positions, save};
@@ -30,7 +30,7 @@ async fn each_compact_receipt_of_a_group_stands_on_its_own() {
     let (ours, theirs) = (payments(0..37), payments(100..150));
     let (saved, _) = tokio::join!(save(&client, &ours), save(&client, &theirs));
     for saved in saved {
-        assert_eq!(saved.kind(), Kind::Compact);
+        assert_eq!(saved.kind(), Receipts::Compact);
         for offset in 0..saved.transactions().len() {
             assert_eq!(saved.receipt(offset).verify(&*cluster.committee), Ok(()));
         }
