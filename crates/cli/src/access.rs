@@ -75,6 +75,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::FalseAnswer { .. } => {
             "check that --cluster is this cluster's file, or try another --node"
         }
+        Error::VoteOnly { .. } => {
+            "leave --node out, or name one that `tidelog status` shows reading"
+        }
         Error::Size(_) => "send at least one byte, and split what is larger",
         _ => return error.into(),
     };

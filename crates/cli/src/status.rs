@@ -73,12 +73,13 @@ fn row((id, answer): &Answer) -> [String; HEADINGS.len()] {
     match answer {
         Ok(status) => {
             let disk = [status.chunk_store_bytes, status.whole_log_bytes, status.archive_bytes];
+            let if_reading = |cell| if status.vote_only { "-".into() } else { cell };
             [
                 id.to_string(),
                 status.state().name().into(),
                 status.ordered.to_string(),
-                status.retrieved.to_string(),
-                format!("{:.1} s", status.lag_ms as f64 / 1e3),
+                if_reading(status.retrieved.to_string()),
+                if_reading(format!("{:.1} s", status.lag_ms as f64 / 1e3)),
                 mbps(status.up_bits_per_s),
                 mbps(status.down_bits_per_s),
                 status.peers.to_string(),
@@ -98,6 +99,7 @@ fn row((id, answer): &Answer) -> [String; HEADINGS.len()] {
 fn notes(status: &Status) -> String {
     let Status { detail, accused, unrestored_slots, stalled_ms, .. } = status;
     let notes = [
+        status.vote_only.then(|| "vote-only".into()),
         (!detail.is_empty()).then(|| detail.clone()),
         (*stalled_ms >= 5000).then(|| format!("no progress for {} s", stalled_ms / 1000)),
         (*unrestored_slots > 0).then(|| format!("{unrestored_slots} slots of chunks to restore")),

@@ -59,8 +59,11 @@ impl Client {
         } else {
             self.validators.options.timeout
         };
-        let mut first_error = None;
-        for validator in self.validators.candidates().into_iter().take(self.validators.tries()) {
+        let (mut errors, mut vote_only) = (Vec::new(), None);
+        for validator in self.validators.candidates() {
+            if errors.len() >= self.validators.tries() {
+                break;
+            }
             let mut stub = self.validators.stub(validator);
             let answer = answered(validator, limit, stub.get_receipt(request)).await;
             let verify = |answer: tonic::Response<_>| {
@@ -69,10 +72,11 @@ impl Client {
             };
             match answer.and_then(verify) {
                 Ok(receipt) => return Ok(receipt),
-                Err(error) => first_error.get_or_insert(error),
-            };
+                Err(error @ Error::VoteOnly { .. }) => vote_only = Some(error),
+                Err(error) => errors.push(error),
+            }
         }
-        Err(first_error.unwrap_or(Error::Stopped))
+        Err(errors.into_iter().next().or(vote_only).unwrap_or(Error::Stopped))
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.

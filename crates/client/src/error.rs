@@ -31,6 +31,12 @@ pub enum Error {
         /// What happened.
         reason: String,
     },
+    /// The validator says that it votes without downloading the log.
+    #[error("validator {validator} only votes, and has no log to read")]
+    VoteOnly {
+        /// Who said so.
+        validator: ValidatorId,
+    },
     /// The validator says that the log has no such position.
     #[error("validator {validator} says: {reason}")]
     NotFound {
@@ -71,6 +77,7 @@ impl Error {
         let reason = causes.last().map_or(status.message().to_owned(), ToString::to_string);
         match status.code() {
             Code::Unauthenticated | Code::PermissionDenied => Self::Denied { validator, reason },
+            Code::FailedPrecondition => Self::VoteOnly { validator },
             Code::NotFound => Self::NotFound { validator, reason },
             _ => Self::Unavailable { validator, reason },
         }

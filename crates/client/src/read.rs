@@ -110,6 +110,16 @@ impl Reader {
                 Err(error) => error,
             };
             tracing::debug!(%error, "a read was interrupted");
+            // Any number of validators may only vote, so they do not count among the failures.
+            if matches!(error, Error::VoteOnly { .. }) {
+                self.answer = None;
+                self.candidates.remove(0);
+                if self.candidates.is_empty() {
+                    self.ended = true;
+                    return Some(Err(error));
+                }
+                continue;
+            }
             // A validator closes the connection of a reader that has paused for long.
             let advanced = self.answer.take().is_some_and(|answer| answer.from < self.next);
             self.interruptions = self.interruptions.saturating_add(1);

@@ -135,7 +135,8 @@ async fn serve(
     }
     let (mesh, inboxes) = peers::start(config)?;
     let committee = &config.cluster.committee;
-    let board = Arc::new(StatusBoard::new(config.id(), committee.thresholds(), mesh.clone()));
+    let (thresholds, vote_only) = (committee.thresholds(), config.file.vote_only);
+    let board = Arc::new(StatusBoard::new(config.id(), thresholds, vote_only, mesh.clone()));
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().publish());
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
@@ -166,6 +167,7 @@ async fn serve(
         store: store.clone(),
         mesh: mesh.clone(),
         inbox: inboxes.bulk,
+        vote_only: config.file.vote_only,
     };
     let reading =
         running.reading.insert(reading::start(parts, |retriever| match hooks.retrieval {

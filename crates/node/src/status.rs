@@ -33,6 +33,7 @@ const RELOAD_LABELS: [&str; 3] = ["applied", "needs_restart", "refused"];
 pub(crate) struct StatusBoard {
     me: ValidatorId,
     thresholds: Thresholds,
+    vote_only: bool,
     mesh: Mesh,
     stores: OnceLock<(Arc<Store>, Reader)>,
     notes: Mutex<Notes>,
@@ -56,7 +57,7 @@ struct Notes {
 }
 
 impl StatusBoard {
-    pub fn new(me: ValidatorId, thresholds: Thresholds, mesh: Mesh) -> Self {
+    pub fn new(me: ValidatorId, thresholds: Thresholds, vote_only: bool, mesh: Mesh) -> Self {
         let notes = Notes {
             summary: None,
             halted: None,
@@ -67,7 +68,7 @@ impl StatusBoard {
             up_bits_per_s: 0,
             down_bits_per_s: 0,
         };
-        Self { me, thresholds, mesh, stores: OnceLock::new(), notes: Mutex::new(notes) }
+        Self { me, thresholds, vote_only, mesh, stores: OnceLock::new(), notes: Mutex::new(notes) }
     }
 
     pub fn watch_stores(&self, store: Arc<Store>, reader: Reader) {
@@ -159,6 +160,7 @@ impl StatusBoard {
         let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
         let mut status = Status {
             validator: self.me.0.into(),
+            vote_only: self.vote_only,
             sent_bytes: traffic.bytes_sent,
             received_bytes: traffic.bytes_received,
             up_bits_per_s: notes.up_bits_per_s,
@@ -188,14 +190,8 @@ impl StatusBoard {
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
         }
-        if let Some((summary, _)) = &notes.summary {
-            // The stores can be a moment ahead of `retrieved`, which must not fall short of what is
-            // called restored.
-            let retrieved = Slot(status.retrieved);
-            let health = self.stores.get().map(|(store, _)| store.health());
-            let restored = health.as_ref().map_or(Slot(0), |it| it.restored.min(retrieved));
-            let lost = health.map_or(0, |it| it.lost_slots(retrieved));
-            status.unrestored_slots = summary.unrestored(restored).max(lost);
+        if let Some(((summary, _), (_, reader))) = notes.summary.as_ref().zip(self.stores.get()) {
+            status.unrestored_slots = reader.stores().unrestored(summary, Slot(status.retrieved));
         }
         if notes.halted.is_some() {
             status.set_state(State::Halted);
@@ -266,6 +262,7 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.accused.extend(reading.accused.iter().map(|id| u32::from(id.0)));
     status.accused.sort_unstable();
     status.accused.dedup();
+    status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;
     status.archive_bytes = health.archived_bytes;

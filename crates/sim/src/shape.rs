@@ -25,6 +25,8 @@ pub struct Shape {
     pub liars: Vec<ValidatorId>,
     /// The liars that run twice, with one key and two disks.
     pub twins: Vec<ValidatorId>,
+    /// The validators that begin by only voting, and do not download the log.
+    pub vote_only: Vec<ValidatorId>,
     /// The longest that a sync takes on a healthy disk.
     pub sync_time: Duration,
     /// The budget of each chunk store.
@@ -44,6 +46,7 @@ impl Shape {
             signatures: Signatures::Modelled,
             liars: Vec::new(),
             twins: Vec::new(),
+            vote_only: Vec::new(),
             sync_time: Duration::from_millis(2),
             chunk_budget: 1_000_000_000,
             log_budget: None,

@@ -232,6 +232,16 @@ impl Store {
         self.chunks.release(slots);
     }
 
+    /// The longest prefix that it knows to be released.
+    pub fn released(&self) -> Slot {
+        self.chunks.released()
+    }
+
+    /// If the whole log has lost its end, how long it may have been. Else zero.
+    pub fn log_lost_up_to(&self) -> Slot {
+        self.safety.log_lost_up_to()
+    }
+
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
     /// rather than after a pause of some 100 ms. An error loses nothing, and the next call tries
     /// again. Trouble with the archive is no error, but an alarm in [`Self::health`].

@@ -62,7 +62,7 @@ fn sample(scene: &Scene, node: Node, end: Slot) -> BTreeSet<u64> {
     let scenario = &scene.stage.scenario;
     let stretches = end.0.div_ceil(STRETCH_SLOTS);
     let every = (Traffic::bytes(scenario) / BYTES_A_NODE).ceil().max(1.0) as u64;
-    let honest = scenario.honest();
+    let honest = scenario.readable();
     let pairs = (honest.len() as u64 / 2).max(1);
     let pair = honest.partition_point(|&other| other < node) as u64 / 2 % pairs;
     let chosen = |number: &u64| number % every == pair % every;

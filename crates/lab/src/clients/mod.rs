@@ -153,7 +153,7 @@ fn followed(scenario: &Scenario) -> BTreeSet<Followed> {
         let episodes = |node: &Node| {
             scenario.episodes.iter().filter(|episode| episode.nodes.contains(node)).count()
         };
-        let calmest = scenario.honest().into_iter().min_by_key(episodes);
+        let calmest = scenario.readable().into_iter().min_by_key(episodes);
         nodes.extend(calmest.map(|node| Followed { node, verify: false }));
     }
     nodes
@@ -192,20 +192,24 @@ impl Scene {
         }
     }
 
-    /// Waits until the honest nodes here say that they have retrieved up to `end`, or settling is
-    /// over. Returns how far each has got since the load ended.
+    /// Waits until the honest nodes here say that they have caught up with `end`, or settling is
+    /// over. Returns how far each that downloads has got since the load ended.
     async fn catch_up(&self, end: Slot) -> BTreeMap<Node, Slot> {
         let load_seconds = self.stage.scenario.length.as_secs() as usize;
-        let retrieved = |node| {
+        let last_status = |node| {
             let tally = self.tally.lock();
             let statuses = tally.seen.statuses.get(&node)?.get(load_seconds..)?;
-            Some(statuses.iter().flatten().last()?.retrieved)
+            statuses.iter().flatten().last().copied()
         };
-        while self.honest_here().any(|node| retrieved(node) < Some(end))
+        let is_vote_only = |node: &Node| self.stage.scenario.vote_only.contains(node);
+        let has_caught_up =
+            |node| last_status(node).is_some_and(|it| it.has_caught_up(end, is_vote_only(&node)));
+        while !self.honest_here().all(has_caught_up)
             && Instant::now() < self.deadline() + LATECOMERS
         {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        self.honest_here().filter_map(|node| Some((node, retrieved(node)?))).collect()
+        let readable = self.honest_here().filter(|node| !is_vote_only(node));
+        readable.filter_map(|node| Some((node, last_status(node)?.retrieved))).collect()
     }
 }

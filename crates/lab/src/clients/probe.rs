@@ -64,6 +64,7 @@ pub async fn statuses(scene: &Scene, node: Node, client: Client) {
                 retrieved: Slot(status.retrieved),
                 read_kb: status.bytes_read / 1000,
                 invalid_batches: status.invalid_batches,
+                unrestored: status.unrestored_slots,
             });
         let now_ms = scene.now_ms();
         *grown(scene.tally.lock().seen.statuses.entry(node).or_default(), second(now_ms)) = status;

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stderr};
 
 use super::Scene;
 use crate::record::{Histogram, Seen};
+use crate::scenario::Node;
 use crate::verdict::Window;
 use crate::words::{self, count, figure};
 
@@ -38,7 +39,12 @@ pub async fn show(scene: &Scene) {
         }
         let over = |seconds| {
             let window = Window { from: second - second.min(seconds), until: second };
-            line(&scene.tally.lock().seen, window, offered(scene, window))
+            line(
+                &scene.tally.lock().seen,
+                &scene.stage.scenario.vote_only,
+                window,
+                offered(scene, window),
+            )
         };
         if terminal && second > 0 {
             eprint!("{CLEAR_LINE}{second:>4} s  {}", over(SECONDS_A_MEAN));
@@ -60,14 +66,15 @@ fn offered(scene: &Scene, window: Window) -> f64 {
     due.sum::<f64>() / (until - from)
 }
 
-fn line(seen: &Seen, window: Window, offered: f64) -> String {
+fn line(seen: &Seen, vote_only: &[Node], window: Window, offered: f64) -> String {
     let (mut saved, mut waiting, mut latency) = (0, 0, Histogram::default());
     for group in &seen.groups {
         saved += window.total(&group.saved);
         waiting += group.due.iter().sum::<u64>() - group.saved.iter().sum::<u64>();
         window.of(&group.latency).iter().for_each(|second| latency.merge(second));
     }
-    let newest = || seen.statuses.values().filter_map(|statuses| statuses.iter().flatten().last());
+    let reading = || seen.statuses.iter().filter(|(node, _)| !vote_only.contains(node));
+    let newest = || reading().filter_map(|(_, statuses)| statuses.iter().flatten().last());
     let ordered = newest().map(|status| status.ordered.0).max().unwrap_or(0);
     let retrieved = newest().map(|status| status.retrieved.0).min().unwrap_or(0);
     let median = latency.quantile(0.5, latency.count());

@@ -65,6 +65,9 @@ pub struct Setting {
     pub loads: Vec<String>,
     /// The validators that lie at any time.
     pub liars: Vec<Node>,
+    /// The validators that vote without downloading the log.
+    #[serde(default)]
+    pub vote_only: Vec<Node>,
     /// The events.
     pub marks: Vec<Mark>,
     /// What must hold.
@@ -123,6 +126,7 @@ impl Setting {
             settle_seconds: scenario.settle.as_secs_f64(),
             loads: scenario.loads.iter().map(|load| load.name.clone()).collect(),
             liars: scenario.liars.clone(),
+            vote_only: scenario.vote_only.clone(),
             marks: marks.collect(),
             expects: scenario.expects.clone(),
             remarks: scenario.remarks.clone(),

@@ -164,4 +164,15 @@ pub struct Status {
     pub read_kb: u64,
     /// The batches that it has marked invalid since it started.
     pub invalid_batches: u64,
+    /// The slots whose chunks it has yet to restore.
+    #[serde(default)]
+    pub unrestored: u64,
+}
+
+impl Status {
+    /// Whether the node has done all that it must for a log that ends at `end`. One that only votes
+    /// must know the order, and have all its chunks.
+    pub fn has_caught_up(&self, end: Slot, vote_only: bool) -> bool {
+        if vote_only { self.ordered >= end && self.unrestored == 0 } else { self.retrieved >= end }
+    }
 }

@@ -19,6 +19,7 @@ pub struct File {
     pub seed: Option<u64>,
     pub seconds: Spanned<Amount>,
     pub settle_seconds: Option<Amount>,
+    pub vote_only: Option<Spanned<String>>,
     pub network: Option<Network>,
     #[serde(default)]
     pub limits: Limits,

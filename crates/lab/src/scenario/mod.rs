@@ -58,6 +58,8 @@ pub struct Scenario {
     pub episodes: Vec<Episode>,
     /// The nodes that lie at any time. They count against f for the whole run.
     pub liars: Vec<Node>,
+    /// The nodes that vote without downloading the log.
+    pub vote_only: Vec<Node>,
     /// What must hold.
     pub expects: Vec<Expect>,
     /// What a reader of the report should know about the plan, such as a skipped repeat.
@@ -162,6 +164,11 @@ impl Scenario {
     /// The nodes that never lie.
     pub fn honest(&self) -> Vec<Node> {
         (0..self.nodes).filter(|node| !self.liars.contains(node)).collect()
+    }
+
+    /// The honest nodes that download the log.
+    pub fn readable(&self) -> Vec<Node> {
+        self.honest().into_iter().filter(|node| !self.vote_only.contains(node)).collect()
     }
 
     /// Randomness that the seed fixes. Each purpose has its own, so that drawing more for one

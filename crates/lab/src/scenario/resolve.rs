@@ -31,6 +31,7 @@ pub struct Context<'a> {
     network: Option<Network>,
     /// Known once the events are expanded.
     liars: Vec<Node>,
+    vote_only: Vec<Node>,
 }
 
 pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
@@ -46,6 +47,7 @@ pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         seed: file.seed.unwrap_or(DEFAULT_SEED),
         network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
         liars: Vec::new(),
+        vote_only: Vec::new(),
     };
     if context.length.is_zero() {
         return Err(source.at(&file.seconds, "expected a load that lasts longer than 0 s"));
@@ -55,6 +57,16 @@ pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     let mut rng = seeded(context.seed, "events");
     let timeline = Timeline::expand(&events, context.nodes, context.length, &mut rng);
     context.liars = timeline.liars;
+    if let Some(text) = &file.vote_only {
+        context.vote_only = context.nodes(&file.vote_only, "vote_only")?;
+        if (0..context.nodes)
+            .all(|it| context.liars.contains(&it) || context.vote_only.contains(&it))
+        {
+            return Err(
+                source.at(text, "expected an honest node that downloads, to check the log at")
+            );
+        }
+    }
 
     let loads = each(&file.load, |index, load| {
         let name = &load.get_ref().name;
@@ -79,6 +91,7 @@ pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         limits: limits(source, &file.limits)?,
         episodes: timeline.episodes,
         liars: context.liars,
+        vote_only: context.vote_only,
         remarks,
     })
 }
@@ -271,7 +284,12 @@ impl Context<'_> {
                 reads_per_s: positive_rate(self.source, rate)?.unwrap_or(DEFAULT_READS_PER_S),
             },
         };
-        let nodes = self.nodes(&reader.nodes, &format!("reader {index}"))?;
+        let mut nodes = self.nodes(&reader.nodes, &format!("reader {index}"))?;
+        let is_vote_only = |node: &Node| self.vote_only.contains(node);
+        if let Some(text) = reader.nodes.as_ref().filter(|_| nodes.iter().any(is_vote_only)) {
+            return Err(self.source.at(text, "expected no node that is `vote_only`"));
+        }
+        nodes.retain(|node| !is_vote_only(node));
         Ok(Reader { nodes, mode, verify: reader.verify.unwrap_or(false) })
     }
 

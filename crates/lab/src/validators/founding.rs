@@ -15,6 +15,9 @@ use super::{Authority, Validator};
 use crate::links::{Dialer, Links, Route};
 use crate::scenario::{Node, Scenario};
 
+/// A validator that only votes must have a budget for its whole log.
+const VOTE_ONLY_LOG_MB: u64 = 1024;
+
 /// Makes the validators `local` inside `folder`, with their logs in `logs`. The keys follow from
 /// the scenario's seed, so every machine deals the same ones. Without an `authority`, their client
 /// ports are open.
@@ -65,5 +68,9 @@ fn node_file(scenario: &Scenario, node: Node, links: &Links) -> NodeFile {
     let limits = scenario.limits;
     file.limits.chunk_store_mb = limits.chunk_store_mb.unwrap_or(file.limits.chunk_store_mb);
     file.limits.whole_log_mb = limits.whole_log_mb.or(file.limits.whole_log_mb);
+    if scenario.vote_only.contains(&node) {
+        file.vote_only = true;
+        file.limits.whole_log_mb.get_or_insert(VOTE_ONLY_LOG_MB);
+    }
     file
 }

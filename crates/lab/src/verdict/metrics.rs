@@ -109,6 +109,11 @@ impl Run {
                 self.count(load, window, |group| &group.saved),
             ),
             Metric::CurrentReadsAnswered => self.current_reads_answered(node?, window),
+            Metric::ReadMbps | Metric::LagSeconds | Metric::InvalidBatchesPerS
+                if self.setting().vote_only.contains(&node?) =>
+            {
+                None
+            }
             Metric::ReadableP99Ms => self.readable_p99_ms(node?, window),
             Metric::ReadMbps => Some(self.rate(node?, window, |status| status.read_kb)? * 8e-3),
             Metric::ReadLinkShare => {

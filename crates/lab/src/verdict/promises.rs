@@ -279,8 +279,11 @@ fn all_committed(run: &Run) -> Finding {
     for node in setting.honest() {
         let statuses = run.statuses(node);
         let mut settling = statuses.iter().take(deadline + 1).skip(load_end);
-        let took = settling.position(|status| status.retrieved >= end);
-        if took.is_none() {
+        let vote_only = setting.vote_only.contains(&node);
+        let took = settling.position(|status| status.has_caught_up(end, vote_only));
+        if took.is_none() && vote_only {
+            finding.breach(format!("node {node} did not learn the order, or restore its chunks"));
+        } else if took.is_none() {
             let retrieved = statuses.last().map(|status| status.retrieved).unwrap_or_default();
             finding.breach(format!("node {node} did not catch up: {retrieved} of {end} slots"));
         }

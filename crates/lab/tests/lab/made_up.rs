@@ -132,7 +132,7 @@ fn record(setting: Setting, machine: usize) -> Record {
         let end_at = |second: u64| Slot(second.min(SECONDS) * SLOTS_A_SECOND);
         let status = |second| {
             let (ordered, retrieved) = (end_at(second), end_at(second));
-            Some(Status { ordered, retrieved, read_kb: second * 1000, invalid_batches: 0 })
+            Some(Status { ordered, retrieved, read_kb: second * 1000, ..Status::default() })
         };
         let read = |second| CurrentRead {
             asked_ms: second as u32 * 1000 + 600,

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use tidelog_core::{Digest, Slot};
-use tidelog_lab::record::{Purpose, Sum};
+use tidelog_lab::record::{Purpose, Status, Sum};
 use tidelog_lab::verdict::Run;
 
 use crate::made_up::{Batch, MadeUp, true_log};
@@ -228,6 +228,20 @@ fn a_node_that_catches_up_only_after_settling_is_too_late() {
     statuses.resize(16, None);
     statuses.push(caught_up);
     assert_eq!(run.broken(), ["all_committed"]);
+}
+
+#[test]
+fn a_node_that_only_votes_must_know_the_order_and_have_its_chunks() {
+    let with = |vote_only: &[u16], change: fn(&mut Status)| {
+        let mut run = MadeUp::with("");
+        run.records.iter_mut().for_each(|record| record.setting.vote_only = vote_only.into());
+        run.statuses(2).iter_mut().flatten().for_each(change);
+        run.broken()
+    };
+    assert!(with(&[2], |status| status.retrieved = Slot(0)).is_empty());
+    assert_eq!(with(&[1], |status| status.retrieved = Slot(0)), ["all_committed"]);
+    assert_eq!(with(&[2], |status| status.ordered = Slot(0)), ["all_committed"]);
+    assert_eq!(with(&[2], |status| status.unrestored = 1), ["all_committed"]);
 }
 
 #[test]

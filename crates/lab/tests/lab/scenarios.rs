@@ -71,6 +71,8 @@ fn a_mistake_gets_its_line_and_what_was_expected() {
         ("[[load]]\nname = 'a'\ntx_per_s = 1\nfrom = 100".into(), 6, "`from` before `until`"),
         ("[[reader]]\nnodes = '0..17'".into(), 4, "nodes from 0 to 15"),
         ("[[reader]]\nnodes = 'region:asia'".into(), 4, "a [network] table"),
+        ("vote_only = 'all'".into(), 3, "an honest node that downloads"),
+        ("vote_only = '3'\n[[reader]]\nnodes = '0..4'".into(), 5, "no node that is `vote_only`"),
         ("[[link]]\nnodes = 'all'".into(), 3, "`mbps`"),
         ("[[link]]\ntrace = 'none.csv'".into(), 4, "a trace at"),
         ("[network]\nregions = ['a', 'b']\nrtt_ms = [[1, 2]]".into(), 5, "2 rows of 2"),

@@ -21,6 +21,9 @@ pub struct NodeFile {
     pub key: PathBuf,
     /// The folder for all that it stores.
     pub data: PathBuf,
+    /// Whether it votes and keeps its chunks without downloading the log, and so serves no reads.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vote_only: bool,
     /// Its two ports.
     pub listen: Listen,
     /// By validator id, the `host:port` to dial instead of the one in the cluster file.
@@ -47,6 +50,7 @@ impl NodeFile {
             cluster: "../cluster.toml".into(),
             key: "node.key".into(),
             data: "data".into(),
+            vote_only: false,
             listen,
             dial: BTreeMap::new(),
             limits: Limits::default(),

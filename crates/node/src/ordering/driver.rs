@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Outlet;
 use super::commit::{Committer, Failed};
 use super::outlet::channel_of;
+use crate::reading::Inlet;
 use crate::status::StatusBoard;
 
 /// The longest that inputs are taken without a poll, so that a flood cannot hold back the answers.
@@ -50,6 +51,7 @@ pub(crate) fn begin(
     let mut driver = Driver {
         orderer,
         start: Instant::now(),
+        reading: outlet.reading.clone(),
         committer: Committer::start(store, outlet, board.clone())?,
         board,
         peers,
@@ -93,6 +95,7 @@ struct Driver {
     board: Arc<StatusBoard>,
     peers: Inbox,
     clients: mpsc::Receiver<Input>,
+    reading: Inlet,
     committer: Committer,
     state: VotingState,
     next_summary: Duration,
@@ -159,6 +162,7 @@ impl Driver {
         }
         self.state = summary.state;
         self.next_summary = now + SUMMARY_AGE;
+        self.reading.summary(&summary);
         self.board.post(summary);
         Duration::MAX
     }

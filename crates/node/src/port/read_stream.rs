@@ -23,7 +23,7 @@ use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
-use super::storage::{entry, off_runtime, retrieved, wait_until_retrieved};
+use super::storage::{entry, off_runtime, require_log, retrieved, wait_until_retrieved};
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 const PAGE_BYTES: usize = 512 << 10;
@@ -66,6 +66,7 @@ impl ReadStream {
         permit: Permit,
         request: &ReadRequest,
     ) -> Result<Self, Rejection> {
+        require_log(&services.log)?;
         let barrier =
             if request.current { catch_up(&services, &permit, request).await? } else { None };
         Ok(Self {

@@ -22,6 +22,8 @@ pub enum Rejection {
     NotFound(String),
     #[error("this path does not take that method")]
     Method,
+    #[error("this validator only votes, and does not download the log; read at another validator")]
+    VoteOnly,
     /// Nothing was done, and the same request may well succeed in a moment.
     #[error("{0}; try again shortly, or at another validator")]
     Busy(String),
@@ -54,6 +56,7 @@ impl Rejection {
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::NotFound(_) => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::VoteOnly => (StatusCode::MISDIRECTED_REQUEST, Code::FailedPrecondition),
             Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),

@@ -17,7 +17,13 @@ pub fn retrieved(log: &Reader) -> Slot {
     *log.retrieved().borrow()
 }
 
+/// Fails at a validator that only votes. What it has of the log is old, and would never grow.
+pub fn require_log(log: &Reader) -> Result<(), Rejection> {
+    if log.stores().is_vote_only() { Err(Rejection::VoteOnly) } else { Ok(()) }
+}
+
 pub async fn wait_until_retrieved(log: &Reader, slot: Slot) -> Result<Slot, Rejection> {
+    require_log(log)?;
     let mut retrieved = log.retrieved();
     let reached = retrieved.wait_for(|retrieved| *retrieved > slot).await;
     reached.map(|retrieved| *retrieved).map_err(|_| Rejection::away())

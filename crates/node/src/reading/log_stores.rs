@@ -13,11 +13,14 @@ use tidelog_core::{
     Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
     Thresholds, ValidatorId, codec, merkle,
 };
+use tidelog_protocol::Summary;
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Evidence, Input, Outcome, Storage, Task,
 };
 use tidelog_protocol::wire::retrieval::{ANSWER_BYTES, Answer, Form, Holding, Question};
 use tidelog_store::{Held, Judged, LogEntry, Store};
+
+use super::vote_only::VoteOnly;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
@@ -27,12 +30,38 @@ pub struct LogStores {
     thresholds: Thresholds,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
+    vote_only: Option<VoteOnly>,
 }
 
 impl LogStores {
     /// The stores of validator `me`.
     pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
-        Self { store, me, thresholds, failing: Arc::default() }
+        Self { store, me, thresholds, failing: Arc::default(), vote_only: None }
+    }
+
+    /// The same stores, for a validator that does or does not leave the log to others (rule S8).
+    #[must_use]
+    pub fn with_vote_only(self, vote_only: bool) -> Self {
+        Self { vote_only: vote_only.then(VoteOnly::default), ..self }
+    }
+
+    /// Whether the validator downloads only what it must restore.
+    pub fn is_vote_only(&self) -> bool {
+        self.vote_only.is_some()
+    }
+
+    /// Takes note of how far ordering says that a loss of chunks reaches.
+    pub fn note_summary(&self, summary: &Summary) {
+        self.vote_only.iter().for_each(|vote_only| vote_only.note(summary));
+    }
+
+    /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
+    /// can be a moment ahead of `retrieved`, which must not fall short of what is called restored.
+    pub fn unrestored(&self, summary: &Summary, retrieved: Slot) -> u64 {
+        let health = self.store.health();
+        let released = self.is_vote_only() && VoteOnly::is_released(summary, &self.store);
+        let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
+        voted.max(health.lost_slots(retrieved))
     }
 
     /// The stores themselves.
@@ -254,6 +283,10 @@ impl Storage for LogStores {
 
     fn first_whole(&self) -> Slot {
         self.store.log().thinned_below()
+    }
+
+    fn download_end(&self) -> Slot {
+        self.vote_only.as_ref().map_or(Slot(u64::MAX), |it| it.download_end(&self.store))
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {

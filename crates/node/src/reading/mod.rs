@@ -16,6 +16,7 @@
 mod driver;
 mod log_stores;
 mod reader;
+mod vote_only;
 mod workers;
 
 use std::io;
@@ -25,7 +26,7 @@ use std::thread::JoinHandle;
 use tidelog_core::{FullBlock, Signer, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
-use tidelog_protocol::{Retriever, Retrieving};
+use tidelog_protocol::{Retriever, Retrieving, Summary};
 use tidelog_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -50,6 +51,8 @@ pub struct Setup {
     pub mesh: Mesh,
     /// What arrives on the Bulk channel.
     pub inbox: Inbox,
+    /// Whether it downloads only what it must restore (rule S8).
+    pub vote_only: bool,
 }
 
 /// The running threads. Dropping this stops them, and waits until they have let go of the stores.
@@ -64,8 +67,9 @@ pub fn start(
     setup: Setup,
     wrap: impl FnOnce(Retriever) -> Box<dyn Retrieving>,
 ) -> io::Result<Reading> {
-    let Setup { verifier, signer, store, mesh, inbox } = setup;
-    let stores = LogStores::new(store.clone(), signer.id(), verifier.thresholds());
+    let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
+    let stores =
+        LogStores::new(store.clone(), signer.id(), verifier.thresholds()).with_vote_only(vote_only);
     let retriever = wrap(Retriever::new(verifier, signer, store.log().len()));
 
     let (request, requests) = mpsc::channel(READER_REQUESTS);
@@ -74,6 +78,7 @@ pub fn start(
     let (newest, blocks) = watch::channel(None);
     let shared = Arc::new(Shared::new(stores.clone(), request));
     let workers = Workers::start(&stores, &done)?;
+    let inlet = Inlet { newest, stores: stores.clone() };
     let driver = Driver {
         retriever,
         stores,
@@ -85,11 +90,7 @@ pub fn start(
         outcomes,
         requests,
     };
-    Ok(Reading {
-        reader: Reader::new(shared),
-        inlet: Inlet { newest },
-        driver: Some((stop, driver.spawn(stopped)?)),
-    })
+    Ok(Reading { reader: Reader::new(shared), inlet, driver: Some((stop, driver.spawn(stopped)?)) })
 }
 
 impl Reading {
@@ -118,11 +119,17 @@ impl Drop for Reading {
 #[derive(Clone)]
 pub struct Inlet {
     newest: watch::Sender<Option<Arc<FullBlock>>>,
+    stores: LogStores,
 }
 
 impl Inlet {
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
     pub fn block(&self, full: Arc<FullBlock>) {
         self.newest.send_replace(Some(full));
+    }
+
+    /// This is how ordering stands now.
+    pub fn summary(&self, summary: &Summary) {
+        self.stores.note_summary(summary);
     }
 }

@@ -34,7 +34,7 @@ const REPEAT: Duration = Duration::from_millis(250);
 pub struct ReadingStatus {
     /// The length of the retrieved prefix.
     pub retrieved: Slot,
-    /// The age of the oldest ordered batch that is not retrieved.
+    /// The age of the oldest ordered batch that is not retrieved. Zero if the validator only votes.
     pub lag: Duration,
     /// The bytes of the transactions that were added to the prefix.
     pub bytes_read: u64,
@@ -219,13 +219,19 @@ impl Reader {
         }
     }
 
+    /// The stores that it reads.
+    pub fn stores(&self) -> &LogStores {
+        &self.0.stores
+    }
+
     /// How reading is doing. It waits for nothing.
     pub fn status(&self) -> ReadingStatus {
         let retrieved = *self.0.retrieved.borrow();
         let state = self.0.state.lock();
+        let behind_since = state.behind_since.filter(|_| !self.0.stores.is_vote_only());
         ReadingStatus {
             retrieved,
-            lag: state.behind_since.map_or(Duration::ZERO, |since| since.elapsed()),
+            lag: behind_since.map_or(Duration::ZERO, |since| since.elapsed()),
             bytes_read: state.bytes_read,
             useful_download_bytes: state.useful_download_bytes,
             invalid_batches: state.invalid_batches,

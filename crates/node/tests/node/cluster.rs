@@ -87,6 +87,19 @@ impl Cluster {
         }
     }
 
+    /// Restarts a validator, with `vote_only` set or not.
+    pub fn restart_as(&mut self, id: usize, vote_only: bool) {
+        self.stop(id);
+        let (key, budget) = ("vote_only = true\n", "[limits]\nwhole_log_mb = 1024");
+        let text = std::fs::read_to_string(&self.configs[id]).unwrap();
+        let text = match vote_only {
+            true => format!("{key}{}", text.replace("[limits]", budget)),
+            false => text.replace(key, "").replace(budget, "[limits]"),
+        };
+        std::fs::write(&self.configs[id], text).unwrap();
+        self.run(id);
+    }
+
     pub async fn wait_until_ready(&self) {
         let client = self.roaming();
         for id in (0..4).map(ValidatorId) {

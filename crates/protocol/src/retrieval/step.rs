@@ -128,6 +128,11 @@ pub trait Storage {
     /// About where the slots begin that the whole log has not thinned.
     fn first_whole(&self) -> Slot;
 
+    /// The first slot that is not to be downloaded, if the validator only votes (rule S8).
+    fn download_end(&self) -> Slot {
+        Slot(u64::MAX)
+    }
+
     /// The root of the tree over the first `slots` slots.
     fn root(&self, slots: Slot) -> Option<Digest>;
 }

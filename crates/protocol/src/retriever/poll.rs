@@ -104,7 +104,7 @@ impl Retriever {
     }
 
     fn poll_downloads(&mut self, storage: &dyn Storage, timer: &mut Timer) {
-        let ordered = self.backlog.ordered();
+        let ordered = self.backlog.ordered().min(storage.download_end());
         if self.buffer.has_room_before(ordered) && self.policy.may_admit(timer) {
             let batches = self.buffer.admit(ordered, storage);
             self.policy.want_new(timer.now, &batches);

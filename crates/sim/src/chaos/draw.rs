@@ -48,6 +48,8 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         // Liars that squat take their full share of it. A validator refuses to start with less.
         shape = shape.with_least_chunk_budget();
     }
+    let vote_only = one_of(rng, [0, 0, 0, 0, 0, 0, 1, f, f + 1, shape.n]);
+    shape.vote_only = shape.thresholds().validators().sample(rng, vote_only);
     shape
 }
 

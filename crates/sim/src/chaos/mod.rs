@@ -3,7 +3,7 @@
 //! A history has one to three phases. In each, faults strike at random while clients submit and
 //! read. Then the faults end, the liars fall silent or go on lying, and the cluster must converge:
 //! every honest validator votes, saves a new transaction, passes a barrier, and can read the whole
-//! log.
+//! log. Any number of them may only vote. Those must be restored instead, and at least one reads.
 //!
 //! Crashes, power cuts, full disks, failed reads and partitions strike anybody, and any number at
 //! once. Liars and validators whose disk is harmed in the same phase are together at most f. Some
@@ -25,6 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Slot, View};
 
 use self::nemesis::{Nemesis, Theme};
+use crate::world::Host;
 use crate::{Cluster, Conditions};
 
 /// The result of a history, so that a test can tell that it tested something.
@@ -139,6 +140,18 @@ fn converge(cluster: &mut Cluster) {
     tracing::info!(at = ?cluster.now(), "the faults have ended");
     cluster.run_until_quiet();
     let honest: Vec<_> = cluster.world.honest().map(|host| host.id.0).take(16).collect();
+    if cluster.readers().next().is_none() {
+        tracing::info!("nobody downloads, so validator {} begins to", honest[0]);
+        cluster.set_vote_only(honest[0], false).start(honest[0]).run_until_quiet();
+    }
+    let vote_only = cluster.world.honest().filter(|host| host.vote_only);
+    let vote_only: Vec<_> = vote_only.map(|host| host.id.0).collect();
+    if !vote_only.is_empty() && !cluster.world.honest().all(Host::is_restored) {
+        tracing::info!("as the runbook says, all download until nobody has anything to restore");
+        vote_only.iter().for_each(|id| _ = cluster.set_vote_only(*id, false).start(*id));
+        cluster.run_until_quiet();
+        cluster.run_until("a release", |cluster| cluster.world.honest().all(Host::is_restored));
+    }
     let mut last: Vec<_> = honest.iter().map(|id| (*id, None)).collect();
     cluster.run_until("a last transaction and barrier", |cluster| {
         last.retain_mut(|(id, asked)| {

@@ -42,10 +42,12 @@ enum Fault {
     Reconnect,
     Starve,
     NewLies,
+    /// A validator restarts, and stops or begins to download the log.
+    SwitchVoteOnly,
 }
 
 /// The faults that any phase can have, with their names.
-const FAULTS: [(Fault, &str); 17] = [
+const FAULTS: [(Fault, &str); 18] = [
     (Fault::Kill, "kill"),
     (Fault::PowerCut, "power-cut"),
     (Fault::TornWrite, "torn-write"),
@@ -63,6 +65,7 @@ const FAULTS: [(Fault, &str); 17] = [
     (Fault::Reconnect, "reconnect"),
     (Fault::Starve, "starve"),
     (Fault::NewLies, "new-lies"),
+    (Fault::SwitchVoteOnly, "switch-vote-only"),
 ];
 
 /// What a phase is about.
@@ -195,6 +198,10 @@ impl<'a> Nemesis<'a> {
         let remedy = match fault {
             Fault::Kill => {
                 cluster.kill(host);
+                Remedy::Start(host)
+            }
+            Fault::SwitchVoteOnly => {
+                cluster.set_vote_only(host, !cluster.world.hosts[usize::from(host)].vote_only);
                 Remedy::Start(host)
             }
             Fault::PowerCut => {

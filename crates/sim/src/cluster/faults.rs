@@ -100,6 +100,12 @@ impl Cluster {
         self.cut_power(id).start(id)
     }
 
+    /// Kills a validator, and sets whether it only votes from its next start on.
+    pub fn set_vote_only(&mut self, id: u16, vote_only: bool) -> &mut Self {
+        self.host_mut(id).vote_only = vote_only;
+        self.kill(id)
+    }
+
     /// A validator's disk, to fill, to fail or to copy.
     pub fn disk(&self, of: u16) -> &MemoryDisk {
         &self.host(of).disk

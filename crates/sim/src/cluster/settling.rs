@@ -54,7 +54,8 @@ impl Cluster {
     }
 
     /// Lets time pass until every running honest validator votes, and has got all that it took
-    /// into the log, and has read the log that far.
+    /// into the log, and has read the log that far. One that only votes must be restored instead, if it can be.
+    /// If none but those run, nothing is read.
     #[track_caller]
     pub fn run_until_quiet(&mut self) -> &mut Self {
         self.run_for(2 * self.world.shape.sync_time + self.world.network.conditions.latency);
@@ -65,7 +66,12 @@ impl Cluster {
         self.run_for(2 * self.world.shape.sync_time);
         self.run_until("all that was accepted to be read", |cluster| {
             let is_running = |id: u16| cluster.host(id).switched_on;
-            !cluster.world.audit.owed().any(|it| it.saved.is_some() || is_running(it.validator.0))
+            cluster.readers().next().is_none()
+                || !cluster
+                    .world
+                    .audit
+                    .owed()
+                    .any(|it| it.saved.is_some() || is_running(it.validator.0))
         });
         let end = self.ordered();
         // Retrieval takes jitter for a queue, and may then slow down to its lowest rate.
@@ -74,7 +80,16 @@ impl Cluster {
         self.run_within(
             LONGEST_WAIT + Duration::from_secs(download),
             "all to catch up",
-            |cluster| cluster.running().all(|it| it.retrieved() >= end),
+            |cluster| {
+                let is_done = |it: &Host| {
+                    if it.vote_only {
+                        it.is_restored() || it.waits_for_release()
+                    } else {
+                        it.retrieved() >= end
+                    }
+                };
+                cluster.running().all(is_done)
+            },
         );
         self.world.audit.check_saved();
         self
@@ -104,10 +119,21 @@ impl Cluster {
         self.world.honest().filter(|host| host.switched_on)
     }
 
+    /// The running honest validators that download the log.
+    pub(crate) fn readers(&self) -> impl Iterator<Item = &Host> {
+        self.running().filter(|host| !host.vote_only)
+    }
+
     fn describe(&self) -> String {
         let mut text = format!("at {:?}, with {} slots ordered:\n", self.now(), self.ordered());
         for host in self.world.hosts.iter().take(20) {
-            let role = if host.misbehaviour.is_some() { "liar" } else { "validator" };
+            let role = if host.misbehaviour.is_some() {
+                "liar"
+            } else if host.vote_only {
+                "voter"
+            } else {
+                "validator"
+            };
             let (id, retrieved, summary) = (host.id, host.retrieved(), host.summary());
             let _ = writeln!(text, "  {role} {id}: retrieved {retrieved}, {summary:?}");
         }

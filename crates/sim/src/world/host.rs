@@ -11,7 +11,7 @@ use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
 use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup, Step, Summary, VotingState};
-use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
+use tidelog_store::{FolderArchive, Found, Judged, MemoryDisk, Store};
 
 use super::holding::Holding;
 use super::{Alarm, Turn, World};
@@ -28,6 +28,8 @@ pub(crate) struct Host {
     pub disk: Arc<MemoryDisk>,
     /// The longest that a sync takes.
     pub sync_time: Duration,
+    /// The setting with which it starts next, and with which it runs.
+    pub vote_only: bool,
     /// `None` for an honest host.
     pub misbehaviour: Option<Misbehaviour>,
     pub witness: Witness,
@@ -82,6 +84,7 @@ impl Host {
             id,
             disk,
             sync_time: shape.sync_time,
+            vote_only: shape.vote_only.contains(&id),
             misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
             witness: Witness::default(),
             holding: Holding::default(),
@@ -107,7 +110,17 @@ impl Host {
     pub fn is_restored(&self) -> bool {
         self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
             summary.state == VotingState::Voting
-                && summary.unrestored(stores.store().health().restored) == 0
+                && stores.unrestored(&summary, self.retrieved()) == 0
+        })
+    }
+
+    /// Whether it has downloaded all that it must restore, and has come to an unclean batch that only
+    /// a release can make up for (rule S7).
+    pub fn waits_for_release(&self) -> bool {
+        self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
+            let first = stores.store().log().judged(stores.store().health().restored);
+            summary.unrestored(self.retrieved()) == 0
+                && matches!(first, Ok(Some(Judged::Mended | Judged::Invalid)))
         })
     }
 
@@ -132,7 +145,9 @@ impl World {
     /// Starts the host's process unless it runs. On a disk that fails, it keeps trying.
     pub fn start(&mut self, host: HostId) {
         self.hosts[host].switched_on = true;
-        let Host { id, disk, process: None, misbehaviour, signer, .. } = &self.hosts[host] else {
+        let Host { id, disk, process: None, misbehaviour, signer, vote_only, .. } =
+            &self.hosts[host]
+        else {
             return;
         };
         let archive = Arc::new(FolderArchive::new(disk.clone()));
@@ -143,7 +158,8 @@ impl World {
         let next_slot = store.log().len();
         let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
         self.hosts[host].process = Some(Process {
-            stores: LogStores::new(store.clone(), *id, self.shape.thresholds()),
+            stores: LogStores::new(store.clone(), *id, self.shape.thresholds())
+                .with_vote_only(*vote_only),
             retriever: match misbehaviour {
                 Some(misbehaviour) => misbehaviour.wrap_retriever(
                     retriever,

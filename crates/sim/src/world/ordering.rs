@@ -32,13 +32,17 @@ impl World {
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
-        let Some(Process { orderer: Some(orderer), orderer_alarm, started, unsynced, .. }) =
-            &mut self.hosts[host].process
+        let Some(Process {
+            orderer: Some(orderer), orderer_alarm, started, unsynced, stores, ..
+        }) = &mut self.hosts[host].process
         else {
             return;
         };
         let mut step = orderer.poll(self.now - *started);
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
+        if stores.is_vote_only() {
+            stores.note_summary(&orderer.summary());
+        }
         let at_once = mem::take(&mut step.now);
         let disk_is_idle = unsynced.is_empty();
         let durable = if step.writes.is_empty() && disk_is_idle {

@@ -17,6 +17,7 @@ mod read_errors;
 mod reads;
 mod restarts;
 mod seeds;
+mod vote_only;
 
 use std::time::Duration;
 

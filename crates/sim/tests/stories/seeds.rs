@@ -4,7 +4,7 @@ use tidelog_core::View;
 use tidelog_sim::{Tally, play, play_all, rehearse};
 
 /// How many kinds of each the seeds draw.
-const FAULTS: usize = 21;
+const FAULTS: usize = 22;
 const LIES: usize = 11;
 
 fn assert_passed(tally: &Tally) {

@@ -12,4 +12,5 @@ mod reload;
 mod retry_cache;
 mod stalls;
 mod submissions;
+mod vote_only;
 mod windows;

@@ -1,47 +1,11 @@
 //! Reading from honest validators.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::future::join_all;
 use tidelog_client::{Error, Read};
 use tidelog_core::{Position, Slot};
-use tidelog_node::Hooks;
-use tidelog_protocol::retrieval::{Input, Step, Storage, Task};
-use tidelog_protocol::{Retriever, Retrieving, Setup};
 
 use crate::cluster::{Cluster, eventually, payments, read, save};
-
-/// Serves its peers, but its whole log never grows.
-struct NeverRetrieves(Retriever);
-
-impl Retrieving for NeverRetrieves {
-    fn handle(&mut self, now: Duration, input: Input) {
-        self.0.handle(now, input);
-    }
-
-    fn poll(&mut self, now: Duration, storage: &dyn Storage) -> Step {
-        let mut step = self.0.poll(now, storage);
-        step.tasks.retain(|task| !matches!(task, Task::Append(_)));
-        step
-    }
-
-    fn deadline(&self) -> Duration {
-        self.0.deadline()
-    }
-
-    fn retrieved(&self) -> Slot {
-        self.0.retrieved()
-    }
-
-    fn behind_since(&self) -> Option<Duration> {
-        self.0.behind_since()
-    }
-}
-
-fn never_downloads(retriever: Retriever, _: &Setup) -> Box<dyn Retrieving> {
-    Box::new(NeverRetrieves(retriever))
-}
 
 #[tokio::test]
 async fn a_read_may_begin_and_end_inside_a_slot() {
@@ -82,11 +46,7 @@ async fn a_validator_without_a_quorum_serves_plain_reads_and_refuses_current_one
 #[tokio::test]
 async fn verified_reads_need_no_download_but_that_of_the_validator_that_serves_them() {
     let mut cluster = Cluster::start();
-    for id in 1..4 {
-        cluster.stop(id);
-        cluster
-            .run_with(id, Hooks { retrieval: Some(Box::new(never_downloads)), ..Hooks::default() });
-    }
+    (1..4).for_each(|id| cluster.restart_as(id, true));
     let client = cluster.pinned(0);
     let mut follower = client.read(Read { follow: true, ..Read::default() });
     let mut saved = Vec::new();

@@ -29,6 +29,7 @@ function condition({ connected, age_ms, status }, accused) {
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
   if (status.state !== "voting") return [status.state, status.state === "halted" ? "bad" : "wary"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
+  if (status.vote_only) return ["vote-only", "good"];
   return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : ["voting", "good"];
 }
 
@@ -75,8 +76,8 @@ class Row {
       waiting: bytes(status.queued_bytes),
       sent: mbps(status.up_bits_per_s),
       received: mbps(status.down_bits_per_s),
-      behind: whole(Math.max(0, end - status.retrieved)),
-      lag: seconds(status.lag_ms),
+      behind: status.vote_only ? "–" : whole(Math.max(0, end - status.retrieved)),
+      lag: status.vote_only ? "–" : seconds(status.lag_ms),
       disk: bytes(status.chunk_store_bytes + status.whole_log_bytes + status.archive_bytes),
     };
     for (const [name, text] of Object.entries(cells)) $(`.${name}`, this.element).textContent = text;
@@ -108,8 +109,8 @@ function show({ validator, quorum, members }) {
     quorum: `validators vote, and ${quorum} must`,
     ordered: whole(here.ordered),
     pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks/s`,
-    reading: `${mbps(8 * own.rate("bytes_read"))} Mbps`,
-    lag: seconds(here.lag_ms),
+    reading: here.vote_only ? "vote-only" : `${mbps(8 * own.rate("bytes_read"))} Mbps`,
+    lag: here.vote_only ? "–" : seconds(here.lag_ms),
   };
   for (const [id, text] of Object.entries(texts)) $(`#${id}`).textContent = text;
   const troubled = $("tbody .pill:not([data-tone=good])");

@@ -1,0 +1,117 @@
+//! Validators that vote and keep their chunks, and do not download the log (rule S8).
+
+use tidelog_core::{Slot, ValidatorId};
+use tidelog_protocol::wire::retrieval::Message;
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Packet, Shape};
+use tidelog_store::Disk;
+
+use crate::SECOND;
+
+/// `n` validators with small chunk stores, of which the first `count` only vote.
+fn with_vote_only(n: usize, count: u16) -> Cluster {
+    let mut shape = Shape::of(n);
+    (shape.rules.quota.unordered_bytes, shape.rules.quota.batches_per_s) = (48_000, 20);
+    shape.vote_only = (0..count).map(ValidatorId).collect();
+    Cluster::of(shape.with_least_chunk_budget())
+}
+
+/// Saves enough to fill each chunk store several times.
+fn fill(cluster: &mut Cluster) {
+    for at in (0..4).cycle().take(200) {
+        let request = cluster.submit_any(at, 20_000);
+        cluster.run_until("a receipt", |cluster| cluster.is_saved(request));
+    }
+    cluster.run_for(30 * SECOND);
+}
+
+/// Anything for the retrieval of validator 0 but a checkpoint ack.
+fn is_download_of_0(packet: &Packet) -> bool {
+    packet.to.0 == 0 && packet.envelope().is_some_and(|it| !matches!(it.message, Message::Ack(..)))
+}
+
+fn spilled_bytes(cluster: &Cluster, of: u16) -> u64 {
+    let files = cluster.disk(of).files().into_iter();
+    files.filter(|(path, _)| path.starts_with("archive/spilled")).map(|(_, size)| size).sum()
+}
+
+#[test]
+fn up_to_f_of_them_download_nothing_and_are_released_from_their_chunks() {
+    let mut cluster = with_vote_only(4, 1);
+    fill(&mut cluster);
+    assert_eq!((cluster.retrieved(0), spilled_bytes(&cluster, 0)), (Slot(0), 0));
+    assert_eq!(cluster.retrieved(1), cluster.ordered());
+}
+
+#[test]
+fn if_nobody_downloads_the_chunks_stay_and_whoever_changes_its_mind_reads_everything() {
+    let mut cluster = with_vote_only(4, 4);
+    fill(&mut cluster);
+    assert!((0..4).all(|id| cluster.retrieved(id) == Slot(0) && spilled_bytes(&cluster, id) > 0));
+
+    cluster.kill(3).set_vote_only(0, false).start(0).run_until_quiet();
+    let end = cluster.ordered();
+    assert_eq!(cluster.retrieved(0), end);
+    cluster.set_vote_only(0, true).start(0).run_for_blocks(0, 5).run_for(5 * SECOND);
+    assert_eq!(cluster.retrieved(0), end);
+}
+
+#[test]
+fn if_nobody_downloads_every_disk_can_still_be_replaced_in_turn() {
+    let mut cluster = with_vote_only(4, 4);
+    fill(&mut cluster);
+    for id in 0..4 {
+        cluster.replace_disk(id).run_for_blocks(id, 3);
+    }
+    cluster.run_for_blocks(0, 3).run_for(5 * SECOND);
+    assert!((0..4).all(|id| cluster.retrieved(id) < cluster.ordered()), "restoring never ended");
+    cluster.wipe(0).set_vote_only(0, false).start(0).run_until_quiet();
+}
+
+#[test]
+fn a_release_after_the_loss_restores_it_with_no_download() {
+    let mut cluster = with_vote_only(4, 1);
+    fill(&mut cluster);
+    cluster.wipe(0).break_on(is_download_of_0).start(0);
+    cluster.run_until("it to be restored", |cluster| cluster.is_restored(0));
+    assert!(cluster.retrieved(0) < Slot(10));
+}
+
+#[test]
+fn a_release_from_before_the_loss_does_not() {
+    let mut cluster = with_vote_only(4, 1);
+    fill(&mut cluster);
+    cluster.set_vote_only(1, true).start(1).run_for_blocks(2, 5);
+    cluster.corrupt(0, "chunks/0", 30).break_on(is_download_of_0).start(0).run_for(60 * SECOND);
+    assert!(cluster.stores(0).store().released() > Slot(0) && !cluster.is_restored(0));
+
+    cluster.release().run_until("it to be restored", |cluster| cluster.is_restored(0));
+    assert!(cluster.retrieved(0) >= cluster.summary(0).restore_to);
+}
+
+#[test]
+fn the_log_that_it_once_signed_for_is_downloaded_again_if_it_is_lost() {
+    let mut cluster = with_vote_only(4, 0);
+    fill(&mut cluster);
+    let signed = cluster.retrieved(0);
+    cluster.set_vote_only(0, true);
+    for path in cluster.disk(0).files().into_keys().filter(|path| path.starts_with("log/")) {
+        cluster.disk(0).remove(&path).unwrap();
+    }
+    cluster.start(0).run_until("it to be restored", |cluster| cluster.is_restored(0));
+    assert!(cluster.retrieved(0) >= signed);
+}
+
+#[test]
+fn the_chunk_of_an_unclean_batch_is_not_restored_until_enough_validators_download() {
+    let vote_only = (0..4).map(ValidatorId).collect();
+    let mut cluster = Cluster::of(Shape { vote_only, ..Shape::of(7).with_liar(6) });
+    cluster.lie(6, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
+    cluster.run_until("an invalid batch", |cluster| !cluster.invalid_slots().is_empty());
+    cluster.lie(6, []).run_until_quiet().wipe(0).start(0).run_until_quiet().run_for(60 * SECOND);
+    assert!(cluster.retrieved(0) >= cluster.summary(0).restore_to);
+    assert!(!cluster.is_restored(0));
+
+    cluster.set_vote_only(1, false).start(1).set_vote_only(2, false).start(2);
+    cluster.run_until("it to be restored", |cluster| cluster.is_restored(0));
+}
