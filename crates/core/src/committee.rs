@@ -132,7 +132,7 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
         false => Err(CommitteeError::Rule { key, expected }),
     };
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
-    require(rules.leader_views <= 2, "leader_views", "0, 1 or 2")?;
+    require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
     // The upper limits are far beyond any link, and keep all that is derived from overflowing.
     let Quota { batches_per_s, bytes_per_s, unordered_bytes } = rules.quota;
     require((1..=10_000).contains(&batches_per_s), "batches_per_s", "1 to 10000")?;

@@ -46,7 +46,7 @@ pub struct Rules {
     /// because safety after a lost disk rests on everybody using the same one.
     pub window: u8,
     /// How many views of each instance have one known proposer and no coin, before the asynchronous
-    /// ones: 2, or 0 to switch the shortcut off. Part of the identity too.
+    /// ones: up to 3, or 0 to switch the shortcut off. Part of the identity too.
     pub leader_views: u8,
     /// What each lane may ask of the others. It can change without changing the identity.
     pub quota: Quota,
@@ -55,10 +55,12 @@ pub struct Rules {
 impl Rules {
     /// The windows that Tidelog supports.
     pub const WINDOWS: std::ops::RangeInclusive<u8> = 1..=8;
+    /// The most leader views that an instance can have.
+    pub const LEADER_VIEWS: usize = 3;
 
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
-        Self { window: 4, leader_views: 2, quota: Quota::for_size(n) }
+        Self { window: 4, leader_views: 3, quota: Quota::for_size(n) }
     }
 
     /// Whether `view` has one known proposer.

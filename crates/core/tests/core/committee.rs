@@ -60,7 +60,7 @@ fn settings_are_refused_just_past_their_limits() {
     let limits: [(Set, u64, u64); 7] = [
         (|rules, to| rules.window = to as u8, 1, 0),
         (|rules, to| rules.window = to as u8, 8, 9),
-        (|rules, to| rules.leader_views = to as u8, 2, 3),
+        (|rules, to| rules.leader_views = to as u8, 3, 4),
         (|rules, to| rules.quota.batches_per_s = to as u32, 1, 0),
         (|rules, to| rules.quota.bytes_per_s = to, 1000, 999),
         (|rules, to| rules.quota.unordered_bytes = to, 4_000_000, 3_999_999),
@@ -77,7 +77,7 @@ fn settings_are_refused_just_past_their_limits() {
 #[test]
 fn what_follows_from_the_settings_is_the_same_for_everybody() {
     let rules = Rules::for_size(16);
-    assert_eq!([0, 1, 2, 3].map(|view| rules.has_leader(View(view))), [true, true, false, false]);
+    assert_eq!([0, 1, 2, 3].map(|view| rules.has_leader(View(view))), [true, true, true, false]);
     assert_eq!((rules.quota.batches_per_s, rules.quota.unordered_batches()), (40, 80));
     assert_eq!(rules.quota.largest_batch(), MAX_BATCH_BYTES);
     assert_eq!(Quota { unordered_bytes: 5_000_000, ..rules.quota }.largest_batch(), 2_500_000);

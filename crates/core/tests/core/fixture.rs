@@ -10,7 +10,9 @@ use tidelog_core::*;
 
 pub fn cluster(n: usize, seed: u64) -> (Arc<Committee>, Vec<Keyring>) {
     let mut rng = ChaCha20Rng::seed_from_u64(seed);
-    let (committee, secrets) = deal(n, Rules::for_size(n), &mut rng).unwrap();
+    // The published vectors do not follow the defaults.
+    let rules = Rules { leader_views: 2, ..Rules::for_size(n) };
+    let (committee, secrets) = deal(n, rules, &mut rng).unwrap();
     let committee = Arc::new(committee);
     let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap()).collect();
     (committee, keys)

@@ -22,6 +22,7 @@ const COUNT_EVERY: Duration = Duration::from_millis(100);
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Orders {
     lies: Vec<Lie>,
+    #[serde(default)]
     accomplices: Vec<Node>,
     is_disk_full: bool,
 }

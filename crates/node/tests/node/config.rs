@@ -106,7 +106,7 @@ fn each_mistake_is_refused_with_its_file_and_its_key() {
         ("cluster.toml", "version = 2", "version = 1", "`version` is 1"),
         ("cluster.toml", "epoch = 0", "epoch = 1", "`fingerprint` does not match"),
         ("cluster.toml", "window = 4", "window = 3", "`fingerprint` does not match"),
-        ("cluster.toml", "leader_views = 2", "leader_views = 0", "`fingerprint` does not match"),
+        ("cluster.toml", "leader_views = 3", "leader_views = 0", "`fingerprint` does not match"),
         ("cluster.toml", "batches_per_s = 100", "batches_per_s = 0", "`batches_per_s`"),
         ("cluster.toml", "batches_per_s = 100", "batches_per_s = 100000", "`batches_per_s`"),
         ("cluster.toml", "bytes_per_s = ", "bytes_per_s = 90000000000", "`bytes_per_s`"),

@@ -30,8 +30,6 @@ pub(super) struct Instance {
     /// The elections of the views that it has left. It may be the only honest holder of a winner's
     /// commit certificate, and learn the coin only later (rule A6).
     past_elections: BTreeMap<View, Election>,
-    /// The leaders of the views that it has left, until the policy is told of them.
-    failed_leaders: Vec<ValidatorId>,
 }
 
 /// The state of one view.
@@ -87,15 +85,7 @@ impl Instance {
                 _ => {}
             }
         }
-        Self {
-            number,
-            leaders,
-            state,
-            records,
-            current,
-            past_elections: BTreeMap::new(),
-            failed_leaders: Vec::new(),
-        }
+        Self { number, leaders, state, records, current, past_elections: BTreeMap::new() }
     }
 
     pub fn view(&self) -> View {
@@ -105,11 +95,6 @@ impl Instance {
     /// The one proposer of the current view, if that is a leader view.
     pub fn leader(&self) -> Option<ValidatorId> {
         self.current.election.leader
-    }
-
-    /// The leaders whose views have failed since the last call.
-    pub fn take_failed_leaders(&mut self) -> Vec<ValidatorId> {
-        std::mem::take(&mut self.failed_leaders)
     }
 
     /// Whether this validator has voted in it or has changed view.
@@ -161,8 +146,6 @@ impl Instance {
 
     fn enter(&mut self, cx: &mut Context, view: View, new_view: ViewChangeCertificate) {
         assert!(view > self.view(), "a view is never entered twice (rule A9)");
-        let left = (self.view().0..view.0).take_while(|it| cx.rules().has_leader(View(*it)));
-        self.failed_leaders.extend(left.map(|it| self.leaders[it as usize]));
         let next = CurrentView::new(cx, self.number, self.leaders, view);
         self.past_elections
             .insert(self.view(), std::mem::replace(&mut self.current, next).election);
@@ -173,12 +156,17 @@ impl Instance {
         self.records.add(cx, &Record::ViewState(self.number, self.state.clone()));
     }
 
-    /// Takes the coin from a view change of a view that it has left.
-    pub fn handle_late(&mut self, cx: &Context, message: &AgreementMessage) {
-        if let (Some(election), ViewMessage::ViewChange(it)) =
-            (self.past_elections.get_mut(&message.view), &message.body)
-        {
-            election.on_view_change(cx, it.coin);
+    /// Takes what may still decide a view that it has left: a commit certificate, or the coin.
+    pub fn handle_late(&mut self, cx: &Context, from: ValidatorId, message: AgreementMessage) {
+        let Some(election) = self.past_elections.get_mut(&message.view) else { return };
+        let is_own =
+            |it: &Ballot| (it.instance, it.view, it.proposer) == (self.number, message.view, from);
+        match message.body {
+            ViewMessage::ViewChange(it) => _ = election.on_view_change(cx, it.coin),
+            ViewMessage::CommitCertificate(it) if is_own(&it.ballot) => {
+                election.on_commit_certificate(cx, it)
+            }
+            _ => {}
         }
     }
 
@@ -289,15 +277,15 @@ impl Instance {
             && self.leader().is_none_or(|it| it == cx.me())
     }
 
-    /// Proposes the dictated cut, or else all that is certified, with `leaders` to follow.
-    pub fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes, leaders: Leaders) {
+    /// Proposes the dictated cut, or else all that is certified, with a `leader` to follow.
+    pub fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes, leader: ValidatorId) {
         assert!(self.may_propose(cx), "a proposer has one proposal in a view (rule A2)");
         let everyone = cx.env.everyone();
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
                 let (tips, certificates) = lanes.certified(cx, &everyone);
-                let cut = Cut { tips, leaders };
+                let cut = Cut { tips, leader };
                 (cut.digest(), Some((cut, certificates)))
             }
         };

@@ -9,11 +9,12 @@
 //!
 //! No step waits for a clock, and none needs a byte of any batch.
 //!
-//! The first two views are a fast path (rule V1). Each has one known proposer, its *leader*, and
+//! The first few views are a fast path (rule V1). Each has one known proposer, its *leader*, and
 //! needs no coin. When to leave such a view is the policy's choice, and any time is safe.
 
 mod election;
 mod instance;
+mod leaders;
 mod proofs;
 mod proposer;
 mod records;

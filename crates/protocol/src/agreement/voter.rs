@@ -41,7 +41,7 @@ fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
 /// The cut with this `digest`, if `lanes` knows all the tips of its `compact` form.
 fn expand(compact: &CompactCut, digest: &Digest, lanes: &Lanes) -> Option<Cut> {
     let tips = compact.tips.iter().map(|(lane, id)| lanes.likely_tip(*lane, *id));
-    let cut = Cut { tips: tips.collect::<Option<_>>()?, leaders: compact.leaders };
+    let cut = Cut { tips: tips.collect::<Option<_>>()?, leader: compact.leader };
     (cut.digest() == *digest).then_some(cut)
 }
 

@@ -9,16 +9,15 @@ use std::ops::RangeInclusive;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
 use super::instance::Instance;
+use super::leaders::leaders;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
-    AgreementMessage, Cut, Decision, ElectedCertificate, Leaders, Record, ViewMessage,
+    AgreementMessage, Complaint, Cut, Decision, ElectedCertificate, Leaders, Record, ViewMessage,
 };
 
 /// How many early messages are kept for each peer. Older ones are dropped, and resent (rule A10).
 const MOST_EARLY: usize = 32;
-/// The leaders of the first W instances.
-const FIRST_LEADERS: Leaders = [ValidatorId(0), ValidatorId(1)];
 
 pub(crate) struct Agreement {
     /// The newest block.
@@ -30,16 +29,17 @@ pub(crate) struct Agreement {
     open: RangeInclusive<BlockNumber>,
     /// The leaders of the W instances after the head.
     leaders: BTreeMap<BlockNumber, Leaders>,
-    /// Whether it gives no vote in any leader view (rule V3).
-    pub refuses_leaders: bool,
+    /// The leader views that it leaves at once, and so gives no vote in (rules V2 and V3).
+    pub abandoned: Complaint,
     early: Vec<VecDeque<AgreementMessage>>,
     /// The open range and each instance's view when the early messages were last tried.
     tried_at: (RangeInclusive<BlockNumber>, Vec<View>),
 }
 
-/// The leaders of the instance W after that of a `decision` (rule V1). The genesis has none.
-fn nominated(decision: Option<&Decision>) -> Leaders {
-    decision.map_or(FIRST_LEADERS, |decision| decision.cut.leaders)
+/// The leaders of `instance`, given the `decision` W before it. The genesis has none, and counts as
+/// naming validator 0.
+fn nominated(cx: &Context, instance: BlockNumber, decision: Option<&Decision>) -> Leaders {
+    leaders(&cx.env, instance, decision.map_or(ValidatorId(0), |decision| decision.cut.leader))
 }
 
 impl Agreement {
@@ -59,7 +59,7 @@ impl Agreement {
         let (head, window) = (recent[recent.len() - 1].block.number, cx.env.window());
         let leaders_of = |number: BlockNumber| {
             let naming = recent.iter().find(|it| it.block.number == number.minus(window));
-            nominated(naming.and_then(|it| Decision::of(it)).as_ref())
+            nominated(cx, number, naming.and_then(|it| Decision::of(it)).as_ref())
         };
         let restore = |(number, records): (_, Vec<_>)| {
             (number, Instance::new(cx, number, leaders_of(number), &records))
@@ -74,7 +74,7 @@ impl Agreement {
                 .map(|ahead| head.plus(ahead))
                 .map(|it| (it, leaders_of(it)))
                 .collect(),
-            refuses_leaders: false,
+            abandoned: Complaint::default(),
             early: vec![VecDeque::new(); cx.thresholds().n],
             tried_at: (none, Vec::new()),
         }
@@ -97,7 +97,8 @@ impl Agreement {
         self.instances.extract_if(..=head, |_, _| true).for_each(|(_, it)| it.prune(cx));
         self.decided.retain(|number| *number > head);
         self.leaders.retain(|number, _| *number > head);
-        self.leaders.insert(head.plus(cx.env.window()), nominated(decision));
+        let named_for = head.plus(cx.env.window());
+        self.leaders.insert(named_for, nominated(cx, named_for, decision));
     }
 
     pub fn handle(
@@ -114,19 +115,16 @@ impl Agreement {
         if number > *self.open.end() {
             return self.keep_early(from, message);
         }
-        let refuses_leaders = self.refuses_leaders;
-        let instance = self.instance(cx, number);
-        instance.follow(cx, from, &message);
+        self.instance(cx, number).follow(cx, from, &message);
         // A proposal can open its own view, and its lock votes would bind all later views.
-        if refuses_leaders && instance.leader().is_some() {
-            instance.leave_view(cx);
-        }
+        self.leave_if_abandoned(cx, number);
+        let instance = self.instance(cx, number);
         if message.view == instance.view() {
             instance.handle(cx, lanes, from, message.body);
         } else if message.view > instance.view() {
             self.keep_early(from, message);
         } else {
-            instance.handle_late(cx, &message);
+            instance.handle_late(cx, from, message);
         }
     }
 
@@ -158,6 +156,7 @@ impl Agreement {
 
     /// Does what is due in every open instance, and returns the new decisions.
     pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes) -> Vec<ElectedCertificate> {
+        self.undecided().into_iter().for_each(|number| self.leave_if_abandoned(cx, number));
         let drive = |number| self.instances.get_mut(&number)?.drive(cx, lanes);
         let undecided = undecided(&self.open, self.head, &self.decided);
         let decisions: Vec<_> = undecided.filter_map(drive).collect();
@@ -171,14 +170,15 @@ impl Agreement {
         cx: &mut Context,
         lanes: &mut Lanes,
         number: BlockNumber,
-        leaders: Leaders,
+        leader: ValidatorId,
     ) {
-        self.instance(cx, number).propose(cx, lanes, leaders);
+        self.instance(cx, number).propose(cx, lanes, leader);
     }
 
-    /// Gives up on the current view of an open instance, if that is a leader view.
-    pub fn leave_view(&mut self, cx: &mut Context, number: BlockNumber) {
-        self.instance(cx, number).leave_view(cx);
+    fn leave_if_abandoned(&mut self, cx: &mut Context, number: BlockNumber) {
+        if self.is_abandoned(cx, number) {
+            self.instance(cx, number).leave_view(cx);
+        }
     }
 
     pub fn resend(&self, cx: &mut Context, to: &ValidatorSet) {
@@ -208,15 +208,14 @@ impl Agreement {
         self.instances.get(&number).map_or_else(first, |it| (it.view(), it.leader()))
     }
 
-    /// The leaders of the W instances after the head, oldest first.
-    pub fn leaders(&self) -> impl DoubleEndedIterator<Item = &Leaders> {
-        self.leaders.values()
+    /// The leaders of the W instances after the head.
+    pub fn leaders(&self) -> &BTreeMap<BlockNumber, Leaders> {
+        &self.leaders
     }
 
-    /// The leaders whose views in undecided instances have failed since the last call.
-    pub fn take_failed_leaders(&mut self) -> Vec<ValidatorId> {
-        let take = |number| self.instances.get_mut(&number).map(Instance::take_failed_leaders);
-        undecided(&self.open, self.head, &self.decided).filter_map(take).flatten().collect()
+    fn is_abandoned(&self, cx: &Context, number: BlockNumber) -> bool {
+        let (view, leader) = self.view(cx, number);
+        leader.is_some() && number <= self.abandoned.0[view.0 as usize]
     }
 
     /// A fresh cut that this validator voted for.
@@ -233,11 +232,6 @@ impl Agreement {
     /// Whether any message of the instance has been sent or handled here.
     pub fn has_begun(&self, number: BlockNumber) -> bool {
         self.instances.contains_key(&number)
-    }
-
-    /// Whether this validator has voted in the instance, or has changed view there.
-    pub fn is_under_way(&self, number: BlockNumber) -> bool {
-        self.instances.get(&number).is_some_and(Instance::is_under_way)
     }
 
     /// Whether a later instance is decided or under way. Its block must wait for this one's.

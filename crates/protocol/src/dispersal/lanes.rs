@@ -104,7 +104,7 @@ impl Lanes {
         }
         let verify = from != cx.me() && (relayed || held.is_some_and(|held| held.verified));
         if verify {
-            if !cx.admits(from, 2) {
+            if !cx.admits(from, 0) {
                 return;
             }
             if !AvailabilityCertificate::verify_all(&*cx.verifier, fences, [&certificate]) {
@@ -113,6 +113,10 @@ impl Lanes {
         }
         let certificates = &mut self.lanes[owner.index()].certificates;
         self.version += u64::from(certificates.add(certificate, verify || from == cx.me()));
+        // The lane's quota bounds what is news, and a leader must take all that is forwarded (V3).
+        if verify && !(relayed && certificates.of(&tip).is_some()) {
+            cx.admits(from, 2);
+        }
     }
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {

@@ -159,6 +159,9 @@ impl Ledger {
             LedgerMessage::Decided(decision, headers) => {
                 self.on_decided(cx, lanes, agreement, from, *decision, &headers)
             }
+            LedgerMessage::Proofs(proofs) => {
+                proofs.into_iter().for_each(|proof| self.on_proof(cx, agreement, from, proof));
+            }
             LedgerMessage::Cut(number, cut) => {
                 self.pending.get_mut(&number).into_iter().for_each(|it| it.offer_cut(&cut));
             }
@@ -182,6 +185,24 @@ impl Ledger {
         }
     }
 
+    fn on_proof(
+        &mut self,
+        cx: &mut Context,
+        agreement: &mut Agreement,
+        from: ValidatorId,
+        proof: ElectedCertificate,
+    ) {
+        let instance = proof.ballot().instance;
+        let is_wanted = !self.has_decided(instance) && instance <= self.number().plus(MOST_AHEAD);
+        if is_wanted && cx.env.listens_to(from) {
+            if !proof.is_decision(&*cx.verifier) {
+                return cx.env.ignore(from, "a false decision");
+            }
+            agreement.on_decided(instance);
+            self.decide(cx, proof);
+        }
+    }
+
     fn on_decided(
         &mut self,
         cx: &mut Context,
@@ -192,13 +213,7 @@ impl Ledger {
         headers: &[Header],
     ) {
         let (head, instance) = (self.head().clone(), decision.proof.ballot().instance);
-        if !self.has_decided(instance) && instance <= self.number().plus(MOST_AHEAD) {
-            if !decision.proof.is_decision(&*cx.verifier) {
-                return cx.env.ignore(from, "a false decision");
-            }
-            agreement.on_decided(instance);
-            self.decide(cx, decision.proof);
-        }
+        self.on_proof(cx, agreement, from, decision.proof);
         if let Some(pending) = self.pending.get_mut(&instance) {
             pending.offer_cut(&decision.cut);
             pending.offer_headers(cx, &head, lanes, headers);
@@ -225,6 +240,10 @@ impl Ledger {
                     LedgerMessage::Decided(Box::new(decision), block.headers.clone())
                 })
                 .collect(),
+            LedgerMessage::WantProofs(first) => {
+                let found = (0..2 * cx.env.window()).map_while(|ahead| decided(first.plus(ahead)));
+                vec![LedgerMessage::Proofs(found.map(|(decision, _)| decision.proof).collect())]
+            }
             LedgerMessage::WantCut(number, digest) => {
                 let cut = agreement
                     .cut(*number, digest)

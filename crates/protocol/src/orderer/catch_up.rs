@@ -19,6 +19,8 @@ pub(super) fn catch_up(cx: &mut Context, policy: &mut Policy, ledger: &mut Ledge
     };
     let sources = policy.sources_of_decisions(&mut cx.env, &lag);
     cx.send_now(sources, LedgerMessage::WantDecisions(head.next()));
+    let sources = policy.sources_of_proofs(&mut cx.env, &lag);
+    cx.send_now(sources, LedgerMessage::WantProofs(head.next()));
     if let Some((target, sources)) = policy.fast_forward(&mut cx.env, &lag) {
         ledger.fast_forward(cx, target, sources);
     }

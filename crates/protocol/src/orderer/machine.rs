@@ -140,19 +140,17 @@ impl Orderer {
 
     fn on_link_message(&mut self, from: ValidatorId, message: LinkMessage) {
         match message {
-            LinkMessage::Ping(ping) if self.cx.admits(from, 1) => {
-                let head = self.head();
-                let fit = self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;
-                let as_leader = self.policy.round_trip_as_leader().filter(|_| fit);
-                self.cx.send_now(
-                    [from],
-                    LinkMessage::Pong { ping, clock: self.cx.env.micros(), as_leader },
-                );
+            LinkMessage::Ping(nonce, report) => {
+                self.policy.on_report(from, report);
+                if self.cx.admits(from, 1) {
+                    let clock = self.cx.env.micros();
+                    self.cx.send_now([from], LinkMessage::Pong { nonce, clock });
+                }
             }
-            LinkMessage::Ping(_) => {}
-            LinkMessage::Pong { ping, clock, as_leader } => {
-                self.policy.on_pong(&self.cx.env, from, ping, clock, as_leader);
+            LinkMessage::Pong { nonce, clock } => {
+                self.policy.on_pong(&self.cx.env, from, nonce, clock);
             }
+            LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
     }
 
@@ -215,14 +213,19 @@ impl Orderer {
             self.own_lane().drive(restoration.last_block(head).is_none());
             self.lanes.drive(&mut self.cx, self.ledger.storage().has_room_for_chunks());
         }
+        let fit_to_lead = self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;
         let Self { cx, policy, owner, lanes, agreement, ledger, .. } = self;
         ledger.drive(cx);
         catch_up(cx, policy, ledger);
         Views { cx, policy, lanes, agreement, ledger }.drive(horizon);
 
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
-        if policy.ping_is_due(&mut cx.env, busy) {
-            cx.send_now(cx.thresholds().validators(), LinkMessage::Ping(cx.env.micros()));
+        if let Some((nonce, report)) = policy.ping(&mut cx.env, busy, fit_to_lead) {
+            // A complaint that was lost is repeated with the pings.
+            let complaint = policy.complaint(&cx.env, head, true).map(LinkMessage::Complaint);
+            for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
+                cx.send_now(cx.thresholds().validators(), message);
+            }
         }
         if !busy {
             self.unstalled_at = cx.now();
@@ -260,9 +263,9 @@ impl Orderer {
         self.own_lane().on_block(block);
         self.lanes.on_block(&mut self.cx, block);
         self.agreement.on_block(&mut self.cx, number, decision.as_ref());
-        let proof = decision.map(|it| it.proof).filter(|proof| proof.coin.is_none());
-        let (leader, recent) = (proof.map(|it| it.ballot().proposer), self.keeps_up(number));
-        self.policy.on_block(&self.cx.env, block, leader, recent);
+        let proposer = decision.map(|it| it.proof.ballot().proposer.0);
+        tracing::debug!(block = %number, proposer, slots = block.headers.len(), "ordered");
+        self.policy.on_block(&self.cx.env, block);
     }
 }
 

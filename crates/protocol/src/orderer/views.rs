@@ -7,8 +7,8 @@ use crate::agreement::Agreement;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
-use crate::policy::{LeaderView, Policy};
-use crate::wire::DispersalMessage;
+use crate::policy::{OpenView, Policy};
+use crate::wire::{DispersalMessage, LinkMessage};
 
 pub(super) struct Views<'a> {
     pub cx: &'a mut Context,
@@ -22,13 +22,13 @@ impl Views<'_> {
     /// Does what is due in every open instance, and hands their decisions to the ledger.
     pub fn drive(&mut self, horizon: BlockNumber) {
         self.agreement.open(self.cx, horizon, self.ledger.quorum_block());
-        self.forward_certificates();
-        self.agreement.refuses_leaders = self.policy.sees_censorship(&self.cx.env);
+        if self.cx.rules().leader_views > 0 {
+            self.watch_leaders();
+        }
         loop {
             for decision in self.agreement.drive(self.cx, self.lanes) {
                 self.ledger.decide(self.cx, decision);
             }
-            self.leave_leader_views();
             self.propose();
             if !self.agreement.retry_early(self.cx, self.lanes) {
                 return;
@@ -36,44 +36,29 @@ impl Views<'_> {
         }
     }
 
-    /// Sends the coming leaders the certificates that have stayed unordered (rule V3).
-    fn forward_certificates(&mut self) {
-        let Self { cx, policy, lanes, agreement, .. } = self;
-        if cx.rules().leader_views == 0 {
-            return;
-        }
-        let leaders = agreement.leaders().flatten().copied().collect();
-        let certified: Vec<Tip> = lanes.claimed().copied().collect();
-        let due = policy.lanes_to_forward(&mut cx.env, &leaders, &certified);
-        if !due.is_empty() {
-            for certificate in lanes.certified(cx, &due).1 {
-                cx.send_to(leaders.clone(), DispersalMessage::Certified(certificate));
-            }
-        }
-    }
-
-    fn leave_leader_views(&mut self) {
+    /// Forwards late certificates to the leaders, and gives up on those that have had their time.
+    fn watch_leaders(&mut self) {
         let Self { cx, policy, lanes, agreement, ledger } = self;
-        for leader in agreement.take_failed_leaders() {
-            policy.on_failed_view(&cx.env, leader);
+        let certified: Vec<Tip> = lanes.claimed().copied().collect();
+        let open = |instance| {
+            let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
+            OpenView { instance, view, leaders }
+        };
+        let views: Vec<_> = agreement.undecided().into_iter().map(open).collect();
+        let leaders = agreement.leaders().values().flatten().copied().collect();
+        let head = ledger.head().block.number;
+        agreement.abandoned = policy.watch_leaders(&mut cx.env, head, &views, leaders, &certified);
+        if let Some(complaint) = policy.complaint(&cx.env, head, false) {
+            cx.send_now(cx.thresholds().validators(), LinkMessage::Complaint(complaint));
         }
-        // A leader with nothing to propose is not at fault.
-        let has_work = lanes.claimed().next().is_some();
-        let expected = |it: &BlockNumber| {
-            has_work || agreement.is_overtaken(*it) || agreement.is_under_way(*it)
-        };
-        let leader_view = |instance| {
-            let (view, leader) = agreement.view(cx, instance);
-            Some(LeaderView { instance, view, leader: leader? })
-        };
-        let undecided = agreement.undecided();
-        let views: Vec<_> =
-            undecided.iter().copied().filter(expected).filter_map(leader_view).collect();
-        // If f + 1 validators have already decided the next instance, this validator is behind, and
-        // the leader is not at fault either.
-        let timed = undecided.first().copied().filter(|next| *next > ledger.cluster_block(cx));
-        for instance in policy.views_to_leave(&mut cx.env, &views, timed) {
-            agreement.leave_view(cx, instance);
+        let late = policy.lanes_to_forward(&mut cx.env);
+        if !late.is_empty() {
+            let first = agreement.leaders().values().map(|leaders| leaders[0]);
+            let current = views.iter().filter_map(|it| agreement.view(cx, it.instance).1);
+            let to: Vec<_> = first.chain(current).collect();
+            for certificate in lanes.certified(cx, &late).1 {
+                cx.send_now(to.iter().copied(), DispersalMessage::Certified(certificate));
+            }
         }
     }
 
@@ -90,9 +75,9 @@ impl Views<'_> {
                 view > View(0) || (begun && leader.is_none()) || agreement.is_overtaken(number);
             let has_news = || begun || !lanes.claimed().all(|tip| agreement.has_proposed(tip));
             if awaited || (has_news() && policy.may_start_instance(&mut cx.env)) {
-                let incumbent = agreement.leaders().next_back().map_or(cx.me(), |it| it[0]);
-                let leaders = policy.nominate(&cx.env, incumbent);
-                agreement.propose(cx, lanes, number, leaders);
+                let incumbent = agreement.leaders().values().map(|it| it[0]).min();
+                let leader = policy.nominate(&cx.env, incumbent.unwrap_or(cx.me()));
+                agreement.propose(cx, lanes, number, leader);
             }
         }
     }

@@ -1,7 +1,13 @@
 //! When to ask for what has been missed, and whom (rules O2, O4 and O5).
+//!
+//! Liars may claim blocks that they never send. Whole decisions are large, so they are asked of one
+//! peer at first, and of twice as many each time. Their proofs are small, and are asked of f + 1 at
+//! once. So a decision that one honest validator has cannot be hidden for more than a round trip
+//! after the next request.
 
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use tidelog_core::{BlockNumber, ValidatorId};
 
 use super::links::Links;
@@ -27,6 +33,8 @@ pub(super) struct CatchUp {
     assembling: Option<(bool, Backoff)>,
     /// While a peer is ahead: when to ask for decisions.
     behind: Option<Backoff>,
+    /// The same for their proofs. A claim that nobody backs up must not put that off.
+    ask_for_proofs: Option<Duration>,
     fast_forward: Option<Attempt>,
 }
 
@@ -37,6 +45,10 @@ struct Attempt {
 }
 
 impl Lag<'_> {
+    fn is_far(&self, env: &Env) -> bool {
+        self.cluster_block > self.head.plus(env.window())
+    }
+
     fn holders(&self, number: BlockNumber) -> impl Iterator<Item = ValidatorId> {
         (0..).map(ValidatorId).zip(self.newest).filter(move |it| *it.1 >= number).map(|it| it.0)
     }
@@ -44,7 +56,7 @@ impl Lag<'_> {
 
 impl CatchUp {
     pub fn on_block(&mut self, head: BlockNumber) {
-        (self.assembling, self.behind) = (None, None);
+        (self.assembling, self.behind, self.ask_for_proofs) = (None, None, None);
         self.fast_forward.take_if(|attempt| attempt.target <= head);
     }
 
@@ -57,7 +69,7 @@ impl CatchUp {
     ) -> Option<Vec<ValidatorId>> {
         self.assembling.take_if(|(had_cut, _)| *had_cut != has_cut);
         let first = self.assembling.is_none();
-        let again = Backoff::new(env.now, ASK_AGAIN + links.quorum_round_trip());
+        let again = Backoff::new(env.now, patience(links));
         let (_, again) = self.assembling.get_or_insert((has_cut, again));
         (again.due(env) || first)
             .then(|| pick(env, links, env.thresholds.validators(), again.attempts))
@@ -70,12 +82,27 @@ impl CatchUp {
         links: &Links,
         lag: &Lag,
     ) -> Vec<ValidatorId> {
-        let behind =
-            self.behind.get_or_insert(Backoff::new(env.now, GRACE + links.quorum_round_trip()));
-        match behind.due(env) && !lag.next_is_decided {
+        let behind = self.behind.get_or_insert(Backoff::new(env.now, patience(links)));
+        match behind.due(env) && (!lag.next_is_decided || lag.is_far(env)) {
             true => pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1),
             false => Vec::new(),
         }
+    }
+
+    /// Whom to ask now for the proofs of those decisions.
+    pub fn sources_of_proofs(
+        &mut self,
+        env: &mut Env,
+        links: &Links,
+        lag: &Lag,
+    ) -> Vec<ValidatorId> {
+        let next = env.now + patience(links);
+        if lag.next_is_decided || !env.reached(*self.ask_for_proofs.get_or_insert(next)) {
+            return Vec::new();
+        }
+        self.ask_for_proofs = Some(next);
+        env.wake_at(next);
+        lag.holders(lag.head.next()).sample(&mut env.rng, env.thresholds.f + 1)
     }
 
     /// The block to fast-forward to and whom to ask for it, if an attempt should begin now.
@@ -99,8 +126,13 @@ impl CatchUp {
     }
 }
 
+/// How long an answer, or a message that a peer's ack has overtaken, may take.
+fn patience(links: &Links) -> Duration {
+    GRACE + links.quorum_round_trip()
+}
+
 /// Whom to ask on an `attempt`: one of `candidates` at first, and twice as many each time. The first
-/// attempts spare the peers that say that their link is slow.
+/// attempts spare the slowest, but draw from so many that most are honest.
 fn pick(
     env: &mut Env,
     links: &Links,
@@ -109,7 +141,7 @@ fn pick(
 ) -> Vec<ValidatorId> {
     let mut others: Vec<_> = candidates.filter(|peer| *peer != env.me).collect();
     let count = 1 << attempt.min(10);
-    others.sort_by_key(|peer| links.round_trip_as_leader(*peer, env.now).unwrap_or(Duration::MAX));
-    others.truncate(others.len() / 2 + count);
-    rand::seq::IteratorRandom::sample(others.into_iter(), &mut env.rng, count)
+    others.sort_by_key(|peer| links.round_trip_as_leader(env, *peer).unwrap_or(Duration::MAX));
+    others.truncate(2 * env.thresholds.f + count);
+    others.into_iter().sample(&mut env.rng, count)
 }

@@ -8,14 +8,15 @@ use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, Va
 use super::batch_limit::BatchLimit;
 use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
-use super::censorship::Censorship;
+use super::complaints::Complaints;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::tuning::{Tuning, duration};
+use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::env::Env;
-use crate::wire::Leaders;
+use crate::wire::{Complaint, Leaders, RoundTrips};
 
 pub(crate) struct Policy {
     links: Links,
@@ -23,19 +24,20 @@ pub(crate) struct Policy {
     batch_limit: BatchLimit,
     offers: Offers,
     view_timer: ViewTimer,
-    censorship: Censorship,
+    unordered: Unordered,
+    complaints: Complaints,
     leader_election: LeaderElection,
     /// Who leads the instances to come. `None` if nobody does, and everybody proposes.
     leaders: Option<ValidatorSet>,
     catch_up: CatchUp,
 }
 
-/// A leader view in which this validator expects a decision.
+/// The view that an undecided instance is in.
 #[derive(Clone, Copy)]
-pub(crate) struct LeaderView {
+pub(crate) struct OpenView {
     pub instance: BlockNumber,
     pub view: View,
-    pub leader: ValidatorId,
+    pub leaders: Leaders,
 }
 
 impl Policy {
@@ -46,61 +48,40 @@ impl Policy {
             batch_limit: BatchLimit::default(),
             offers: Offers::new(env),
             view_timer: ViewTimer::new(tuning),
-            censorship: Censorship::default(),
+            unordered: Unordered::new(env),
+            complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
             leaders: None,
             catch_up: CatchUp::default(),
         }
     }
 
-    /// There is a new head, which `leader` proposed if a leader view decided it. It is `recent`
-    /// unless this validator is catching up.
-    pub fn on_block(
-        &mut self,
-        env: &Env,
-        block: &FullBlock,
-        leader: Option<ValidatorId>,
-        recent: bool,
-    ) {
+    /// There is a new head.
+    pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         self.batch_timer.on_block(env, block);
         self.catch_up.on_block(block.block.number);
-        let timeout = self.view_timer.timeout(env, &self.links);
-        let delay = self.censorship.on_block(env, timeout, block, recent);
-        self.view_timer.on_block();
-        let (number, ms) = (block.block.number, delay.map(|delay| delay.as_millis()));
-        tracing::debug!(block = %number, ?leader, slots = block.headers.len(), ms, "ordered");
-        let Some(leader) = leader else { return };
-        if self.sees_censorship(env) {
-            self.leader_election.ban(env, leader, "it leaves out a certificate");
-        } else if let Some(delay) = delay {
-            let interval = self.view_timer.block_interval(env, &self.links);
-            self.leader_election.on_ordered(env, &self.links, interval, (leader, delay));
-        }
+        self.unordered.on_block(block);
     }
 }
 
 /// Measuring the links.
 impl Policy {
-    /// Whether to ping everybody now.
-    pub fn ping_is_due(&mut self, env: &mut Env, busy: bool) -> bool {
-        self.links.ping_is_due(env, busy)
-    }
-
-    /// What to tell peers of its own quorum round trip as a leader, in microseconds.
-    pub fn round_trip_as_leader(&self) -> Option<u32> {
-        let measured = !self.links.quorum_round_trip().is_zero();
-        measured.then_some(self.links.own_round_trip_as_leader().as_micros() as u32)
-    }
-
-    pub fn on_pong(
+    /// The nonce and the report of a ping to everybody, if one is due.
+    pub fn ping(
         &mut self,
-        env: &Env,
-        from: ValidatorId,
-        ping: u64,
-        clock: u64,
-        as_leader: Option<u32>,
-    ) {
-        self.links.on_pong(env, from, ping, clock, as_leader);
+        env: &mut Env,
+        busy: bool,
+        fit_to_lead: bool,
+    ) -> Option<(u64, RoundTrips)> {
+        self.links.ping(env, busy, fit_to_lead)
+    }
+
+    pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
+        self.links.on_report(from, report);
+    }
+
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64, clock: u64) {
+        self.links.on_pong(env, from, nonce, clock);
     }
 
     /// `peer` may have restarted.
@@ -208,57 +189,70 @@ impl Policy {
         self.view_timer.may_start(env)
     }
 
-    /// The leaders to name in a proposal that is being made.
-    pub fn nominate(&mut self, env: &Env, incumbent: ValidatorId) -> Leaders {
+    /// The leader to name in a proposal that is being made.
+    pub fn nominate(&mut self, env: &Env, incumbent: ValidatorId) -> ValidatorId {
         self.view_timer.on_proposed(env, &self.links);
         self.leader_election.nominate(env, &self.links, incumbent)
     }
 
-    /// The lanes whose certificates to forward to the coming `leaders` now. `certified` has the tips
-    /// of all lanes with unordered certificates, by rising lane.
-    pub fn lanes_to_forward(
+    /// Judges the `leaders` of the coming instances, and returns the views to give no vote in.
+    /// `certified` has the tips of all lanes with unordered certificates, by rising lane.
+    pub fn watch_leaders(
         &mut self,
         env: &mut Env,
-        leaders: &ValidatorSet,
+        head: BlockNumber,
+        views: &[OpenView],
+        leaders: ValidatorSet,
         certified: &[Tip],
-    ) -> ValidatorSet {
-        self.leaders = Some(leaders.clone());
+    ) -> Complaint {
+        self.leaders = Some(leaders);
+        for it in views.iter().filter(|it| it.view > View(0)) {
+            self.leader_election.on_failure(env, it.instance, it.leaders[0]);
+        }
+        let leader_views = env.rules.leader_views.into();
+        for view in 0..leader_views {
+            // A complaint covers all earlier instances, so it must stop at the first live leader.
+            let is_over = |it: &&OpenView| {
+                it.view.0 as usize > view || self.links.has_gone_silent(env, it.leaders[view])
+            };
+            let silent = views.iter().take_while(is_over).filter(|it| it.view.0 as usize <= view);
+            if let Some(last) = silent.last() {
+                self.complaints.add(env, env.me, view, last.instance);
+            }
+        }
+        let next = views.first().filter(|it| !env.rules.has_leader(it.view));
+        self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
+        self.unordered.on_certified(env, certified);
+
         let timeout = self.view_timer.timeout(env, &self.links);
-        self.censorship.lanes_to_forward(env, timeout, certified)
-    }
-
-    /// Whether leaders keep leaving a certificate out, so that none should get a vote (rule V3).
-    pub fn sees_censorship(&self, env: &Env) -> bool {
-        self.censorship.is_detected(env)
-    }
-
-    pub fn on_failed_view(&mut self, env: &Env, leader: ValidatorId) {
-        if self.leader_election.ban(env, leader, "its view failed") {
-            self.view_timer.on_failed_view();
+        let due = self.unordered.due(env, timeout);
+        let passed_over = self.complaints.covers(env, head.next());
+        let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
+        // The cuts of the W open instances may be locked already, and they name the next W leaders.
+        let last = head.plus(2 * env.window());
+        (0..expired).for_each(|view| self.complaints.add(env, env.me, view, last));
+        // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
+        match ViewTimer::refuses(env, timeout, due) {
+            true => Complaint::of_all(last),
+            false => self.complaints.upheld(),
         }
     }
 
-    /// Which of `views` to leave now. Only that of the `timed` instance can time out. The views of
-    /// a banned or silent leader are left at once, so a dead leader costs one timeout and not one for
-    /// each of its instances. While a certificate is censored, all are left (rule V3).
-    pub fn views_to_leave(
-        &mut self,
-        env: &mut Env,
-        views: &[LeaderView],
-        timed: Option<BlockNumber>,
-    ) -> Vec<BlockNumber> {
-        let censored = self.sees_censorship(env);
-        let has_failed = |leader| {
-            let silent = || self.links.has_gone_silent(env, leader);
-            leader != env.me && (self.leader_election.is_banned(env, leader) || silent())
-        };
-        let failed = views.iter().filter(|it| censored || has_failed(it.leader));
-        let mut leave: Vec<_> = failed.map(|it| it.instance).collect();
-        let timed = views.iter().find(|it| Some(it.instance) == timed);
-        if self.view_timer.has_expired(env, &self.links, timed.map(|it| (it.instance, it.view))) {
-            leave.extend(timed.map(|it| it.instance));
+    pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, complaint: Complaint) {
+        for (view, last) in complaint.0.into_iter().enumerate() {
+            self.complaints.add(env, from, view, last);
         }
-        leave
+    }
+
+    /// What to complain of to everybody now. Unless it is wanted `again`, only what is new.
+    pub fn complaint(&mut self, env: &Env, head: BlockNumber, again: bool) -> Option<Complaint> {
+        self.complaints.take_due(env, head, again)
+    }
+
+    /// The lanes whose certificates to forward to the leaders now.
+    pub fn lanes_to_forward(&mut self, env: &mut Env) -> ValidatorSet {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.unordered.lanes_to_forward(env, timeout)
     }
 }
 
@@ -272,6 +266,11 @@ impl Policy {
     /// While a peer is ahead: whom to ask now for the decisions after the head.
     pub fn sources_of_decisions(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
         self.catch_up.sources_of_decisions(env, &self.links, lag)
+    }
+
+    /// The same for only the proofs of those decisions.
+    pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
+        self.catch_up.sources_of_proofs(env, &self.links, lag)
     }
 
     /// While a peer is ahead: the block to fast-forward to now, if any, and whom to ask for it.

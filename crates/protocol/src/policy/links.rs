@@ -1,15 +1,25 @@
-//! The estimate of the path to each peer: its round trip, and how long messages are queued on it.
+//! Round trips: to each peer as this validator measures them, and between peers as they report them.
+//!
+//! A ping carries a nonce, so a peer can seem farther away than it is, and never nearer. How well a
+//! peer is placed is what the *others* have measured to it. The q-th lowest of their reports lies
+//! between two honest ones, whatever f liars say. Of itself a peer can only say that it is worse.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::RngExt;
 use tidelog_core::ValidatorId;
 
 use super::parameters::ordering::links::*;
 use crate::env::Env;
+use crate::wire::RoundTrips;
 
 pub(super) struct Links {
     links: Vec<Link>,
+    /// The nonces of the pings that may still be answered, and when they left.
+    pings: VecDeque<(u64, Duration)>,
     quorum_round_trip: Duration,
+    usual_quorum_round_trip: Duration,
     /// How long its uplink takes for what a leader sends about one block.
     leader_send_time: Duration,
     next_ping: Duration,
@@ -19,9 +29,11 @@ pub(super) struct Links {
 #[derive(Clone, Default)]
 struct Link {
     round_trip: Option<Duration>,
-    /// The peer's own quorum round trip as a leader, by its own word.
-    as_leader: Option<Duration>,
     unanswered_since: Option<Duration>,
+    /// The peer's last report.
+    report: RoundTrips,
+    /// The peer's round trip to a quorum, by the others' reports.
+    to_quorum: Option<Duration>,
     /// The least one-way delay of the current period and of the one before. It includes the offset
     /// between the two clocks.
     least_delay: [Option<i64>; 2],
@@ -30,15 +42,26 @@ struct Link {
 
 impl Link {
     fn answers(&self, now: Duration) -> bool {
-        self.unanswered_since.is_none_or(|since| now < since + SILENT)
+        let wait = 2 * self.round_trip.unwrap_or_default() + SILENT;
+        self.unanswered_since.is_none_or(|since| now < since + wait)
     }
+}
+
+/// The `place`-th shortest of `times`, counting from 1. `None` is longer than any.
+fn nth(times: impl Iterator<Item = Option<Duration>>, place: usize) -> Option<Duration> {
+    let mut times: Vec<_> = times.flatten().collect();
+    (times.len() >= place).then(|| *times.select_nth_unstable(place - 1).1)
 }
 
 impl Links {
     pub fn new(env: &Env) -> Self {
+        let mut links = vec![Link::default(); env.thresholds.n];
+        links[env.me.index()].round_trip = Some(Duration::ZERO);
         Self {
-            links: vec![Link::default(); env.thresholds.n],
+            links,
+            pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
+            usual_quorum_round_trip: Duration::ZERO,
             leader_send_time: Duration::ZERO,
             next_ping: env.now,
             busy_until: env.now + PING_WHILE_IDLE,
@@ -50,18 +73,17 @@ impl Links {
         self.quorum_round_trip
     }
 
-    /// The same if it were the leader. A link with little bandwidth has short round trips only
-    /// while it is empty, and a leader's messages would fill it.
-    pub fn own_round_trip_as_leader(&self) -> Duration {
-        (self.quorum_round_trip + self.leader_send_time).min(LONGEST_DELAY)
+    /// The quorum round trip that q validators have or beat, or zero if that is not known.
+    pub fn usual_quorum_round_trip(&self) -> Duration {
+        self.usual_quorum_round_trip
     }
 
-    /// The same for a peer that answers and is fit to lead. The figure that it reports counts only
-    /// as far as the triangle inequality allows.
-    pub fn round_trip_as_leader(&self, peer: ValidatorId, now: Duration) -> Option<Duration> {
-        let link = &self.links[peer.index()];
-        let least = self.quorum_round_trip.saturating_sub(link.round_trip?);
-        link.as_leader.filter(|_| link.answers(now)).map(|claimed| claimed.max(least))
+    /// The quorum round trip of a validator if it were the leader, unless it is unfit for that. A
+    /// thin link has short round trips only while it is empty, and a leader's messages would fill it.
+    pub fn round_trip_as_leader(&self, env: &Env, id: ValidatorId) -> Option<Duration> {
+        let link = Some(&self.links[id.index()]).filter(|link| link.answers(env.now))?;
+        let to_quorum = if id == env.me { self.quorum_round_trip } else { link.to_quorum? };
+        Some(to_quorum + link.report.get(id)?)
     }
 
     pub fn on_uplink_rate(&mut self, bytes_per_s: f64) {
@@ -80,13 +102,8 @@ impl Links {
 
     /// Whether `peer` has stopped answering while a quorum has not, which puts the fault at its end.
     pub fn has_gone_silent(&self, env: &Env, peer: ValidatorId) -> bool {
-        let overdue = |link: &Link| {
-            let due =
-                link.unanswered_since.zip(link.round_trip).map(|(since, trip)| since + 2 * trip);
-            due.is_some_and(|due| env.now > due + PONG_OVERDUE)
-        };
-        overdue(&self.links[peer.index()])
-            && self.links.iter().filter(|it| overdue(it)).count() <= env.thresholds.f
+        !self.answers(peer, env.now)
+            && self.links.iter().filter(|link| link.answers(env.now)).count() >= env.thresholds.q
     }
 
     /// How long a message was queued that left at `sent` and arrived when the peer's clock showed
@@ -108,48 +125,65 @@ impl Links {
         self.links[peer.index()].least_delay = [None; 2];
     }
 
-    pub fn on_pong(
-        &mut self,
-        env: &Env,
-        from: ValidatorId,
-        ping: u64,
-        clock: u64,
-        as_leader: Option<u32>,
-    ) {
-        let sent = Duration::from_micros(ping).min(env.now);
+    pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
+        self.links[from.index()].report = report;
+    }
+
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64, clock: u64) {
+        let Some(&(_, sent)) = self.pings.iter().find(|ping| ping.0 == nonce) else { return };
         self.queueing_delay(from, sent, clock);
-        let (sample, link) = ((env.now - sent).min(LONGEST_DELAY), &mut self.links[from.index()]);
+        let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
+        let link = &mut self.links[from.index()];
         // A shorter sample weighs more, because a queue that has drained leaves no trace.
         link.round_trip = Some(match link.round_trip {
             Some(old) if sample > old => (old * 3 + sample) / 4,
             Some(old) => (old + sample * 3) / 4,
             None => sample,
         });
-        link.as_leader = as_leader.map(|micros| Duration::from_micros(micros.into()));
         link.unanswered_since = None;
-
-        let answering = self.links.iter().filter(|link| link.answers(env.now));
-        let mut trips: Vec<_> = answering.filter_map(|link| link.round_trip).collect();
-        // The validator itself is the first of the quorum.
-        if trips.len() + 1 >= env.thresholds.q {
-            self.quorum_round_trip = *trips.select_nth_unstable(env.thresholds.q - 2).1;
+        if let Some(round_trip) = nth(self.measured(env), env.thresholds.q) {
+            self.quorum_round_trip = round_trip;
         }
     }
 
-    /// Whether to ping everybody now. Pings go on while there is work, and for a little after.
-    pub fn ping_is_due(&mut self, env: &mut Env, busy: bool) -> bool {
+    fn measured(&self, env: &Env) -> impl Iterator<Item = Option<Duration>> {
+        let now = env.now;
+        self.links.iter().map(move |link| link.round_trip.filter(|_| link.answers(now)))
+    }
+
+    /// The nonce and the report of a ping to everybody, if one is due. Pings go on while there is
+    /// work, and for a little after. `fit` says whether this validator could lead.
+    pub fn ping(&mut self, env: &mut Env, busy: bool, fit: bool) -> Option<(u64, RoundTrips)> {
         if busy {
             self.busy_until = env.now + PING_WHILE_IDLE;
         }
-        let due = env.now < self.busy_until && env.reached(self.next_ping);
-        if due {
-            let interval = Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S;
-            self.next_ping = env.now + interval.max(SHORTEST_PING_INTERVAL);
-            env.wake_at(self.next_ping);
-            for link in &mut self.links {
-                link.unanswered_since.get_or_insert(env.now);
-            }
+        (env.now < self.busy_until && env.reached(self.next_ping)).then_some(())?;
+        let interval = Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S;
+        self.next_ping = env.now + interval.max(SHORTEST_PING_INTERVAL);
+        env.wake_at(self.next_ping);
+
+        let mut times: Vec<_> = self.measured(env).collect();
+        times[env.me.index()] = fit.then_some(self.leader_send_time);
+        let (nonce, report) = (env.rng.random(), RoundTrips::from_iter(times));
+        self.on_report(env.me, report.clone());
+        self.weigh_reports(env);
+        self.pings.retain(|(_, sent)| env.now < *sent + LONGEST_DELAY);
+        self.pings.push_back((nonce, env.now));
+        for peer in env.thresholds.validators().filter(|peer| *peer != env.me) {
+            self.links[peer.index()].unanswered_since.get_or_insert(env.now);
         }
-        due
+        Some((nonce, report))
+    }
+
+    fn weigh_reports(&mut self, env: &Env) {
+        let (validators, q) = (env.thresholds.validators(), env.thresholds.q);
+        let current: Vec<_> = validators.clone().filter(|id| self.answers(*id, env.now)).collect();
+        for id in validators {
+            let others = current.iter().filter(|other| **other != id);
+            let reports = others.map(|other| self.links[other.index()].report.get(id));
+            self.links[id.index()].to_quorum = nth(reports, q - 1);
+        }
+        let usual = nth(self.links.iter().map(|link| link.to_quorum), q);
+        self.usual_quorum_round_trip = usual.unwrap_or_default();
     }
 }

@@ -13,7 +13,8 @@
 //! | `links` | nothing: it measures round trips and queues for the others |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
-//! | `view_timer`, `censorship`, `leader_election` | when to leave a leader view, and whom to name as leader |
+//! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
+//! | `leader_election` | whom to name as leader |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
 //! | [`retrieval`] | the same for downloads, behind an interface of its own |
 //! | `parameters` | the table of all their constants |
@@ -21,7 +22,7 @@
 mod batch_limit;
 mod batch_timer;
 mod catch_up;
-mod censorship;
+mod complaints;
 mod interface;
 mod leader_election;
 mod links;
@@ -30,10 +31,11 @@ pub(crate) mod parameters;
 mod peer_selection;
 pub(crate) mod retrieval;
 mod tuning;
+mod unordered;
 mod uplink;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;
-pub(crate) use interface::{LeaderView, Policy};
+pub(crate) use interface::{OpenView, Policy};
 pub(crate) use offers::Votes;
 pub use tuning::Tuning;

@@ -1,11 +1,16 @@
-//! How often to start an instance, and how long to wait for its leader (rule V2). With a timeout of
-//! zero, what remains is the asynchronous protocol.
+//! How often to start an instance, and when leaders have had enough time (rule V2).
+//!
+//! There is one timeout: how long a certificate may wait for its block. The time for which the order
+//! is overdue by that measure adds up to a debt, which is paid off four times as slowly. So a dead
+//! leader, a censor and one that is always a little late all run into the same limit. The debt is
+//! nobody's in particular, so liars gain nothing by handing the lead to each other.
 
 use std::time::Duration;
 
 use tidelog_core::{BlockNumber, View};
 
 use super::links::Links;
+use super::parameters::ordering::links::LONGEST_DELAY;
 use super::parameters::ordering::views::*;
 use super::tuning::{Tuning, duration};
 use crate::env::Env;
@@ -14,10 +19,13 @@ pub(super) struct ViewTimer {
     configured_interval: Option<Duration>,
     configured_timeout: Option<Duration>,
     next_start: Duration,
-    /// The view that the next block waits for, and since when.
-    waiting: Option<((BlockNumber, View), Duration)>,
-    /// How many blocks it takes until the timeout is back to its usual length.
-    blocks_to_usual: u32,
+    debt: Duration,
+    /// When the debt was brought up to date, and whether the order was overdue then.
+    counted: (Duration, bool),
+    /// The asynchronous view that the next block waits for, and since when.
+    asynchronous: Option<((BlockNumber, View), Duration)>,
+    /// The longest that such a view has lately taken, and until when that counts.
+    slowest: (Duration, Duration),
 }
 
 impl ViewTimer {
@@ -26,54 +34,85 @@ impl ViewTimer {
             configured_interval: duration(tuning.block_interval_ms),
             configured_timeout: duration(tuning.view_timeout_ms),
             next_start: Duration::ZERO,
-            waiting: None,
-            blocks_to_usual: 0,
+            debt: Duration::ZERO,
+            counted: Default::default(),
+            asynchronous: None,
+            slowest: Default::default(),
         }
     }
 
-    /// The least time between two instances that this validator starts. W of them should evenly
-    /// span the three round trips that each takes.
-    pub fn block_interval(&self, env: &Env, links: &Links) -> Duration {
+    fn least_interval(&self, env: &Env) -> Duration {
         let each =
             if env.rules.leader_views > 0 { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
-        let spread = 3 * links.quorum_round_trip() / env.rules.window.into();
-        self.configured_interval.unwrap_or(spread.max(each * env.thresholds.n as u32))
+        self.configured_interval.unwrap_or(each * env.thresholds.n as u32)
     }
 
     pub fn may_start(&self, env: &mut Env) -> bool {
         env.reached(self.next_start)
     }
 
+    /// W instances should evenly span the three round trips that each takes.
     pub fn on_proposed(&mut self, env: &Env, links: &Links) {
-        self.next_start = env.now + self.block_interval(env, links);
+        let spread = 3 * links.quorum_round_trip() / env.rules.window.into();
+        self.next_start =
+            env.now + self.configured_interval.unwrap_or(spread.max(self.least_interval(env)));
     }
 
-    /// A block takes a healthy leader three round trips to a quorum. The block interval is added
-    /// because it grows with n, as does the cost of a needless view change.
+    /// A certificate takes a healthy leader three round trips to a quorum, after a wait for the next
+    /// instance. Pings do not show slow disks or processors. But an asynchronous view does, and
+    /// liars cannot draw one out, so a leader gets at least as long as those have lately taken.
     pub fn timeout(&self, env: &Env, links: &Links) -> Duration {
-        let usual = SLACK + 3 * self.block_interval(env, links) + 3 * links.quorum_round_trip();
-        self.configured_timeout.unwrap_or(usual)
-            * 2u32.pow(self.blocks_to_usual.div_ceil(BLOCKS_TO_HALVE))
+        let round_trip = links.quorum_round_trip().max(links.usual_quorum_round_trip());
+        let usual = SLACK + self.least_interval(env) + 3 * round_trip;
+        self.configured_timeout.unwrap_or(usual.max(self.slowest_view(env)))
     }
 
-    /// Whether the time is up for `view`, which is the one that the next block waits for, if any.
-    pub fn has_expired(
+    fn slowest_view(&self, env: &Env) -> Duration {
+        if env.now < self.slowest.1 { self.slowest.0 } else { Duration::ZERO }
+    }
+
+    /// Takes the view that the next block waits for, if that is an asynchronous one.
+    pub fn on_asynchronous_view(&mut self, env: &Env, view: Option<(BlockNumber, View)>) {
+        if let Some((_, since)) = self.asynchronous.take_if(|it| Some(it.0) != view) {
+            let took = (env.now - since).min(LONGEST_DELAY);
+            if took >= self.slowest_view(env) {
+                self.slowest = (took, env.now + MEMORY);
+            }
+        }
+        self.asynchronous = self.asynchronous.or(view.map(|view| (view, env.now)));
+    }
+
+    /// How many of each instance's leader views have had their time, if more was `due` to be ordered
+    /// by then. The first has once the debt is half a timeout, and each other one gets a timeout
+    /// beyond that. No debt arises while the first leaders are `passed_over` anyway.
+    pub fn expired_views(
         &mut self,
         env: &mut Env,
-        links: &Links,
-        view: Option<(BlockNumber, View)>,
-    ) -> bool {
-        let kept = self.waiting.filter(|(waited_for, _)| Some(*waited_for) == view);
-        self.waiting = kept.or(view.map(|view| (view, env.now)));
-        self.waiting.is_some_and(|(_, since)| env.reached(since + self.timeout(env, links)))
+        timeout: Duration,
+        due: Option<Duration>,
+        passed_over: bool,
+    ) -> usize {
+        let overdue = due.is_some_and(|due| env.reached(due)) && !passed_over;
+        let (then, was_overdue) = std::mem::replace(&mut self.counted, (env.now, overdue));
+        let passed = env.now.saturating_sub(then);
+        self.debt = match was_overdue {
+            _ if passed_over => Duration::ZERO,
+            true => self.debt + passed,
+            false => self.debt.saturating_sub(passed / 4),
+        };
+        let in_debt = overdue && env.reached(env.now + (timeout / 2).saturating_sub(self.debt));
+        let later = 1..env.rules.leader_views;
+        let last = later.rev().find(|view| Self::has_expired(env, timeout, due, *view));
+        last.map_or(in_debt.into(), |view| usize::from(view) + 1)
     }
 
-    pub fn on_failed_view(&mut self) {
-        let most = MOST_DOUBLINGS * BLOCKS_TO_HALVE;
-        self.blocks_to_usual = (self.blocks_to_usual + BLOCKS_TO_HALVE).min(most);
+    /// Whether all leader views have had their time, and complaints have had time to take effect.
+    pub fn refuses(env: &mut Env, timeout: Duration, due: Option<Duration>) -> bool {
+        let due = due.map(|due| due + timeout / 2);
+        Self::has_expired(env, timeout, due, env.rules.leader_views - 1)
     }
 
-    pub fn on_block(&mut self) {
-        self.blocks_to_usual = self.blocks_to_usual.saturating_sub(1);
+    fn has_expired(env: &mut Env, timeout: Duration, due: Option<Duration>, view: u8) -> bool {
+        due.is_some_and(|due| env.reached(due + timeout / 2 + timeout * view.into()))
     }
 }

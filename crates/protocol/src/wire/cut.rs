@@ -1,21 +1,21 @@
 //! What is agreed on (rule A1).
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BatchId, Digest, Hasher, Thresholds, Tip, ValidatorId};
+use tidelog_core::{BatchId, Digest, Hasher, Rules, Thresholds, Tip, ValidatorId};
 
 use super::fits::Fits;
 
-/// The proposers of an instance's two leader views.
-pub type Leaders = [ValidatorId; 2];
+/// The proposers of an instance's leader views.
+pub type Leaders = [ValidatorId; Rules::LEADER_VIEWS];
 
 /// One certified tip for each lane that its proposer wants to advance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// The tips, by rising lane.
     pub tips: Vec<Tip>,
-    /// Who leads the instance W later. It must be in the cut: who *won* is not agreed, since two
+    /// Who leads the first view of the instance W later. It must be in the cut: who *won* is not agreed, since two
     /// validators can decide one cut in different views (rule V1).
-    pub leaders: Leaders,
+    pub leader: ValidatorId,
 }
 
 /// A cut as it travels: about 5 bytes a lane instead of 37, since the receiver has the digests.
@@ -24,22 +24,21 @@ pub struct CompactCut {
     /// Where each tip is, by rising lane.
     pub tips: Vec<(ValidatorId, BatchId)>,
     /// As in the cut.
-    pub leaders: Leaders,
+    pub leader: ValidatorId,
 }
 
 impl Cut {
     /// What ballots name it by. It covers each tip's digest, so that a forked lane cannot make
     /// one cut mean two things.
     pub fn digest(&self) -> Digest {
-        let hasher =
-            Hasher::new(b"tidelog/cut/").number(self.leaders[0].0).number(self.leaders[1].0);
+        let hasher = Hasher::new(b"tidelog/cut/").number(self.leader.0);
         self.tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher)).finish()
     }
 
     /// Leaves out the digests.
     pub fn compact(&self) -> CompactCut {
         let tips = self.tips.iter().map(|tip| (tip.lane, tip.id())).collect();
-        CompactCut { tips, leaders: self.leaders }
+        CompactCut { tips, leader: self.leader }
     }
 }
 
@@ -52,7 +51,7 @@ impl Fits for Cut {
 impl Fits for CompactCut {
     fn fits(&self, thresholds: Thresholds) -> bool {
         self.tips.is_sorted_by(|a, b| a.0 < b.0)
-            && self.leaders.iter().all(|leader| thresholds.contains(*leader))
+            && thresholds.contains(self.leader)
             && self.tips.last().is_none_or(|(lane, _)| thresholds.contains(*lane))
     }
 }

@@ -32,6 +32,10 @@ pub enum LedgerMessage {
     WantRecentBlocks(BlockNumber),
     /// One of those blocks.
     RecentBlock(Box<FullBlock>),
+    /// Send me only the proofs of the decisions from this instance on, up to 2W of them.
+    WantProofs(BlockNumber),
+    /// Those proofs.
+    Proofs(Vec<ElectedCertificate>),
 }
 
 impl LedgerMessage {
@@ -76,6 +80,7 @@ impl Fits for LedgerMessage {
     fn fits(&self, thresholds: Thresholds) -> bool {
         match self {
             Self::Decided(decision, _) => decision.fits(thresholds),
+            Self::Proofs(proofs) => proofs.iter().all(|proof| proof.fits(thresholds)),
             Self::Cut(_, cut) => cut.fits(thresholds),
             Self::WantHeaders(_, tips) => {
                 tips.is_sorted_by(|a, b| a.lane < b.lane)

@@ -7,6 +7,7 @@ use super::agreement::AgreementMessage;
 use super::dispersal::DispersalMessage;
 use super::fits::Fits;
 use super::ledger::LedgerMessage;
+use super::link::LinkMessage;
 use super::recovery::RecoveryMessage;
 
 /// One message from a peer, of which nothing is believed until it is checked.
@@ -20,24 +21,8 @@ pub enum Message {
     Ledger(LedgerMessage),
     /// Restarts.
     Recovery(RecoveryMessage),
-    /// Round trips.
+    /// Round trips and complaints.
     Link(LinkMessage),
-}
-
-/// Measuring round trips. Times are microseconds on the clock of whoever wrote them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LinkMessage {
-    /// Send this back.
-    Ping(u64),
-    /// Here it is.
-    Pong {
-        /// The ping's time.
-        ping: u64,
-        /// When it arrived.
-        clock: u64,
-        /// The sender's round trip to a quorum, if it is fit to lead a view.
-        as_leader: Option<u32>,
-    },
 }
 
 /// The connection that a message travels on. Chunks have their own, so that pausing a lane never
@@ -93,6 +78,7 @@ impl Fits for Message {
             Self::Agreement(message) => message.fits(thresholds),
             Self::Ledger(message) => message.fits(thresholds),
             Self::Recovery(message) => message.fits(thresholds),
+            Self::Link(LinkMessage::Ping(_, report)) => report.0.len() <= thresholds.n,
             Self::Link(_) => true,
         }
     }

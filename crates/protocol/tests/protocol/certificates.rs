@@ -91,7 +91,7 @@ fn an_elected_certificate_needs_the_winner_its_coin_and_q_votes_of_the_right_kin
 #[test]
 fn a_leader_view_has_no_coin_and_the_view_after_the_last_needs_one() {
     let verifier = verifier(with_leaders());
-    let with_and_without_a_coin = [1, 2].map(|view| {
+    let with_and_without_a_coin = [2, 3].map(|view| {
         let lock = elected(view, winner(view), &cut(1));
         (lock.is_lock(&*verifier), ElectedCertificate { coin: None, ..lock }.is_lock(&*verifier))
     });

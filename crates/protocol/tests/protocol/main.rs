@@ -13,6 +13,7 @@ mod fast_forward;
 mod harness;
 mod judging;
 mod lane_votes;
+mod leaders;
 mod own_lane;
 mod proposing;
 mod recovery;

@@ -184,6 +184,7 @@ fn a_roll_back_that_shows_while_it_votes_closes_the_open_instances_at_once() {
     let mut solo = Solo::with(with_leaders());
     (0..4).for_each(|_| _ = solo.order(&[]));
     assert!(solo.propose_in(5, 1, &cut(1)).has_lock_vote());
+    solo.announce(2, certificate(opening(2, 1)));
     assert!(solo.wait(10 * SECOND).agreement().count() > 0, "it gives up on the leader");
     let shown = solo.tell(1, RecoveryMessage::YourStamp(0, Some(stamp(0, 7, 1 << 40))));
     let nonce = find!(shown.recovery(), RecoveryMessage::WantNewest(it) => *it).unwrap();

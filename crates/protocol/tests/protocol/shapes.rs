@@ -85,8 +85,7 @@ fn tips_are_of_members_and_by_strictly_rising_lane() {
 
 #[test]
 fn leaders_and_lanes_are_members() {
-    four_is_too_much(|id| carrying_cut(Cut { leaders: [0, id].map(ValidatorId), ..cut(1) }));
-    four_is_too_much(|id| carrying_cut(Cut { leaders: [id, 0].map(ValidatorId), ..cut(1) }));
+    four_is_too_much(|id| carrying_cut(Cut { leader: ValidatorId(id), ..cut(1) }));
     four_is_too_much(|id| vec![in_view(ViewMessage::WantCut(set(&[id])))]);
 }
 

@@ -1,7 +1,7 @@
 //! Collecting view changes, and entering the next view with them (rules A7, A8, V1 and V2).
 
-use tidelog_core::{Ballot, BlockNumber, Statement, View};
-use tidelog_protocol::wire::{AgreementMessage, ViewChange, ViewChangeCertificate, ViewMessage};
+use tidelog_core::View;
+use tidelog_protocol::wire::{ViewChange, ViewChangeCertificate, ViewMessage};
 
 use crate::any;
 use crate::harness::*;
@@ -71,11 +71,13 @@ fn a_leader_view_is_left_when_f_plus_one_have_left_it() {
 
 #[test]
 fn the_view_timer_ends_a_leader_view_and_never_an_asynchronous_one() {
-    for (view, leaves) in [(1, true), (2, false)] {
+    for (view, leaves) in [(1, true), (3, false)] {
         let mut solo = Solo::with(with_leaders());
         assert!(solo.propose(1, view, &cut(1), Some(new_view(view, None))).has_lock_vote());
+        solo.announce(2, certificate(opening(2, 1)));
         let answers = solo.wait(10 * SECOND);
-        assert_eq!(answers.has_view_change(), leaves);
+        let first = answers.agreement().filter(|it| it.instance == FIRST).map(|it| &it.body);
+        assert_eq!(any!(first, ViewMessage::ViewChange(_)), leaves);
     }
 }
 
@@ -119,53 +121,10 @@ fn a_commit_certificate_still_decides_when_the_coin_comes_after_the_next_view() 
 }
 
 #[test]
-fn a_leader_whose_view_failed_once_is_banned_once_however_long_the_instance_lasts() {
-    let mut solo = Solo::with(with_leaders());
-    // Validator 1 leads view 1 of every first instance, and its ban is over after ten seconds.
-    solo.enter(2, 2, new_view(2, None));
-    solo.wait(15 * SECOND);
-
-    let instance = FIRST.next();
-    let (view, lock) = (View(1), None);
-    let view_changes = votes(&OTHERS, Statement::ViewChange { instance, view: View(0), lock });
-    let certificate = ViewChangeCertificate { votes: vec![(lock, view_changes)], lock: None };
-    let body = ViewMessage::NewView(Box::new(certificate));
-    let answers = solo.tell(2, AgreementMessage { instance, view, body });
-    assert!(!answers.has_view_change(), "it waits for the leader");
-}
-
-#[test]
 fn q_true_view_changes_open_the_next_view_though_a_false_one_comes_with_them() {
     let mut solo = Solo::new();
     leave(&mut solo, 1, 0, view_change(1, 0, Some(elected(0, winner(0), &cut(1)))));
     let both_signed_by_3 = |_| ViewMessage::ViewChange(Box::new(view_change(3, 0, None)));
     let new_view = solo.say_at_once(&[2, 3], both_signed_by_3).new_view().unwrap();
     assert!(new_view.opens(&*verifier(asynchronous()), FIRST, View(1)));
-}
-
-/// Otherwise a leader that falls silent could hold up the log, or an idle one be blamed.
-#[test]
-fn with_nothing_to_order_a_leader_is_timed_only_if_something_waits_for_its_instance() {
-    fn lock() -> ViewMessage {
-        let ballot = Ballot { instance: BlockNumber(5), ..ballot(0, 1, &cut(1)) };
-        ViewMessage::LockCertificate(lock_certificate(ballot))
-    }
-    type Event = fn(&mut Solo) -> Answers;
-    let events: [(&str, Event, bool); 5] = [
-        ("a stray message", |it| it.say_in(5, 2, ViewMessage::WantCut(set(&[]))), false),
-        ("a lock vote", |it| it.propose_in(5, 1, &cut(1)), true),
-        ("a commit vote", |it| it.say_in(5, 1, lock()), true),
-        ("a vote in a later instance", |it| it.propose_in(6, 1, &cut(1)), true),
-        ("a later decision", |it| it.decide(6, &cut(1), &[]), true),
-    ];
-    for (what, event, is_timed) in events {
-        let mut solo = Solo::with(with_leaders());
-        (0..4).for_each(|_| _ = solo.order(&[]));
-        event(&mut solo);
-        assert_eq!(solo.wait(10 * SECOND).has_view_change(), is_timed, "{what}");
-    }
-
-    let mut solo = Solo::with(with_leaders());
-    solo.enter(2, 1, new_view(1, None));
-    assert!(solo.wait(10 * SECOND).has_view_change(), "a later view");
 }

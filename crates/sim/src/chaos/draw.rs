@@ -36,7 +36,7 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
     shape.twins = shape.liars.iter().copied().filter(|_| rng.random_ratio(1, 3)).take(3).collect();
     shape.signatures = if real { Signatures::Real } else { Signatures::Modelled };
     shape.rules.window = one_of(rng, [1, 1, 2, 2, 3, 4]);
-    shape.rules.leader_views = one_of(rng, [0, 0, 1, 2, 2, 2]);
+    shape.rules.leader_views = one_of(rng, [0, 0, 1, 2, 3, 3]);
     shape.tuning.view_timeout_ms = one_of(rng, [None, None, Some(0), Some(150)]);
     shape.rules.quota.batches_per_s = one_of(rng, [4, 8, shape.rules.quota.batches_per_s]);
     shape.rules.quota.unordered_bytes = 4_000_000;
@@ -124,6 +124,10 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         (Lie::BadChunks, 0.25),
         (Lie::Censor { victims }, 0.2),
         (Lie::Stall, 0.15),
+        (Lie::HideDecision, 0.15),
+        (Lie::SlowLeader, 0.15),
+        (Lie::FalseReports, 0.1),
+        (Lie::Leech, 0.03 * noise),
         (Lie::Replay, 0.5),
         (Lie::Flood, 0.06 * noise),
     ];

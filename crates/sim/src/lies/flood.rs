@@ -11,8 +11,9 @@ use tidelog_core::{
     Generation, Header, Height, Mac, Signature, Statement, Tip, ValidatorId, View, Vote,
 };
 use tidelog_protocol::wire::{
-    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, LedgerMessage, LinkMessage,
-    Message, Offer, Proposal, QuorumCertificate, RecoveryMessage, SignedHeader, Stamp, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Complaint, Cut, DispersalMessage, LedgerMessage,
+    LinkMessage, Message, Offer, Proposal, QuorumCertificate, RecoveryMessage, RoundTrips,
+    SignedHeader, Stamp, ViewMessage,
 };
 
 use super::liar::{Context, Strategy};
@@ -86,11 +87,8 @@ fn far_future(cx: &mut Context) -> Message {
             mac: Mac([0; 16]),
         })
         .into(),
-        4 => LinkMessage::Ping(far(cx)).into(),
-        5 => {
-            let (ping, clock, as_leader) = (far(cx), far(cx), Some(far(cx) as u32));
-            LinkMessage::Pong { ping, clock, as_leader }.into()
-        }
+        4 => LinkMessage::Ping(far(cx), RoundTrips::default()).into(),
+        5 => LinkMessage::Complaint(Complaint::of_all(instance)).into(),
         6 => {
             let id = BatchId { generation: Generation(1), height: Height(far(cx)) };
             DispersalMessage::Arrived(id, far(cx)).into()

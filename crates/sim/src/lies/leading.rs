@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, ValidatorId, View};
 use tidelog_protocol::wire::{
-    AgreementMessage, DispersalMessage, LedgerMessage, Message, ViewMessage,
+    AgreementMessage, DispersalMessage, LedgerMessage, LinkMessage, Message, ViewMessage,
 };
 use tidelog_protocol::{Input, Outgoing};
 
@@ -27,14 +27,14 @@ fn scheme(cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
 }
 
 /// Keeps certificates from its orderer while it leads, so that blocks come at the usual rate and are
-/// all stale. It holds them longer and longer until an honest validator gives up on it, and from
+/// all stale. It holds them longer and longer until an honest validator complains of it, and from
 /// then on stays a little below that limit. The lanes of f honest validators are held twice as long,
 /// since so few cannot depose it.
 pub(super) struct SlowLeader {
     held: BTreeMap<(Duration, u64), Input>,
     count: u64,
-    /// Its newest proposal in a first view, and when it made that.
-    led: Option<(BlockNumber, Duration)>,
+    /// Its newest proposal in a first view.
+    led: Option<BlockNumber>,
     hold: Duration,
     limit: Duration,
 }
@@ -51,7 +51,7 @@ impl SlowLeader {
     }
 
     fn leads(&self, cx: &Context) -> bool {
-        self.led.is_some_and(|(instance, _)| cx.head <= instance)
+        self.led.is_some_and(|instance| cx.head <= instance)
     }
 
     fn back_off(&mut self, cx: &mut Context) {
@@ -69,8 +69,8 @@ impl Strategy for SlowLeader {
             return Some(input);
         }
         match message {
-            Message::Agreement(AgreementMessage { body: ViewMessage::ViewChange(_), .. })
-                if !cx.is_liar(*from) =>
+            Message::Link(LinkMessage::Complaint(it))
+                if it.0[0] > cx.head && !cx.is_liar(*from) =>
             {
                 self.back_off(cx)
             }
@@ -94,7 +94,7 @@ impl Strategy for SlowLeader {
             body: ViewMessage::Propose(_),
         }) = outgoing.message
         {
-            self.led = Some((instance, cx.now));
+            self.led = Some(instance);
             self.hold = (self.hold + Self::GROWTH).min(self.limit);
         }
         scheme(cx, outgoing)

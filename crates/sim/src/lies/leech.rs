@@ -44,7 +44,8 @@ impl Strategy for OrderLeech {
                     let body = ViewMessage::WantCut(cx.peers().collect());
                     AgreementMessage { instance: cx.head.plus(2), view: View(0), body }.into()
                 }
-                3 => RecoveryMessage::Resend.into(),
+                3 => LedgerMessage::WantProofs(old).into(),
+                4 => RecoveryMessage::Resend.into(),
                 _ => LedgerMessage::WantDecisions(old).into(),
             };
             cx.send(cx.honest_peers(), request);

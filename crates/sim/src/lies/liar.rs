@@ -159,7 +159,7 @@ impl Liar {
                 }
                 Lie::HideDecision => Box::new(HideDecision::default()),
                 Lie::SlowLeader => Box::new(SlowLeader::new()),
-                Lie::FalseReports => Box::new(FalseReports),
+                Lie::FalseReports => Box::new(FalseReports::default()),
                 Lie::Leech => Box::new(OrderLeech::default()),
                 Lie::Reveal => Box::new(Reveal::default()),
                 Lie::Replay => Box::new(Replay::default()),

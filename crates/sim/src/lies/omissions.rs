@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use tidelog_core::ValidatorSet;
 use tidelog_protocol::wire::{
-    AgreementMessage, DispersalMessage, LedgerMessage, LinkMessage, Message, ViewMessage,
+    AgreementMessage, DispersalMessage, LedgerMessage, Message, ViewMessage,
 };
 use tidelog_protocol::{Input, Outgoing};
 
 use super::liar::{Context, Strategy};
+use super::reports::{bid_for_the_lead, keep_the_lead};
 
 /// Disperses to a bare quorum, of which it is a member that will not serve its chunk. The quorum
 /// changes now and then, since a dead member would stop the lie.
@@ -31,27 +32,19 @@ impl Strategy for Withhold {
     }
 }
 
-/// A censor or a staller does most harm as a leader. So it tells its peers that nobody is nearer
-/// to a quorum, and its own orderer that no peer is fit to lead, which then names itself.
-fn claim_round_trip(message: &mut Message, claim: Option<u32>) {
-    if let Message::Link(LinkMessage::Pong { as_leader, .. }) = message {
-        *as_leader = claim;
-    }
-}
-
 /// Keeps its victims' batches and certificates from its orderer, which therefore never proposes
 /// them, and also the proposals that contain them.
 pub(super) struct Censor(pub ValidatorSet);
 
 impl Strategy for Censor {
-    fn say(&mut self, _: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
-        claim_round_trip(&mut outgoing.message, Some(0));
+    fn say(&mut self, cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
+        bid_for_the_lead(cx, &mut outgoing.message);
         Some(outgoing)
     }
 
     fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        let Input::Message { from, message } = &mut input else { return Some(input) };
-        claim_round_trip(message, None);
+        keep_the_lead(&mut input);
+        let Input::Message { from, message } = &input else { return Some(input) };
         let censored = match message {
             Message::Dispersal(DispersalMessage::Offer(_)) => self.0.contains(*from),
             Message::Dispersal(DispersalMessage::Certified(it)) => self.0.contains(it.header.lane),
@@ -86,8 +79,8 @@ impl Stall {
 
 impl Strategy for Stall {
     fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        let Input::Message { message, .. } = &mut input else { return Some(input) };
-        claim_round_trip(message, None);
+        keep_the_lead(&mut input);
+        let Input::Message { message, .. } = &input else { return Some(input) };
         match message {
             Message::Agreement(AgreementMessage {
                 view, body: ViewMessage::CommitVote(_), ..
@@ -97,7 +90,7 @@ impl Strategy for Stall {
     }
 
     fn say(&mut self, cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
-        claim_round_trip(&mut outgoing.message, Some(0));
+        bid_for_the_lead(cx, &mut outgoing.message);
         match &outgoing.message {
             Message::Agreement(AgreementMessage { body, .. }) => match body {
                 ViewMessage::Propose(_) => self.held.push_back((cx.now + Self::DELAY, outgoing)),

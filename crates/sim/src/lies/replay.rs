@@ -113,7 +113,7 @@ impl Replay {
             Kind::Propose => {
                 view = View(view.0 + u32::from(view == View(0) || forger.rng.random()));
                 let new_view = forger.new_view(instance, view)?;
-                let fresh = Cut { tips: Vec::new(), leaders: [cx.me; 2] };
+                let fresh = Cut { tips: Vec::new(), leader: cx.me };
                 let cut = new_view.lock.as_ref().map_or(fresh.digest(), |it| it.ballot().cut);
                 let (compact, new_view) = (Some(fresh.compact()), Some(new_view));
                 ViewMessage::Propose(Box::new(Proposal { cut, compact, new_view }))

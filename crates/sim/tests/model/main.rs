@@ -3,6 +3,7 @@
 //! With every rule in place, no schedule decides two cuts. With any one rule taken out, some
 //! schedule does: run with `--nocapture` to read it.
 
+mod complaints;
 mod instance;
 mod state;
 
@@ -32,19 +33,19 @@ fn breaks(rule: Rule, views: View, leader_views: View) -> bool {
 }
 
 #[test]
-fn five_views_decide_one_cut_with_up_to_two_leader_views() {
-    (0..=2).for_each(|leader_views| assert_safe(Schedule::ViewByView, 5, leader_views));
+fn five_views_decide_one_cut_with_up_to_three_leader_views() {
+    (0..=3).for_each(|leader_views| assert_safe(Schedule::ViewByView, 5, leader_views));
 }
 
 #[test]
 fn every_interleaving_of_three_views_decides_one_cut() {
-    (0..=2).for_each(|leader_views| assert_safe(Schedule::Any, 3, leader_views));
+    (0..=3).for_each(|leader_views| assert_safe(Schedule::Any, 3, leader_views));
 }
 
 #[test]
-#[ignore = "14 million states three times over: minutes, and gigabytes"]
+#[ignore = "14 million states four times over: minutes, and gigabytes"]
 fn every_interleaving_of_four_views_decides_one_cut() {
-    (0..=2).for_each(|leader_views| assert_safe(Schedule::Any, 4, leader_views));
+    (0..=3).for_each(|leader_views| assert_safe(Schedule::Any, 4, leader_views));
 }
 
 /// Each rule, with enough views for its absence to show: without and with two leader views.

@@ -95,7 +95,7 @@ fn a_scheduler_that_foresees_the_coin_forces_a_sixth_view_and_still_one_cut_is_d
         }
         cluster.release().run_until_quiet().highest_view()
     };
-    for leader_views in 0..=2 {
+    for leader_views in 0..=3 {
         assert!((0..20).map(|seed| highest_view(seed, leader_views)).max() >= Some(View(5)));
     }
 }

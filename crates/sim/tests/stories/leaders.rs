@@ -75,7 +75,7 @@ fn a_leader_that_lacks_a_certificate_is_sent_it_and_keeps_its_place() {
     let mut cluster = Cluster::new(4);
     cluster.run_for_blocks(2, 10).run_until_quiet();
     let newest = cluster.stores(2).store().blocks().newest().unwrap().unwrap();
-    let leader = Decision::of(&newest).unwrap().cut.leaders[0];
+    let leader = Decision::of(&newest).unwrap().cut.leader;
     let (owner, busy) = ((leader.0 + 1) % 4, (leader.0 + 2) % 4);
 
     cluster.lose(move |it| it.from.0 == owner && it.to == leader && it.is_certificate());

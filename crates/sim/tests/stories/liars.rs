@@ -90,6 +90,20 @@ fn a_flood_does_not_stop_agreement() {
 }
 
 #[test]
+fn a_leech_starves_nobody() {
+    survive(&Lie::Leech);
+}
+
+#[test]
+fn junk_is_ordered_as_valid_batches_up_to_the_quota() {
+    let mut shape = Shape::of(4).with_liar(0);
+    shape.rules.quota.bytes_per_s = 40_000;
+    let mut cluster = Cluster::of(shape);
+    cluster.lie(0, [Lie::Junk]).run_for(5 * SECOND).run_for_blocks(2, 5).kill(0).run_until_quiet();
+    assert!(cluster.read_everything().ordered().0 >= 40 && cluster.invalid_slots().is_empty());
+}
+
+#[test]
 fn replayed_signatures_prove_nothing() {
     survive(&Lie::Replay);
 }

@@ -14,7 +14,7 @@ use crate::{FIRST, MOMENT, asynchronous};
 
 /// A cut that orders nothing, and names validator 0 as both leaders.
 fn empty_cut() -> Cut {
-    Cut { tips: Vec::new(), leaders: [ValidatorId(0); 2] }
+    Cut { tips: Vec::new(), leader: ValidatorId(0) }
 }
 
 /// Validator 0 as a leader that orders nothing and names itself. Where the others leave view 0, it

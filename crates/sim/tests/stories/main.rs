@@ -6,6 +6,7 @@
 mod agreement;
 mod attacks;
 mod bounds;
+mod delays;
 mod lanes;
 mod leaders;
 mod liars;

@@ -15,10 +15,8 @@ pub mod links {
     pub const SHORTEST_PING_INTERVAL: Duration = ms(250);
     /// Pings stop this long after the last work, so that an idle cluster is quiet.
     pub const PING_WHILE_IDLE: Duration = ms(10_000);
-    /// A peer that leaves a ping unanswered for this long is not counted on.
-    pub const SILENT: Duration = ms(2000);
-    /// A leader has failed when its pong is this much later than two round trips.
-    pub const PONG_OVERDUE: Duration = ms(700);
+    /// A peer whose pong is this much later than two round trips is not counted on.
+    pub const SILENT: Duration = ms(800);
     /// In seconds. The least delay on a path is remembered for one to two of these, since routes
     /// and clocks change.
     pub const LEAST_DELAY_PERIOD_S: u64 = 8;
@@ -133,29 +131,20 @@ pub mod views {
     /// For each validator, the least time between two blocks. Asynchronous views cost far more.
     pub const BLOCK_INTERVAL: Duration = ms(2);
     pub const ASYNCHRONOUS_BLOCK_INTERVAL: Duration = ms(8);
-    /// The view timeout doubles with each view that fails, up to this often, in case all is slow.
-    pub const MOST_DOUBLINGS: u32 = 2;
-    /// It halves again after this many blocks.
-    pub const BLOCKS_TO_HALVE: u32 = 8;
-    /// About this many validators forward a late certificate each time. In a stall every
-    /// certificate is late everywhere, and all forwarding all of them would overload the leaders.
-    pub const FORWARDERS: usize = 16;
-    /// A leader's first ban, and the longest to which doubling leads.
-    pub const FIRST_BAN: Duration = ms(10_000);
-    pub const LONGEST_BAN: Duration = ms(600_000);
-    /// A leader is banned once every block for this long has been late.
-    pub const LATE_FOR: Duration = ms(4000);
-    /// Validators whose round trips from here differ by less may well share a site.
-    pub const SAME_SITE: Duration = ms(40);
+    /// How long a failed leader is first passed over, and a slow asynchronous view remembered. For
+    /// half as long after a failure, no better leader is looked for.
+    pub const MEMORY: Duration = ms(10_000);
+    /// Each further ban is four times as long, up to this.
+    pub const LONGEST_BAN: Duration = ms(640_000);
+    /// Round trips that differ by less than this and an eighth count as the same.
+    pub const MARGIN: Duration = ms(10);
 }
 
 pub mod catch_up {
     use super::{Duration, ms};
 
-    /// A peer's ack usually overtakes the commit certificate by less than this and a round trip.
+    /// What is missing is asked for after this and a round trip.
     pub const GRACE: Duration = ms(200);
-    /// A missing cut or header is asked for again after this and a round trip.
-    pub const ASK_AGAIN: Duration = ms(250);
     /// After this many requests for decisions go unanswered, it fast-forwards however few blocks it
     /// lacks.
     pub const ATTEMPTS_BEFORE_FAST_FORWARD: usize = 3;

@@ -65,7 +65,7 @@ pub fn certificate_as_of(header: Header, block: u64) -> AvailabilityCertificate 
 
 /// One of four different cuts that need no certificate.
 pub fn cut(name: u16) -> Cut {
-    Cut { tips: Vec::new(), leaders: [ValidatorId(name); 2] }
+    Cut { tips: Vec::new(), leader: ValidatorId(name) }
 }
 
 pub fn cut_at(tips: &[Header]) -> Cut {

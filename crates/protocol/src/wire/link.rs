@@ -1,0 +1,59 @@
+//! What validators tell each other for the sake of speed alone. No rule believes any of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{BlockNumber, Rules, ValidatorId};
+
+/// Measuring round trips, and giving up on leaders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkMessage {
+    /// Send this nonce back. These are the round trips that I have measured.
+    Ping(u64, RoundTrips),
+    /// Here it is.
+    Pong {
+        /// The ping's nonce.
+        nonce: u64,
+        /// When it arrived, in microseconds on my clock.
+        clock: u64,
+    },
+    /// I want these views left.
+    Complaint(Complaint),
+}
+
+/// For each leader view, the last instance in which it should be left (rule V2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Complaint(pub [BlockNumber; Rules::LEADER_VIEWS]);
+
+impl Complaint {
+    /// Of all leader views up to instance `last`.
+    pub fn of_all(last: BlockNumber) -> Self {
+        Self([last; Rules::LEADER_VIEWS])
+    }
+}
+
+/// The sender's round trip to each validator, in a byte each. Its own entry is what its uplink would
+/// add if it were the leader, and is unknown if it is not fit to lead.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundTrips(pub(super) Bytes);
+
+impl RoundTrips {
+    const UNIT_MS: u64 = 4;
+    const UNKNOWN: u8 = u8::MAX;
+
+    /// The entry for `id`, if it is known. None is longer than about a second.
+    pub fn get(&self, id: ValidatorId) -> Option<Duration> {
+        let units = self.0.get(id.index()).filter(|units| **units != Self::UNKNOWN)?;
+        Some(Duration::from_millis(u64::from(*units) * Self::UNIT_MS))
+    }
+}
+
+impl FromIterator<Option<Duration>> for RoundTrips {
+    fn from_iter<T: IntoIterator<Item = Option<Duration>>>(times: T) -> Self {
+        let units = |time: Duration| {
+            (time.as_millis() as u64 / Self::UNIT_MS).min(u64::from(Self::UNKNOWN) - 1) as u8
+        };
+        Self(times.into_iter().map(|time| time.map_or(Self::UNKNOWN, units)).collect())
+    }
+}

@@ -1,0 +1,205 @@
+//! Who leads, and when leader views are left (rules V1 to V4, and O4 for hidden decisions).
+
+use std::time::Duration;
+
+use tidelog_core::{BlockNumber, Signature, ValidatorId};
+use tidelog_protocol::wire::{
+    Complaint, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips, ViewMessage,
+};
+
+use crate::harness::*;
+use crate::{any, find};
+
+/// With no round trip measured: the slack, and the least block interval of four validators.
+const TIMEOUT: Duration = Duration::from_millis(358);
+
+/// Validator 0 after four blocks, which have named validator 1 for instances 5 to 8.
+fn follower() -> Solo {
+    let mut solo = Solo::with(with_leaders());
+    (0..4).for_each(|_| _ = solo.order(&[]));
+    solo
+}
+
+fn link(answers: &Answers) -> impl Iterator<Item = &LinkMessage> {
+    answers.sent().filter_map(|it| find!([&it.message], Message::Link(it) => it))
+}
+
+/// The last instances of its newest complaint.
+fn complaint(answers: &Answers) -> Option<[u64; 3]> {
+    let complaints = link(answers).filter_map(|it| find!([it], LinkMessage::Complaint(it) => it));
+    complaints.last().map(|it| it.0.map(|last| last.0))
+}
+
+fn complain(solo: &mut Solo, from: u16, last: u64) -> Answers {
+    let complaint = Complaint([last, 0, 0].map(BlockNumber));
+    solo.tell(from, LinkMessage::Complaint(complaint))
+}
+
+fn left(answers: &Answers) -> Vec<u64> {
+    let left = answers.agreement().filter(|it| matches!(it.body, ViewMessage::ViewChange(_)));
+    left.map(|it| it.instance.0).collect()
+}
+
+fn show_certificates(solo: &mut Solo, lanes: &[u16]) {
+    for &lane in lanes {
+        solo.send(lane, DispersalMessage::Certified(certificate(opening(lane, 1))));
+    }
+}
+
+#[test]
+fn a_validator_joins_the_complaint_of_f_plus_one_and_leaves_the_views_that_q_complain_of() {
+    let mut solo = follower();
+    let alone = complain(&mut solo, 2, 1_000_000);
+    assert_eq!((complaint(&alone), left(&alone)), (None, vec![]));
+    let joined = complain(&mut solo, 3, 6);
+    assert_eq!((complaint(&joined), left(&joined)), (Some([6, 0, 0]), vec![5, 6]));
+    assert!(!solo.propose_in(6, 1, &cut(1)).has_lock_vote());
+    assert!(solo.propose_in(7, 1, &cut(1)).has_lock_vote());
+}
+
+#[test]
+fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
+    let mut solo = follower();
+    show_certificates(&mut solo, &[2, 3]);
+    assert_eq!(complaint(&solo.wait(TIMEOUT * 14 / 10)), None);
+    assert_eq!(complaint(&solo.wait(TIMEOUT * 2 / 10)), Some([12, 0, 0]));
+    assert_eq!(left(&complain(&mut solo, 2, 12)), []);
+    assert!(solo.propose_in(5, 1, &cut(1)).has_lock_vote());
+    assert_eq!(complaint(&solo.wait(TIMEOUT / 2)), Some([12, 12, 0]));
+    assert_eq!(complaint(&solo.wait(TIMEOUT)), Some([12, 12, 12]));
+}
+
+#[test]
+fn claims_to_be_ahead_stop_no_timer() {
+    let mut solo = follower();
+    for from in [2, 3] {
+        solo.send(from, LedgerMessage::Newest(BlockNumber(1000), Signature([0; 64])));
+    }
+    show_certificates(&mut solo, &[2, 3]);
+    assert!(complaint(&solo.wait(2 * TIMEOUT)).is_some());
+}
+
+#[test]
+fn one_late_certificate_is_forwarded_and_the_leader_gets_as_long_again() {
+    let mut solo = follower();
+    show_certificates(&mut solo, &[2]);
+    let answers = solo.wait(TIMEOUT * 24 / 10);
+    let is_certificate =
+        |it: &Message| matches!(it, Message::Dispersal(DispersalMessage::Certified(_)));
+    assert!(answers.sent().any(|it| is_certificate(&it.message) && it.to == set(&[1])));
+    assert_eq!(complaint(&answers), None);
+    assert!(complaint(&solo.wait(TIMEOUT * 2 / 10)).is_some());
+}
+
+/// Otherwise liars could hide more certificates than an honest leader may be sent.
+#[test]
+fn forwarded_certificates_that_are_news_cost_their_sender_no_budget() {
+    let (mut solo, headers) = (Solo::new(), chain(3, 1, 150));
+    for header in &headers {
+        solo.send(2, DispersalMessage::Certified(certificate(*header)));
+    }
+    let compact = find!(solo.wait(MOMENT).said(), ViewMessage::Propose(it) => it.compact.clone());
+    assert_eq!(compact.unwrap().unwrap().tips, [(ValidatorId(3), headers[149].id())]);
+}
+
+#[test]
+fn a_leader_that_is_always_a_little_late_is_complained_of() {
+    let (mut solo, lanes) = (follower(), [2, 3].map(|lane| chain(lane, 1, 10)));
+    let complaints = (0..10).map(|height| {
+        let headers = lanes.each_ref().map(|lane| lane[height]);
+        for header in headers {
+            solo.send(header.lane.0, DispersalMessage::Certified(certificate(header)));
+        }
+        let answers = solo.wait(TIMEOUT * 14 / 10);
+        solo.order(&headers);
+        complaint(&answers).is_some()
+    });
+    assert_eq!(complaints.take(3).collect::<Vec<_>>(), [false, false, true]);
+}
+
+#[test]
+fn with_nothing_to_order_no_leader_is_complained_of() {
+    let mut solo = follower();
+    solo.propose_in(6, 1, &cut(1));
+    let answers = solo.wait(10 * SECOND);
+    assert_eq!((complaint(&answers), left(&answers)), (None, vec![]));
+}
+
+#[test]
+fn the_proof_of_a_decision_is_asked_of_f_plus_one_that_claim_it_and_served() {
+    let mut solo = Solo::with(with_leaders());
+    for from in OTHERS {
+        solo.send(from, LedgerMessage::Newest(FIRST, Signature([0; 64])));
+    }
+    let wanted = Message::from(LedgerMessage::WantProofs(FIRST));
+    let asked = |answers: Answers| {
+        Vec::from_iter(answers.sent().filter(|it| it.message == wanted).map(|it| it.to.len()))
+    };
+    solo.wait(10 * SECOND + MOMENT);
+    assert_eq!(asked(solo.wait(SECOND)), [2; 5], "no less often for having asked in vain");
+
+    let proofs = LedgerMessage::Proofs(vec![decision(1, &cut(1)).proof]);
+    assert!(any!(solo.tell(2, proofs.clone()).ledger(), LedgerMessage::WantCut(..)));
+    solo.tell(2, LedgerMessage::Cut(FIRST, cut(1)));
+    assert!(solo.tell(3, wanted).ledger().any(|it| *it == proofs));
+}
+
+#[test]
+fn a_false_proof_decides_nothing() {
+    let (mut solo, mut proof) = (Solo::with(with_leaders()), decision(1, &cut(1)).proof);
+    proof.certificate = lock_certificate(*proof.ballot());
+    let answers = solo.tell(2, LedgerMessage::Proofs(vec![proof]));
+    assert!(!any!(answers.ledger(), LedgerMessage::WantCut(..)));
+    assert_eq!(solo.ignored(), [2]);
+}
+
+#[test]
+fn a_commit_certificate_decides_also_when_its_view_has_been_left() {
+    let mut solo = Solo::new();
+    solo.enter(1, 1, new_view(1, None));
+    solo.show_coin(0);
+    let late =
+        |proposer| ViewMessage::CommitCertificate(commit_certificate(ballot(0, proposer, &cut(1))));
+    let decides = |answers: Answers| any!(answers.ledger(), LedgerMessage::WantCut(..));
+    assert!(!decides(solo.say(loser(0), 0, late(loser(0)))));
+    assert!(!decides(solo.say(loser(0), 0, late(winner(0)))));
+    assert!(decides(solo.say(winner(0), 0, late(winner(0)))));
+}
+
+/// Whom validator 0 names when every peer takes 200 ms to answer and `reports` so, in ms.
+fn named(reports: [[u64; 4]; 3]) -> u16 {
+    let mut solo = Solo::with(with_leaders());
+    for _ in 0..8 {
+        let mut nonce = None;
+        while nonce.is_none() {
+            nonce = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(it, _) => *it);
+        }
+        solo.wait(2 * MOMENT);
+        for (from, report) in OTHERS.into_iter().zip(reports) {
+            let report = RoundTrips::from_iter(report.map(|ms| Some(Duration::from_millis(ms))));
+            solo.send(from, LinkMessage::Ping(0, report));
+            solo.send(from, LinkMessage::Pong { nonce: nonce.unwrap(), clock: 0 });
+        }
+    }
+    let answers = solo.announce(1, certificate(opening(1, 1)));
+    find!(answers.said(), ViewMessage::Propose(it) => it.compact.clone()).unwrap().unwrap().leader.0
+}
+
+#[test]
+fn a_peer_is_named_for_what_the_others_measure_and_never_for_what_it_says() {
+    let far = [[200, 0, 200, 200], [200, 200, 0, 200]];
+    assert_eq!(named([far[0], far[1], [0; 4]]), 0);
+    let near = [[200, 0, 200, 20], [200, 200, 0, 20]];
+    assert_eq!(named([near[0], near[1], [200, 200, 200, 0]]), 3);
+    assert_eq!(named([near[0], near[1], [200, 200, 200, 400]]), 0, "it may say that it is slow");
+}
+
+#[test]
+fn a_pong_without_the_nonce_measures_nothing() {
+    let mut solo = Solo::with(with_leaders());
+    OTHERS
+        .into_iter()
+        .for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX, clock: 0 }));
+    let report = find!(link(&solo.wait(3 * MOMENT)), LinkMessage::Ping(_, it) => it.clone());
+    assert_eq!(report.unwrap().get(ValidatorId(1)), None);
+}

@@ -1,0 +1,139 @@
+//! How long a certificate waits for its block on four continents: the most that liars can make of
+//! it, and how soon it is back to normal after a fault (rules V1 to V4).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::{BlockNumber, Height, ValidatorId};
+use tidelog_protocol::wire::{Decision, DispersalMessage};
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Conditions, Shape};
+
+use crate::listening::Listen;
+use crate::{MOMENT, SECOND};
+
+const N: u16 = 16;
+const REGIONS: [[u64; 4]; 4] =
+    [[6, 93, 220, 115], [93, 4, 160, 204], [220, 160, 4, 328], [115, 204, 328, 3]];
+/// The longest round trip between honest validators, with jitter.
+const ROUND_TRIP: Duration = Duration::from_millis(335);
+/// The longest that liars can make the view timer.
+const TIMEOUT: Duration = Duration::from_millis(3 * 335 + 350 + 2 * N as u64);
+/// The first leader, and the validators that have the first turns of the rotation.
+const FIRST_IN_ROTATION: [u16; 5] = [0, 1, 8, 15, 6];
+
+fn on_four_continents(liars: &[u16]) -> Cluster {
+    let mut cluster =
+        Cluster::starting(liars.iter().copied().fold(Shape::of(N.into()), Shape::with_liar));
+    cluster.set_conditions(Conditions { latency: MOMENT / 33, ..Conditions::CALM });
+    cluster.set_regions(REGIONS).run_until_quiet().overhear();
+    cluster
+}
+
+/// Keeps `owners` busy for `time`. Returns how long their certificates took from their announcement
+/// to a block at their owner, shortest first. One that is still waiting counts as it stands.
+fn delays(cluster: &mut Cluster, owners: &[u16], time: Duration) -> Vec<Duration> {
+    let (mut announced, mut delays) = (BTreeMap::<(u16, Height), Duration>::new(), Vec::new());
+    let end = cluster.now() + time;
+    cluster.overhear();
+    for owner in owners.iter().cycle() {
+        cluster.submit_any(*owner, 100);
+        let now = cluster.run_for(MOMENT / 5).now();
+        for packet in cluster.overhear().iter().filter(|it| owners.contains(&it.from.0)) {
+            if let Some(DispersalMessage::Certified(it)) = packet.lane()
+                && it.header.lane == packet.from
+            {
+                announced.entry((packet.from.0, it.header.height)).or_insert(now);
+            }
+        }
+        let over = announced.extract_if(.., |(owner, height), _| {
+            now >= end || cluster.summary(*owner).height >= *height
+        });
+        delays.extend(over.map(|(_, since)| now - since));
+        if now >= end {
+            break;
+        }
+    }
+    delays.sort_unstable();
+    delays
+}
+
+fn all_but(others: &[u16]) -> Vec<u16> {
+    (0..N).filter(|id| !others.contains(id)).collect()
+}
+
+/// The bound of `docs/protocol.md`, for liars that are best placed and liars that are next in turn.
+fn assert_bounded(lies: &[Lie]) {
+    for liars in [[0, 4, 8, 12, 1], FIRST_IN_ROTATION] {
+        let (mut cluster, honest) = (on_four_continents(&liars), all_but(&liars));
+        liars.iter().for_each(|liar| _ = cluster.lie(*liar, lies.to_vec()));
+        let delays = delays(&mut cluster, &honest, 40 * SECOND);
+        let (median, longest) = (delays[delays.len() / 2], delays[delays.len() - 1]);
+        let asynchronous_views = cluster.highest_view().0.saturating_sub(2);
+        println!("{liars:?}: {median:?}, {longest:?}, {asynchronous_views} asynchronous views");
+        assert!(median < TIMEOUT);
+        assert!(longest < 5 * TIMEOUT + (1 + 8 * asynchronous_views) * ROUND_TRIP);
+        assert!(lies.iter().all(|lie| cluster.lies_told().contains_key(lie.name())));
+    }
+}
+
+#[test]
+fn hidden_decisions_delay_no_certificate_beyond_the_bound() {
+    assert_bounded(&[Lie::HideDecision]);
+}
+
+#[test]
+fn slow_leaders_delay_no_certificate_beyond_the_bound() {
+    assert_bounded(&[Lie::SlowLeader]);
+}
+
+#[test]
+fn false_reports_delay_no_certificate_beyond_the_bound() {
+    assert_bounded(&[Lie::FalseReports]);
+}
+
+#[test]
+fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_bound() {
+    let censor = Lie::Censor { victims: vec![ValidatorId(14)] };
+    assert_bounded(&[censor, Lie::SlowLeader, Lie::HideDecision]);
+}
+
+#[test]
+fn ten_seconds_after_a_fault_certificates_wait_as_long_as_before_it() {
+    const BEST_PLACED: [u16; 4] = [0, 4, 8, 12];
+    type Fault = fn(&mut Cluster, u16) -> &mut Cluster;
+    let faults: [(&str, Fault, Fault); 3] = [
+        ("a dead region", Cluster::kill, Cluster::start),
+        ("a partition", |it, id| it.cut_off(id).cut_off(id + 1), |it, _| it.release()),
+        ("lies", |it, id| it.lie(id, [Lie::HideDecision]), |it, id| it.lie(id, [])),
+    ];
+    for (what, begin, end) in faults {
+        let (mut cluster, owners) = (on_four_continents(&BEST_PLACED[..2]), all_but(&BEST_PLACED));
+        let struck = &BEST_PLACED[..if what == "lies" { 2 } else { 4 }];
+        let mut median = |time, first: &dyn Fn(&mut Cluster)| {
+            first(&mut cluster);
+            let delays = delays(&mut cluster, &owners, time * SECOND);
+            delays[delays.len() / 2]
+        };
+        median(3, &|_| {});
+        let before = median(3, &|_| {});
+        let during = median(20, &|it| struck.iter().for_each(|id| _ = begin(it, *id)));
+        median(10, &|it| struck.iter().for_each(|id| _ = end(it, *id)));
+        let after = median(3, &|_| {});
+        println!("{what}: {before:?}, {during:?}, {after:?}");
+        assert!(after < before * 11 / 10, "{what}");
+    }
+}
+
+#[test]
+fn a_liar_that_leads_well_and_names_itself_gives_way_to_the_rotation_in_each_term() {
+    let mut cluster = Cluster::of(Shape::of(4).with_liar(0));
+    cluster.lie(0, [Lie::Censor { victims: Vec::new() }]).run_for_blocks(2, 1030);
+    let blocks = cluster.run_until_quiet().stores(2).store().blocks();
+    let leader = |number| {
+        let block = blocks.get(BlockNumber(number)).unwrap().unwrap();
+        Decision::of(&block).unwrap().proof.ballot().proposer.0
+    };
+    assert!((1..1024).all(|number| leader(number) == 0), "the first term was its own turn");
+    assert_eq!([1024, 1025, 1026, 1027].map(leader), [3; 4]);
+}
