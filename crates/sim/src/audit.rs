@@ -53,6 +53,8 @@ pub(crate) struct Audit {
     lengths: BTreeMap<Slot, u32>,
     /// The longest log that an honest validator has ordered.
     pub ordered: Slot,
+    /// How many transactions of mended batches have page receipts.
+    pub proven_in_mended: usize,
     outcomes: Vec<Outcome>,
     by_bytes: BTreeMap<Bytes, usize>,
     by_root: BTreeMap<(ValidatorId, Digest), Vec<usize>>,

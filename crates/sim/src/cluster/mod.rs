@@ -116,6 +116,11 @@ impl Cluster {
         self.world.audit.invalid_slots()
     }
 
+    /// For how many transactions of mended batches their owners could give page receipts.
+    pub fn proven_in_mended(&self) -> usize {
+        self.world.audit.proven_in_mended
+    }
+
     /// The highest view in which an honest validator has spoken.
     pub fn highest_view(&self) -> View {
         self.world.honest().map(|host| host.witness.highest_view()).max().unwrap_or_default()

@@ -9,14 +9,16 @@
 //!
 //! A batch with a false row and any other flaw is invalid. Broken framing changes no verdict.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::merkle::Tree;
+use tidelog_core::merkle::{self, Branch, Tree};
 use tidelog_core::{
-    Batch, Chunk, Commitment, Encoding, Fingerprinter, Generation, Header, Layout, Thresholds,
-    ValidatorId, ValidatorSet, chunk_tree, row_tree,
+    Batch, Chunk, Commitment, Digest, Encoding, Fingerprinter, Generation, Header, Layout,
+    PageProof, Pages, Row, Thresholds, ValidatorId, ValidatorSet, chunk_tree, row_tree,
 };
 use tidelog_store::Judged;
 
@@ -47,9 +49,11 @@ impl Flaws {
 
 /// All chunks and rows of a batch, which were changed before their trees were built.
 pub struct Miscoding {
+    layout: Layout,
     batch: Batch,
     chunks: Vec<Bytes>,
     tree: Tree,
+    rows: Vec<Row>,
     row_tree: Tree,
     voters: ValidatorSet,
     verdict: Judged,
@@ -83,7 +87,7 @@ impl Miscoding {
             row[0] ^= u8::from(flaws.false_rows.contains(id));
             row
         };
-        let row_tree = row_tree(&ids().map(row).collect::<Vec<_>>());
+        let rows: Vec<_> = ids().map(row).collect();
 
         let has_true_row = |id: &ValidatorId| {
             !flaws.false_rows.contains(*id)
@@ -96,7 +100,16 @@ impl Miscoding {
             _ => Judged::Invalid,
         };
         let voters = ids().filter(has_true_row).collect();
-        Self { batch: batch.clone(), chunks, tree, row_tree, voters, verdict }
+        Self {
+            layout,
+            batch: batch.clone(),
+            chunks,
+            tree,
+            row_tree: row_tree(&rows),
+            rows,
+            voters,
+            verdict,
+        }
     }
 
     /// The batch that was coded.
@@ -123,6 +136,44 @@ impl Miscoding {
     pub fn chunk(&self, holder: ValidatorId) -> Chunk {
         let [path, row_path] = [&self.tree, &self.row_tree].map(|it| it.path(holder.index()));
         Chunk { data: self.chunks[holder.index()].clone(), path, row_path }
+    }
+
+    /// The best page proofs that the owner can make: of each transaction that the pages under `root`
+    /// spell, garbage or not, with true paths and the fingerprints that are under `prints`.
+    pub(crate) fn page_proofs(&self, header: &Header) -> Vec<(u32, Bytes, PageProof)> {
+        let Self { layout, .. } = self;
+        let data = Bytes::from(self.chunks.concat()).slice(..layout.length as usize);
+        let shown = Batch::framed(header, data.clone()).expect("it is this batch's header");
+        let honest = Pages::of(layout.thresholds, &shown);
+        let fingerprints = self.rows.concat();
+        let size = self.rows[0].len() / layout.width;
+        let prove = |(index, transaction): (u32, &[u8])| {
+            let bytes = honest.prove([index])?.bytes;
+            let start = transaction.as_ptr().addr() - data.as_ptr().addr();
+            let table = 0..Batch::LENGTH_BYTES * (index as usize + 1);
+            let spans = [table, start..start + transaction.len()];
+            let opened: BTreeSet<_> =
+                spans.into_iter().flat_map(|it| layout.pages_of(it)).collect();
+            let others = layout.pages_of(0..data.len()).filter(|page| !opened.contains(page));
+            let fingerprints = others.flat_map(|page| &fingerprints[page * size..][..size]);
+            let (path, fingerprints) = (self.path_of(&opened)?, fingerprints.copied().collect());
+            Some((index, data.slice_ref(transaction), PageProof { bytes, path, fingerprints }))
+        };
+        (0..).zip(shown.transactions()).filter_map(prove).collect()
+    }
+
+    fn path_of(&self, pages: &BTreeSet<usize>) -> Option<Vec<Digest>> {
+        let Layout { width, page_bytes, .. } = self.layout;
+        let chunks: BTreeSet<_> = pages.iter().map(|page| page / width).collect();
+        let mut path = Vec::new();
+        for chunk in &chunks {
+            let tree =
+                Tree::new(self.chunks[*chunk].chunks(page_bytes).map(merkle::leaf).collect());
+            let columns = pages.range(chunk * width..(chunk + 1) * width).map(|page| page % width);
+            path.extend(Branch::from(&tree).joint_path(columns)?);
+        }
+        path.extend(Branch::from(&self.tree).joint_path(chunks)?);
+        Some(path)
     }
 }
 

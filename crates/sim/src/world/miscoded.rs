@@ -1,5 +1,6 @@
 //! Rule F6, checked against what the liars know: each of their batches gets the verdict that its
 //! flaws call for, and is read as the bytes that they coded, also by a client that verifies it (O7).
+//! Whatever a page receipt for it could prove is what is read (P7).
 
 use tidelog_core::Body;
 use tidelog_protocol::retrieval::Entry;
@@ -9,7 +10,7 @@ use super::World;
 
 impl World {
     /// Checks an entry that an honest validator gives its readers.
-    pub(super) fn check_miscoded(&self, entry: &Entry) {
+    pub(super) fn check_miscoded(&mut self, entry: &Entry) {
         let liars =
             self.hosts.get(entry.header.lane.index()).and_then(|it| it.misbehaviour.as_ref());
         let Some(coding) = liars.and_then(|it| it.miscoding(&entry.header)) else { return };
@@ -25,5 +26,19 @@ impl World {
             entry.body().is_none_or(|body| judge(body) == Ok(entry.batch.clone())),
             "same bytes: a verified read of slot {slot} would fail or differ"
         );
+        // The audit holds every later reader of the slot against the first.
+        if self.audit.read() > slot {
+            return;
+        }
+        for (index, transaction, proof) in coding.page_proofs(&entry.header) {
+            let claim = [(index, &transaction[..])];
+            let holds = proof.verify(self.shape.thresholds(), &entry.header, claim).is_ok();
+            let read = entry.batch.as_ref().and_then(|it| it.transactions().nth(index as usize));
+            assert!(
+                !holds || read == Some(&transaction),
+                "saved stays: a page receipt proves other bytes at index {index} of slot {slot}"
+            );
+            self.audit.proven_in_mended += usize::from(holds && expected == Judged::Mended);
+        }
     }
 }

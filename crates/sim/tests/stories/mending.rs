@@ -40,6 +40,7 @@ fn every_flaw_gets_one_verdict_everywhere_whatever_the_liars_serve() {
     for judged in [Judged::Clean, Judged::Mended, Judged::Invalid] {
         assert!(slots_judged(&cluster, 2, judged).len() > 20, "few are {judged:?}");
     }
+    assert!(cluster.proven_in_mended() > 10, "no receipt depends on mending");
     let has_empty_index = |slot| {
         let batch = cluster.stores(2).read(slot).unwrap().batch;
         batch.is_some_and(|batch| batch.transactions().any(<[u8]>::is_empty))
