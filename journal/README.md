@@ -16,6 +16,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [quotas](quotas.md) | Each lane has a rate and an allowance of unordered bytes, so a liar can fill only its own share. |
 | [rules-and-policy](rules-and-policy.md) | The rules and the guesses about speed do not import each other, and the same seeds give the same histories. |
 | [checkpoints-on-demand](checkpoints-on-demand.md) | Whoever needs checkpoint acks names the prefix and asks, so none are broadcast or stored. |
+| [mended-batches](mended-batches.md) | A mended batch is coded afresh and thinned like any other, because barring a lane comes too late to bound a disk. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
 
 ## Speed

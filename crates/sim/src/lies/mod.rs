@@ -63,7 +63,7 @@ use self::pool::Pool;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Lie {
     /// Offers batches whose chunks fit their root and are no codeword, ignoring any pacing. One in
-    /// eight can be mended.
+    /// sixteen can be mended.
     BadEncoding {
         /// How many it offers a second.
         batches_per_s: f64,
