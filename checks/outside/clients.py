@@ -165,9 +165,20 @@ class Clients:
             self.read(port, self.retrieved, limit=1, current=True)
 
     def reread(self, port: Port):
-        """Old slots, which may be thinned or damaged by now, with their proofs."""
+        """Old slots, which may be thinned or damaged by now, with their proofs and receipts."""
         while not self.stop.wait(3 * PAUSE_S):
-            self.read(port, random.randint(0, self.retrieved), limit=200, proofs=True)
+            first = random.randint(0, self.retrieved)
+            self.read(port, first, limit=200, proofs=True)
+            self.ask_for_receipt(port, first)
+
+    def ask_for_receipt(self, port: Port, slot: int):
+        """That of the first transaction of `slot`, whoever sent it, if there is one."""
+        status, receipt = port.ask(f"/v1/receipts/{slot}/0")
+        try:
+            if status == 200 and verify(port.cluster, receipt)[:2] != (slot, 0):
+                raise Unproven("the receipt is for another position")
+        except Unproven as error:
+            self.note("unproven", why=str(error))
 
     def watch(self, port: Port):
         while not self.stop.wait(PAUSE_S):

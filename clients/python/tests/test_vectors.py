@@ -15,6 +15,7 @@ from tidelog.hashing import join, path_root, tree_root
 from tidelog.pages import check_pages
 from tidelog.reads import Slots
 from tidelog.untrusted import untrusted
+from tidelog.verdict import judge
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text())
 CLUSTER = Cluster.of(VECTORS["charter"], VECTORS["charter"]["members"])
@@ -163,3 +164,18 @@ def test_a_page_proof_holds_at_every_size_of_cluster_and_only_as_it_is(published
     ]:
         with pytest.raises(Unproven, match=why):
             check_pages(cluster, published["header"] | header, false, proof)
+
+
+@pytest.mark.parametrize("published", VECTORS["reads_of_the_batch_when_miscoded"])
+def test_a_miscoded_batch_has_the_published_verdict_and_needs_all_its_chunks_true(published):
+    cluster = replace(CLUSTER, signing_keys=[b""] * published["n"])
+    header, chunks = published["header"], published["body"]["chunks"]
+    batch = bytes.fromhex(VECTORS["batch"]) if published["valid"] else None
+    assert judge(cluster, header, chunks) == batch
+
+    (holder, chunk), *rest = chunks
+    for key in ("path", "row_path"):
+        with pytest.raises(Unproven, match="not under both roots"):
+            judge(cluster, header, [[holder, {**chunk, key: chunk[key][::-1]}], *rest])
+    with pytest.raises(Unproven, match="are needed"):
+        judge(cluster, header, [rest[0], *rest])

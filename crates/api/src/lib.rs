@@ -2,6 +2,7 @@
 //! to and from the types of `tidelog-core`. Validators and clients both speak through this crate.
 
 mod convert;
+mod receipts;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
 mod generated {

@@ -12,7 +12,7 @@ use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
     Ack, Body, ChainProof, CheckpointProof, Committee, Digest, OrderProof, PageProof, Position,
-    Proof, ProofError, Receipt, Slot, SlotProof, Statement, Verifier, verify_acks,
+    ProofError, Receipt, Slot, SlotProof, Statement, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -153,15 +153,9 @@ impl Auditor {
 pub fn receipt(
     committee: &Committee,
     position: Position,
-    answer: api::CompactReceipt,
+    answer: api::Receipt,
 ) -> Result<Receipt, Lie> {
-    let log = present(answer.log, "checkpoint proof")?.try_into()?;
-    let receipt = Receipt {
-        slot: position.slot,
-        index: position.index,
-        transaction: answer.transaction,
-        proof: Proof::Compact { log, path: digests(&answer.path)? },
-    };
+    let receipt = answer.at(position)?;
     receipt.verify(committee)?;
     Ok(receipt)
 }

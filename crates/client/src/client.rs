@@ -50,8 +50,7 @@ impl Client {
         Reader::new(self.validators.clone(), read)
     }
 
-    /// The verified compact receipt of any position. This is also how a page receipt is exchanged
-    /// for one that shows no other transaction.
+    /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
         let request = ReceiptRequest { slot: position.slot.0, index: position.index };
         let limit = if self.validators.options.failover {

@@ -20,8 +20,8 @@ use crate::codec::blob;
 use crate::fingerprint::fingerprint_bytes;
 use crate::merkle::{self, Branch};
 use crate::{
-    Batch, Digest, Encoding, Fingerprinter, Header, Invalid, Layout, ProofError, Thresholds,
-    code_rows, row_tree,
+    Batch, Commitment, Digest, Encoding, Fingerprinter, Header, Invalid, Layout, ProofError,
+    Thresholds, code_rows, row_tree,
 };
 
 /// That some transactions are at some indices of a header's batch, if that header is ordered.
@@ -57,6 +57,14 @@ impl Pages {
     /// All pages of `batch`, which has to be coded for that.
     pub fn of(thresholds: Thresholds, batch: &Batch) -> Self {
         Self::coded(batch, &Encoding::of(thresholds, batch.bytes()))
+    }
+
+    /// All pages of `batch`, if an honest owner would have given it this `header`. A liar's batch can be
+    /// valid without that, and then no proof from its bytes would verify.
+    pub fn under(thresholds: Thresholds, header: &Header, batch: &Batch) -> Option<Self> {
+        let encoding = Encoding::of(thresholds, batch.bytes());
+        let Commitment { root, prints } = encoding.commitment();
+        (root == header.root && prints == header.prints).then(|| Self::coded(batch, &encoding))
     }
 
     /// All pages of `batch`, whose `encoding` is at hand. They keep only hashes of its chunks.

@@ -4,7 +4,7 @@ Multiplying by a constant is linear over the bits. So for a whole chunk it is fo
 which `bytes.translate` does, and a few xors of long integers. No loop runs over symbols.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cache
 
 MODULUS = 0x1002D
@@ -61,6 +61,21 @@ def encode(n: int, data: Sequence[bytes]) -> list[bytes]:
     """All n chunks, from the k data chunks."""
     k = len(data)
     return [*data, *_combine([coefficients(n, k, index) for index in range(k, n)], data)]
+
+
+def decode(n: int, chunks: Mapping[int, bytes]) -> list[bytes]:
+    """The k data chunks of the codeword through k `chunks`, which are given by index."""
+    k = len(chunks)
+    # Gauss-Jordan elimination, which leaves the inverse in the right half of the rows.
+    rows = [coefficients(n, k, index) + coefficients(n, k, at) for at, index in enumerate(chunks)]
+    for column in range(k):
+        pivot = rows.pop(next(at for at in range(column, k) if rows[at][column]))
+        pivot = [divide(it, pivot[column]) for it in pivot]
+        for row in rows:
+            if factor := row[column]:
+                row[:] = [it ^ multiply(factor, other) for it, other in zip(row, pivot)]
+        rows.insert(column, pivot)
+    return _combine([row[k:] for row in rows], list(chunks.values()))
 
 
 @cache

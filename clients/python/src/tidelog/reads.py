@@ -8,6 +8,7 @@ from .hashing import tree_root
 from .order import block_hash, check_order_acks, header_digest
 from .proofs import Entry, contents_of
 from .untrusted import as_digest, as_path, require
+from .verdict import judge
 
 
 class Slots:
@@ -24,15 +25,18 @@ class Slots:
         header, body = proof["header"], proof["body"]
         require(self._ordered.get(slot) == header_digest(header), f"that is not slot {slot}")
         if "checkpoint" in body:
-            return self._unclean(slot, body["checkpoint"])
-        batch = b64decode(body["batch"], validate=True)
-        fits = len(batch) == header["length"]
-        clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
-        require(clean, f"that is not the batch of slot {slot}")
+            return self._checkpointed(slot, body["checkpoint"])
+        if "chunks" in body:
+            batch = judge(self._cluster, header, body["chunks"]) or b""
+        else:
+            batch = b64decode(body["batch"], validate=True)
+            fits = len(batch) == header["length"]
+            clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
+            require(clean, f"that is not the batch of slot {slot}")
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
 
-    def _unclean(self, slot: int, body: dict) -> list[Entry]:
-        """No bytes code to the root of such a batch, so a checkpoint says what it holds."""
+    def _checkpointed(self, slot: int, body: dict) -> list[Entry]:
+        """What a checkpoint says of an unclean batch whose chunks are gone."""
         count, root = contents_of(self._cluster, slot, body["log"])
         if body["log"]["leaf"]["contents"] is None:
             return []

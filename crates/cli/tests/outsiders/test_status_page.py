@@ -42,6 +42,21 @@ def test_the_page_asks_for_a_token_when_the_port_wants_one(cluster, page):
     expect(page.locator("tbody tr")).to_have_count(4)
 
 
+def test_a_validator_that_only_votes_is_shown_as_such_and_as_healthy(cluster, page):
+    def make_vote_only(route):
+        overview = route.fetch().json()
+        if status := overview["members"][2]["status"]:
+            status["vote_only"] = True
+        route.fulfill(json=overview)
+
+    page.route("**/v1/cluster", make_vote_only)
+    page.goto(cluster.addresses[0])
+    expect(page.locator("tbody .pill")).to_have_text(["voting", "voting", "vote-only", "voting"])
+    expect(page.locator("#validator-2 .behind")).to_have_text("–")
+    expect(page.locator("#health")).to_have_text("healthy")
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
     page.goto(cluster.addresses[0])
     health, states = page.locator("#health"), page.locator("tbody .pill")

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use tidelog_api::receipt::{self, ByCheckpoint, ByPages};
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{self as api, CompactReceipt, Numbers, Placement, SavedCompact, SavedPages};
+use tidelog_api::{self as api, Numbers, Placement, SavedCompact, SavedPages};
 use tidelog_client::{Error, Receipts, Saved};
 use tidelog_core::{Pages, Position, Slot, Verifier};
 
@@ -171,14 +172,21 @@ async fn a_liar_s_header_or_index_sizes_nothing() {
 
 #[tokio::test]
 async fn a_receipt_that_is_asked_for_must_be_of_that_position() {
-    let answer = CompactReceipt {
-        transaction: "a".into(),
-        log: Some(Log::new(&[]).checkpoint_proof(3, SLOTS.len())),
-        path: api::path(&batch(3).tree().path(1)),
-    };
-    let client = Script::Receipt(answer).client(false);
-    let receipt = |position: &str| client.receipt(position.parse().unwrap());
-    assert_eq!(receipt("3.1").await.unwrap().transaction, "a");
-    assert_false(receipt("3.0").await, "path of the transaction");
-    assert_false(receipt("1.1").await, "another position");
+    let log = Log::new(&[]);
+    let pages = tidelog_core::Pages::of(COMMITTEE.thresholds(), &batch(3)).prove([1]);
+    let by_pages = ByPages { order: Some(log.order_proof(3)), pages: pages.map(Into::into) };
+    let path = api::path(&batch(3).tree().path(1));
+    let compact = ByCheckpoint { log: Some(log.checkpoint_proof(3, SLOTS.len())), path };
+    let kinds = [
+        (receipt::Proof::Pages(by_pages), "path of the pages"),
+        (receipt::Proof::Compact(compact), "path of the transaction"),
+    ];
+    for (proof, why) in kinds {
+        let answer = api::Receipt { transaction: "a".into(), proof: Some(proof) };
+        let client = Script::Receipt(answer.into()).client(false);
+        let receipt = |position: &str| client.receipt(position.parse().unwrap());
+        assert_eq!(receipt("3.1").await.unwrap().transaction, "a");
+        assert_false(receipt("3.0").await, why);
+        assert_false(receipt("1.1").await, "another position");
+    }
 }

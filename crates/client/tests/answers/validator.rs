@@ -6,7 +6,7 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
-    CompactReceipt, Page, ReadRequest, ReceiptRequest, Status, StatusRequest, SubmitRequest,
+    Page, ReadRequest, Receipt, ReceiptRequest, Status, StatusRequest, SubmitRequest,
     SubmitResponse, Window,
 };
 use tidelog_client::{Client, Options};
@@ -20,7 +20,7 @@ pub enum Script {
     /// Says all this once it has been sent that many transactions.
     Submit(usize, Vec<Outcome>),
     Read(Box<dyn Fn(ReadRequest) -> Vec<Result<Page>> + Send + Sync>),
-    Receipt(CompactReceipt),
+    Receipt(Box<Receipt>),
 }
 
 impl Script {
@@ -64,9 +64,9 @@ impl Tidelog for Script {
         Ok(Response::new(pages.boxed()))
     }
 
-    async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<CompactReceipt>> {
+    async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {
         let Self::Receipt(receipt) = self else { return Err(unscripted()) };
-        Ok(Response::new(receipt.clone()))
+        Ok(Response::new(Receipt::clone(receipt)))
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {

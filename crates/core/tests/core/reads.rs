@@ -85,3 +85,11 @@ fn a_leaf_vouches_for_exactly_its_slot_and_its_transactions() {
     assert_eq!(with(0, Err(Invalid::Prints), &Bytes::new()), Ok(None));
     assert_eq!(with(1, Err(Invalid::Prints), &Bytes::new()), Err(ProofError::Elsewhere));
 }
+
+#[test]
+fn a_reader_can_make_page_receipts_from_an_honest_owners_batch_only() {
+    let batch = fixture::log().batch;
+    let has_pages = |flaws| Pages::under(Thresholds::of(7), &disperse(7, &batch, flaws).0, &batch);
+    assert!(has_pages(Flaws { garbage_leaf: false, false_row: false }).is_some());
+    assert!(has_pages(FALSE_PRINTS).is_none() && has_pages(MENDED).is_none());
+}

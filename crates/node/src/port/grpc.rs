@@ -19,7 +19,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
-use tidelog_api::{CompactReceipt, DESCRIPTORS, ReadRequest, ReceiptRequest, StatusRequest};
+use tidelog_api::{DESCRIPTORS, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -29,7 +29,8 @@ use tonic_health::ServingStatus;
 use super::Right;
 use super::listener::Permit;
 use super::messages::{Messages, PREFIX_BYTES, decode};
-use super::read_stream::{self, ReadStream};
+use super::position_receipt;
+use super::read_stream::ReadStream;
 use super::rejection::Rejection;
 use super::session::Session;
 use super::shared::Shared;
@@ -133,9 +134,8 @@ async fn get_receipt(
     let permit = Permit::of(request.extensions())?.require(Right::Read)?;
     let ReceiptRequest { slot, index } = only_message(request, &permit).await?;
     let position = Position { slot: Slot(slot), index };
-    let (transaction, log, path) = read_stream::receipt(&shared, &permit, position).await?;
-    let (log, path) = (Some((&log).into()), tidelog_api::path(&path));
-    Ok(respond(stream::once(ready(Ok(CompactReceipt { transaction, log, path })))))
+    let receipt = position_receipt::receipt(&shared, &permit, position).await?;
+    Ok(respond(stream::once(ready(Ok(Receipt::from(receipt))))))
 }
 
 async fn get_status(

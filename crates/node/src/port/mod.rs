@@ -23,6 +23,7 @@ mod messages;
 mod metrics;
 mod order_acks;
 mod order_proofs;
+mod position_receipt;
 mod read_stream;
 mod receipts;
 mod rejection;

@@ -12,9 +12,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
-use tidelog_core::{Body, CheckpointProof, Digest, MAX_BATCH_BYTES, Position, Slot, SlotProof};
+use tidelog_core::{Body, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
@@ -22,8 +21,8 @@ use super::budget::Charge;
 use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
 use super::rejection::Rejection;
-use super::shared::{Services, Shared};
-use super::storage::{entry, off_runtime, require_log, retrieved, wait_until_retrieved};
+use super::shared::Services;
+use super::storage::{require_log, retrieved, wait_until_retrieved};
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 const PAGE_BYTES: usize = 512 << 10;
@@ -39,14 +38,11 @@ const LISTED_BYTES: usize = 256;
 const FAR_BEHIND: Duration = Duration::from_secs(8);
 /// How long a request may wait for a barrier or a proof, unless it follows.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a request for a receipt waits for a slot that is not ordered here.
-const UNORDERED_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct ReadStream {
     services: Arc<Services>,
     permit: Permit,
     proofs: bool,
-    sends_chunks: bool,
     current: bool,
     next: Slot,
     /// `None` for a read that follows.
@@ -71,7 +67,6 @@ impl ReadStream {
             if request.current { catch_up(&services, &permit, request).await? } else { None };
         Ok(Self {
             proofs: request.proofs,
-            sends_chunks: true,
             current: request.current,
             next: Slot(request.from),
             end: (!request.follow).then(|| retrieved(&services.log)),
@@ -83,11 +78,6 @@ impl ReadStream {
             services,
             permit,
         })
-    }
-
-    /// Proves unclean batches by checkpoints only, for readers that cannot decode chunks.
-    pub fn without_chunks(self) -> Self {
-        Self { sends_chunks: false, ..self }
     }
 
     /// The next page, with the charge for building an answer from it. Only the first may be empty.
@@ -165,8 +155,8 @@ impl ReadStream {
             None => None,
         };
         let body = match entry.body() {
-            Some(body) if self.sends_chunks || matches!(body, Body::Batch(_)) => body,
-            _ => {
+            Some(body) => body,
+            None => {
                 let log = self.in_time(self.services.log.prove(entry.slot())).await??;
                 let batch = entry.batch.clone().unwrap_or_default();
                 Body::Checkpoint { log, batch: batch.bytes().clone() }
@@ -248,44 +238,4 @@ async fn catch_up(
     };
     let late = |_| Rejection::Unavailable("this validator cannot show that it is current".into());
     timeout(TIMEOUT, await_barrier).await.map_err(late)?
-}
-
-/// The parts of the compact receipt of any position: the transaction, the proof of its slot, and
-/// its path in that slot.
-pub async fn receipt(
-    shared: &Shared,
-    permit: &Permit,
-    position: Position,
-) -> Result<(Bytes, CheckpointProof, Vec<Digest>), Rejection> {
-    let (services, ordered) = (shared.services()?, Slot((shared.status)().ordered));
-    let Position { slot, index } = position;
-    // Another validator may have told the client of a slot that is about to reach this one.
-    let longest_wait = if slot < ordered { TIMEOUT } else { UNORDERED_TIMEOUT };
-    let find = async {
-        wait_until_retrieved(&services.log, slot).await?;
-        Ok::<_, Rejection>(services.log.prove(slot).await?)
-    };
-    let log = timeout(longest_wait, find).await.map_err(|_| match slot < ordered {
-        true => Rejection::Unavailable(format!("no checkpoint here covers slot {slot} yet")),
-        false => Rejection::NotFound(format!("the log is not known to reach slot {slot}")),
-    })??;
-    let fetch = async {
-        let charge = permit.answers().charge(MAX_BATCH_BYTES).await;
-        Ok::<_, Rejection>((entry(&services.log, slot).await?, charge))
-    };
-    let late = |_| Rejection::Unavailable(format!("slot {slot} could not be fetched in time"));
-    let (entry, mut charge) = timeout(TIMEOUT, fetch).await.map_err(late)??;
-    charge.shrink_to(weight(&entry));
-    // It is the disk that such a request costs, and the answer is small.
-    permit.pace_read(entry.header.length as usize).await;
-    let batch = entry.batch.unwrap_or_default();
-    let Some(transaction) = batch.transactions().nth(index as usize).filter(|it| !it.is_empty())
-    else {
-        let count = batch.transactions().filter(|it| !it.is_empty()).count();
-        let why = format!("slot {slot} holds {count} transactions, and none at index {index}");
-        return Err(Rejection::NotFound(why));
-    };
-    let transaction = Bytes::copy_from_slice(transaction);
-    let (path, _charge) = off_runtime(move || (batch.tree().path(index as usize), charge)).await?;
-    Ok((transaction, log, path))
 }

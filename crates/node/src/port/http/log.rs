@@ -11,13 +11,14 @@ use base64::engine::general_purpose::STANDARD;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tidelog_api::ReadRequest;
-use tidelog_core::{Position, Proof, Receipt, Slot, SlotProof};
+use tidelog_core::{Position, Receipt, Slot, SlotProof};
 use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
 use crate::port::Right;
 use crate::port::listener::Permit;
-use crate::port::read_stream::{self, ReadStream};
+use crate::port::position_receipt;
+use crate::port::read_stream::ReadStream;
 use crate::port::rejection::Rejection;
 use crate::port::shared::Shared;
 
@@ -91,8 +92,7 @@ pub async fn read(
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
     let request = ReadRequest { from, limit, current, proofs, ..ReadRequest::default() };
-    let mut read_stream =
-        ReadStream::open(shared.services()?, permit, &request).await?.without_chunks();
+    let mut read_stream = ReadStream::open(shared.services()?, permit, &request).await?;
 
     let proofs = proofs.then(Vec::new);
     let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current, proofs };
@@ -119,7 +119,7 @@ pub async fn read(
     Ok(Json(answer))
 }
 
-/// The compact receipt of any position.
+/// The receipt of any position.
 #[utoipa::path(
     get,
     path = "/v1/receipts/{slot}/{index}",
@@ -133,7 +133,5 @@ pub async fn receipt(
 ) -> Result<Json<Receipt>, Rejection> {
     let permit = Permit::of(&request.extensions)?.require(Right::Read)?;
     let Path((slot, index)) = position.map_err(|error| Rejection::Invalid(error.body_text()))?;
-    let (transaction, log, path) =
-        read_stream::receipt(&shared, &permit, Position { slot, index }).await?;
-    Ok(Json(Receipt { slot, index, transaction, proof: Proof::Compact { log, path } }))
+    Ok(Json(position_receipt::receipt(&shared, &permit, Position { slot, index }).await?))
 }

@@ -84,12 +84,13 @@ async fn a_client_whose_home_is_down_uses_another() {
 }
 
 #[tokio::test]
-async fn any_validator_gives_the_compact_receipt_of_any_position() {
-    let cluster = Cluster::start();
+async fn a_validator_gives_the_receipt_of_any_position_though_no_other_downloads() {
+    let mut cluster = Cluster::start();
+    [0, 1, 3].into_iter().for_each(|id| cluster.restart_as(id, true));
     let saved = cluster.pinned(0).submit("pay alice".into()).await.unwrap();
     let receipt = cluster.pinned(2).receipt(saved.position).await.unwrap();
     assert_eq!(receipt.transaction, "pay alice");
-    assert!(matches!(receipt.proof, Proof::Compact { .. }));
+    assert!(matches!(receipt.proof, Proof::Pages { .. }));
 
     let beyond = cluster.pinned(2).receipt(Position { index: 1, ..saved.position }).await;
     assert!(matches!(beyond, Err(Error::NotFound { .. })), "{beyond:?}");

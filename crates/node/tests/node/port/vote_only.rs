@@ -31,6 +31,7 @@ async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
     // The one that downloads is tried last in a third of these, after more than f refusals.
     for _ in 0..20 {
         assert_eq!(read(&cluster.roaming(), Read::default()).await.unwrap(), log);
+        assert_eq!(cluster.roaming().receipt(saved[0]).await.unwrap().transaction, log[0].1);
     }
 }
 

@@ -1,0 +1,76 @@
+//! The receipt of any position, made from this validator's own copy of the batch.
+//!
+//! That is a page receipt, which needs order acks and no other validator's download. Only a liar's
+//! batch can have none, and then it is a compact receipt (rule P12).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::{Batch, MAX_BATCH_BYTES, Pages, Position, Proof, Receipt, Slot};
+use tidelog_protocol::retrieval::Entry;
+use tokio::time::timeout;
+
+use super::listener::Permit;
+use super::rejection::Rejection;
+use super::shared::{Services, Shared};
+use super::storage::{entry, off_runtime, wait_until_retrieved};
+
+/// How long the download may take, and then the proof.
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Another validator may have told the client of a slot that is about to reach this one.
+const UNORDERED_TIMEOUT: Duration = Duration::from_secs(3);
+/// A batch with its chunks, or with the tree of its transactions unless those are tiny.
+const WORKING_COPIES: usize = 4;
+
+pub async fn receipt(
+    shared: &Shared,
+    permit: &Permit,
+    position: Position,
+) -> Result<Receipt, Rejection> {
+    let (services, slot) = (shared.services()?, position.slot);
+    let is_ordered = slot < Slot((shared.status)().ordered);
+    let longest_wait = if is_ordered { TIMEOUT } else { UNORDERED_TIMEOUT };
+    let behind = |_| match is_ordered {
+        true => Rejection::Unavailable(format!("this validator has not retrieved slot {slot} yet")),
+        false => Rejection::NotFound(format!("the log is not known to reach slot {slot}")),
+    };
+    timeout(longest_wait, wait_until_retrieved(&services.log, slot)).await.map_err(behind)??;
+    let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
+    timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?
+}
+
+async fn prove(
+    services: &Services,
+    permit: &Permit,
+    Position { slot, index }: Position,
+) -> Result<Receipt, Rejection> {
+    let mut charge = permit.answers().charge(WORKING_COPIES * MAX_BATCH_BYTES).await;
+    let Entry { header, batch, .. } = entry(&services.log, slot).await?;
+    charge.shrink_to(WORKING_COPIES * header.length as usize);
+    // It is the disk and the coding that such a request costs, and the answer is small.
+    permit.pace_read(header.length as usize).await;
+    let batch = batch.unwrap_or_default();
+    let transaction = transaction_at(&batch, slot, index)?;
+
+    let thresholds = services.order.store.thresholds();
+    let pages_or_path = move || {
+        let _charge = charge;
+        let pages = Pages::under(thresholds, &header, &batch).and_then(|it| it.prove([index]));
+        pages.ok_or_else(|| batch.tree().path(index as usize))
+    };
+    let proof = match off_runtime(pages_or_path).await? {
+        Ok(pages) => Proof::Pages { order: services.order.slot(slot, permit).await?, pages },
+        Err(path) => Proof::Compact { log: services.log.prove(slot).await?, path },
+    };
+    Ok(Receipt { slot, index, transaction, proof })
+}
+
+fn transaction_at(batch: &Batch, slot: Slot, index: u32) -> Result<Bytes, Rejection> {
+    let found = batch.transactions().nth(index as usize).filter(|it| !it.is_empty());
+    found.map(Bytes::copy_from_slice).ok_or_else(|| {
+        let count = batch.transactions().filter(|it| !it.is_empty()).count();
+        Rejection::NotFound(format!(
+            "slot {slot} holds {count} transactions, and none at index {index}"
+        ))
+    })
+}
