@@ -202,7 +202,7 @@ class Validators:
             self.liars.add(node)
             self.kill(node)
             self.start(node)
-        orders = json.dumps({"lies": lies, "is_disk_full": False})
+        orders = json.dumps({"lies": lies, "accomplices": [*self.liars], "is_disk_full": False})
         print(orders, file=self.processes[node].stdin, flush=True)
 
     def told(self, node: int) -> Counter:

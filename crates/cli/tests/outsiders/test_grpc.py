@@ -44,7 +44,8 @@ def test_health_says_serving(channel):
 
 def test_what_is_submitted_is_saved_and_can_be_read_and_proven(channel):
     payments = [b"pay alice 10", b"pay bob 20"]
-    answers = list(call(channel, "Submit", transactions=payments))
+    answers = call(channel, "Submit", transactions=payments)
+    answers = [answer for answer in answers if not answer.HasField("window")]
     assert [answer.WhichOneof("outcome") for answer in answers] == ["accepted", "compact"]
     slot = answers[-1].compact.log.slot
 
