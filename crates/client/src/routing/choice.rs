@@ -1,10 +1,10 @@
 //! Where waiting transactions go. None of them is counted on anywhere, so nothing here causes a
 //! repeat.
 //!
-//! A transaction goes home. If home is not working, is banned, or has left it waiting, it goes to
-//! the *spare* with the most room: another working validator whose link is not thin. While home
-//! works, only the room that a spare's own clients leave unused counts, so in an overloaded cluster
-//! there is none, and everybody waits at home.
+//! A transaction goes home. If home is full, banned or not working, it goes to the *spare* with the
+//! most room: another working validator whose link is not thin. Spares are looked for only once
+//! home has kept a transaction waiting. While home works, only the room that a spare's own clients
+//! leave unused counts, so in an overloaded cluster there is none, and everybody waits at home.
 //!
 //! While a validator is late, a single transaction now and then goes to a spare as a *probe*. If
 //! that is saved first, the fault is the validator's and not the cluster's (`loss_detection`).
@@ -54,20 +54,21 @@ impl Choice {
         // A stream that is still being opened has had no chance to take anything.
         let overdue = waited >= HOME_WAIT && home.window.is_some();
         let trusted = home.is_working(now) && !home.is_banned(now);
-        if state.is_pinned() || (trusted && !overdue) {
+        let due_at_home = trusted && !overdue;
+        if state.is_pinned() || (due_at_home && room > 0) {
             return at_home;
         }
-        // What is overdue goes to a spare even if home has room, since home may have refused it.
         // With no spare, even an overtaken home is better than waiting for ever.
         let patience = if home.overtaken.is_some() { LATE } else { HOME_WAIT };
-        let at_home = at_home.filter(|_| waited >= patience && home.is_working(now));
+        let at_home = at_home.filter(|_| trusted || (waited >= patience && home.is_working(now)));
         let homeless = is_homeless(state, now);
         let room =
             |route: &Route| route.room(|it| if homeless { it.bytes } else { it.spare_bytes });
         let spare = self.best_spare(state, now, run, room);
-        if spare.is_none() && (at_home.is_none() || waited >= LATE) {
+        if spare.is_none() && !due_at_home && (at_home.is_none() || waited >= LATE) {
             self.search(state, now, waited);
         }
+        // A spare comes first even if home has room, since home may have refused this very run.
         spare.or(at_home)
     }
 
@@ -101,7 +102,9 @@ impl Choice {
             thick && route.is_working(now) && !route.is_banned(now) && !route.owes_part_of(run)
         });
         let rooms = spares.map(|(rank, route)| (rank, room(route).min(route.room_on_path(now))));
-        rooms.filter(|(_, room)| *room > 0).max_by_key(|(_, room)| *room)
+        // One with nothing to spare is busy or cut off, so even the homeless try it last.
+        let is_idle = |rank: usize| state.routes[rank].window.is_some_and(|it| it.spare_bytes > 0);
+        rooms.filter(|(_, room)| *room > 0).max_by_key(|(rank, room)| (is_idle(*rank), *room))
     }
 
     /// What over a third of the working validators claim that their links carry. If links were

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// A transaction waits this long for room at home before it may go elsewhere. It is also the
+/// A transaction waits this long for room at home before a spare is looked for. It is also the
 /// least time between two new streams.
 pub const HOME_WAIT: Duration = Duration::from_millis(250);
 /// More than saving usually takes, and than two validators usually differ by. A validator that has
