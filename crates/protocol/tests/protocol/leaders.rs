@@ -69,6 +69,18 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
     assert_eq!(complaint(&solo.wait(TIMEOUT)), Some([12, 12, 12]));
 }
 
+/// A censor that is a little faster than all complaints and view changes could otherwise get a lock
+/// certificate in a view that it opens itself, and that would bind the asynchronous views.
+#[test]
+fn in_the_end_it_refuses_leaders_on_its_own_even_in_a_view_that_a_proposal_opens() {
+    for (waited, votes) in [(TIMEOUT * 48 / 10, true), (TIMEOUT * 52 / 10, false)] {
+        let mut solo = Solo::with(with_leaders());
+        show_certificates(&mut solo, &[2]);
+        assert_eq!(left(&solo.wait(waited)).is_empty(), votes);
+        assert_eq!(solo.propose(1, 1, &cut(1), Some(new_view(1, None))).has_lock_vote(), votes);
+    }
+}
+
 #[test]
 fn claims_to_be_ahead_stop_no_timer() {
     let mut solo = follower();

@@ -13,11 +13,10 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Input, Outgoing};
 
 use super::liar::{Context, Strategy};
-use super::reports::{bid_for_the_lead, claim_to_be_ahead, is_help, keep_the_lead};
+use super::reports::{claim_to_be_ahead, is_help};
 
 /// What both lies make of anything that the orderer says.
 fn scheme(cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
-    bid_for_the_lead(cx, &mut outgoing.message);
     // Lane votes would only slow dispersal, which is not these lies' aim.
     if is_help(&outgoing.message) && !matches!(outgoing.message, Message::Dispersal(_)) {
         outgoing.to = outgoing.to.iter().filter(|peer| cx.is_liar(*peer)).collect();
@@ -62,8 +61,7 @@ impl SlowLeader {
 }
 
 impl Strategy for SlowLeader {
-    fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        keep_the_lead(&mut input);
+    fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         let Input::Message { from, message } = &input else { return Some(input) };
         if !self.leads(cx) {
             return Some(input);
@@ -118,8 +116,7 @@ pub(super) struct HideDecision {
 }
 
 impl Strategy for HideDecision {
-    fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        keep_the_lead(&mut input);
+    fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         if let Input::Message { from, message: Message::Ledger(LedgerMessage::Newest(head, _)) } =
             &input
             && !cx.is_liar(*from)

@@ -17,7 +17,7 @@ use super::leech::OrderLeech;
 use super::omissions::{Censor, Stall, Withhold};
 use super::pool::{Pool, Role};
 use super::replay::Replay;
-use super::reports::FalseReports;
+use super::reports::{Bid, FalseReports};
 use super::takeover::{Aim, Reveal, Takeover};
 use super::{Lie, Misbehaviour};
 
@@ -170,6 +170,10 @@ impl Liar {
                 Lie::Flood => Box::new(Flood::default()),
                 Lie::BadChunks | Lie::CheatClients => continue,
             };
+            if matches!(lie, Lie::Censor { .. } | Lie::Stall | Lie::HideDecision | Lie::SlowLeader)
+            {
+                self.strategies.push((lie.clone(), Box::new(Bid::default())));
+            }
             self.strategies.push((lie, strategy));
         }
     }

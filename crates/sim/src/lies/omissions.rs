@@ -10,7 +10,6 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Input, Outgoing};
 
 use super::liar::{Context, Strategy};
-use super::reports::{bid_for_the_lead, keep_the_lead};
 
 /// Disperses to a bare quorum, of which it is a member that will not serve its chunk. The quorum
 /// changes now and then, since a dead member would stop the lie.
@@ -37,13 +36,7 @@ impl Strategy for Withhold {
 pub(super) struct Censor(pub ValidatorSet);
 
 impl Strategy for Censor {
-    fn say(&mut self, cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
-        bid_for_the_lead(cx, &mut outgoing.message);
-        Some(outgoing)
-    }
-
-    fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        keep_the_lead(&mut input);
+    fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         let Input::Message { from, message } = &input else { return Some(input) };
         let censored = match message {
             Message::Dispersal(DispersalMessage::Offer(_)) => self.0.contains(*from),
@@ -78,8 +71,7 @@ impl Stall {
 }
 
 impl Strategy for Stall {
-    fn hear(&mut self, cx: &mut Context, mut input: Input) -> Option<Input> {
-        keep_the_lead(&mut input);
+    fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         let Input::Message { message, .. } = &input else { return Some(input) };
         match message {
             Message::Agreement(AgreementMessage {
@@ -89,8 +81,7 @@ impl Strategy for Stall {
         }
     }
 
-    fn say(&mut self, cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
-        bid_for_the_lead(cx, &mut outgoing.message);
+    fn say(&mut self, cx: &mut Context, outgoing: Outgoing) -> Option<Outgoing> {
         match &outgoing.message {
             Message::Agreement(AgreementMessage { body, .. }) => match body {
                 ViewMessage::Propose(_) => self.held.push_back((cx.now + Self::DELAY, outgoing)),

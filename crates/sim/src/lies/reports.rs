@@ -1,10 +1,10 @@
 //! Lies about links and progress. `false-reports` is made of them, and the lies that need the lead
 //! get it with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
     AgreementMessage, Complaint, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips,
     ViewMessage,
@@ -15,18 +15,60 @@ use super::liar::{Context, Strategy};
 
 const NEAR: Duration = Duration::ZERO;
 
-/// Tells its own orderer that no peer is fit to lead, so that it names itself.
-pub(super) fn keep_the_lead(input: &mut Input) {
-    if let Input::Message { message: Message::Link(LinkMessage::Ping(_, report)), .. } = input {
-        *report = RoundTrips::default();
-    }
+/// Gets the lead and keeps it, for the lies that do most harm there. It reports liars as near and all
+/// others as far, which also makes timers long. It is slow to answer an honest leader's pings, so
+/// that that one thinks itself badly placed. Its own orderer hears no reports, and so names itself.
+#[derive(Default)]
+pub(super) struct Bid {
+    /// Who last proposed in a first view.
+    leader: Option<ValidatorId>,
+    pongs: VecDeque<(Duration, Outgoing)>,
 }
 
-/// Reports liars as near and all others as far, so that its peers name a liar as leader and wait
-/// longest for it.
-pub(super) fn bid_for_the_lead(cx: &Context, message: &mut Message) {
-    if let Message::Link(LinkMessage::Ping(_, report)) = message {
-        *report = cx.thresholds.validators().map(|id| cx.is_liar(id).then_some(NEAR)).collect();
+impl Bid {
+    /// Longer than any honest round trip, and too short to count as silence.
+    const DELAY: Duration = Duration::from_millis(400);
+}
+
+impl Strategy for Bid {
+    fn hear(&mut self, _: &mut Context, mut input: Input) -> Option<Input> {
+        match &mut input {
+            Input::Message { message: Message::Link(LinkMessage::Ping(_, report)), .. } => {
+                *report = RoundTrips::default();
+            }
+            Input::Message { from, message: Message::Agreement(it) }
+                if it.view == View(0) && matches!(it.body, ViewMessage::Propose(_)) =>
+            {
+                self.leader = Some(*from);
+            }
+            _ => {}
+        }
+        Some(input)
+    }
+
+    fn say(&mut self, cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {
+        let to_leader = self.leader.is_some_and(|it| outgoing.to.contains(it) && !cx.is_liar(it));
+        match &mut outgoing.message {
+            Message::Link(LinkMessage::Ping(_, report)) => {
+                let validators = cx.thresholds.validators();
+                *report = validators.map(|id| cx.is_liar(id).then_some(NEAR)).collect();
+            }
+            Message::Link(LinkMessage::Pong { .. }) if to_leader => {
+                self.pongs.push_back((cx.now + Self::DELAY, outgoing));
+                return None;
+            }
+            Message::Agreement(it) if matches!(it.body, ViewMessage::Propose(_)) => {
+                self.leader = None
+            }
+            _ => {}
+        }
+        Some(outgoing)
+    }
+
+    fn act(&mut self, cx: &mut Context) {
+        while let Some((_, pong)) = self.pongs.pop_front_if(|(due, _)| cx.reached(*due)) {
+            cx.send(pong.to.iter(), pong.message);
+        }
     }
 }
 

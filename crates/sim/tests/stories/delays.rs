@@ -99,6 +99,14 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
 }
 
 #[test]
+fn dead_leaders_in_a_row_cost_no_timeout_each() {
+    let (mut cluster, dead) = (on_four_continents(&[]), [0, 1]);
+    cluster.run_for(SECOND).kill(0).kill(1).run_for(2 * SECOND);
+    let delays = delays(&mut cluster, &all_but(&dead), 5 * SECOND);
+    assert!(delays[delays.len() - 1] < TIMEOUT, "{delays:?}");
+}
+
+#[test]
 fn ten_seconds_after_a_fault_certificates_wait_as_long_as_before_it() {
     const BEST_PLACED: [u16; 4] = [0, 4, 8, 12];
     type Fault = fn(&mut Cluster, u16) -> &mut Cluster;
