@@ -90,13 +90,8 @@ impl CatchUp {
     }
 
     /// Whom to ask now for the proofs of those decisions.
-    pub fn sources_of_proofs(
-        &mut self,
-        env: &mut Env,
-        links: &Links,
-        lag: &Lag,
-    ) -> Vec<ValidatorId> {
-        let next = env.now + patience(links);
+    pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
+        let next = env.now + GRACE;
         if lag.next_is_decided || !env.reached(*self.ask_for_proofs.get_or_insert(next)) {
             return Vec::new();
         }

@@ -270,7 +270,7 @@ impl Policy {
 
     /// The same for only the proofs of those decisions.
     pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
-        self.catch_up.sources_of_proofs(env, &self.links, lag)
+        self.catch_up.sources_of_proofs(env, lag)
     }
 
     /// While a peer is ahead: the block to fast-forward to now, if any, and whom to ask for it.

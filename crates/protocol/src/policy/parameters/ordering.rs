@@ -143,7 +143,8 @@ pub mod views {
 pub mod catch_up {
     use super::{Duration, ms};
 
-    /// What is missing is asked for after this and a round trip.
+    /// The proof of a missed decision is asked for this often, and anything larger that is missing
+    /// after this and a round trip.
     pub const GRACE: Duration = ms(200);
     /// After this many requests for decisions go unanswered, it fast-forwards however few blocks it
     /// lacks.
