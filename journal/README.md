@@ -32,6 +32,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |
 | [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, yet 128 validators still need all of 32 cores, and disks in memory. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
+| [page-receipts](page-receipts.md) | A few pages and the fingerprints of the rest replace the batch, so a crowd on thin links is saved at the speed of ordering. |
 | [failover](failover.md) | A client spills what is refused, shifts load by degrees, and repeats only on evidence. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 

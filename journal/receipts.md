@@ -1,5 +1,7 @@
 # Compact receipts against batch receipts
 
+*[Page receipts](page-receipts.md) have since replaced batch receipts.*
+
 **Both stay, and the validator picks for each batch.** Batch receipts are what lets saving go on
 while nobody can download the log: with compact ones alone, a cluster on 50 Mbps links saved a
 quarter of its load.
