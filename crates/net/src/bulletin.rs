@@ -11,9 +11,6 @@ use parking_lot::Mutex;
 /// The largest bulletin.
 pub const MAX_BULLETIN_BYTES: usize = 256;
 
-/// Set in the length of a frame that holds a bulletin.
-pub(crate) const BULLETIN_FLAG: u32 = 1 << 31;
-
 /// The last that a peer posted.
 #[derive(Clone, Debug)]
 pub struct Bulletin {

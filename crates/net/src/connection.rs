@@ -12,10 +12,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::bulletin::BULLETIN_FLAG;
+use crate::frame::Kind;
 use crate::handshake::Stream;
 use crate::link::Link;
-use crate::{Bulletin, Event, FlushFirst, MAX_BULLETIN_BYTES, Urgency};
+use crate::pacing::Stamp;
+use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
 
 /// A connection is dead after this many heartbeat intervals without a byte. A live one receives
 /// something in every two.
@@ -30,6 +31,8 @@ enum End {
     Io(#[from] io::Error),
     #[error("the peer announced a message of {0} bytes, which is over the limit")]
     Oversized(usize),
+    #[error("the peer sent a frame that has no place on this connection")]
+    Misplaced,
     #[error("the peer has gone silent")]
     Silent,
     #[error("the connection does not keep up with what is sent on it")]
@@ -46,13 +49,15 @@ struct Connection<'a> {
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
         self.link.queue.close();
+        reset_pacing(self.link);
     }
 }
 
 /// Carries `link`'s messages over `stream` until it fails.
 pub(crate) async fn carry(link: &Link, mut stream: Stream) {
-    stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
+    *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
     link.meter.connections.fetch_add(1, Relaxed);
+    reset_pacing(link);
     link.queue.open();
     let connection = Connection { link, paused: AtomicBool::new(false) };
     let (reader, writer) = tokio::io::split(stream);
@@ -65,28 +70,58 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
 }
 
+fn reset_pacing(link: &Link) {
+    link.pacer.with(|pacing, _| match link.channel {
+        Channel::Control => pacing.reset_path(link.peer),
+        Channel::Chunks => {}
+        Channel::Bulk => pacing.reset_bulk(link.peer),
+    });
+}
+
 impl Connection<'_> {
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, End> {
-        let Link { peer, channel, .. } = *self.link;
+        let Link { peer, channel, ref pacer, .. } = *self.link;
         let room = self.paused(self.link.admit(0)).await?;
-        self.link.inbox.push(Event::Connected { peer, channel }, room);
+        self.link.inbox.push(Event::Connected { peer, channel }, Some(room));
         loop {
-            let word = reader.read_u32().await?;
-            let (length, is_bulletin) = ((word & !BULLETIN_FLAG) as usize, word >= BULLETIN_FLAG);
-            let limit =
-                if is_bulletin { MAX_BULLETIN_BYTES } else { self.link.limits.message_bytes };
+            let (kind, length) = Kind::parse(reader.read_u32().await?);
+            let limit = match (kind, channel) {
+                (Kind::Message, _) | (Kind::Part, Channel::Bulk) => self.link.limits.message_bytes,
+                (Kind::Bulletin, _) => MAX_BULLETIN_BYTES,
+                (Kind::Stamp, Channel::Control) => Stamp::BYTES,
+                (Kind::Stamp | Kind::Part, _) => return Err(End::Misplaced),
+            };
             if length > limit {
                 return Err(End::Oversized(length));
             }
             let room = self.paused(self.link.admit(length)).await?;
-            if is_bulletin {
-                let bytes = read_exactly(&mut reader, length).await?;
-                let bulletin = Bulletin { bytes, received: Instant::now() };
-                *self.link.bulletins.newest.lock() = Some(bulletin);
-            } else if length > 0 {
-                let bytes = read_exactly(&mut reader, length).await?;
-                self.link.meter.messages_received.fetch_add(1, Relaxed);
-                self.link.inbox.push(Event::Message { peer, channel, bytes }, room);
+            let count = |bytes, is_complete| match kind {
+                Kind::Message => {
+                    pacer.with(|it, now| it.on_received(now, peer, bytes, is_complete))
+                }
+                Kind::Part => pacer.with(|it, now| it.on_part(now, peer, bytes)),
+                Kind::Stamp | Kind::Bulletin => {}
+            };
+            let bytes = read_exactly(&mut reader, length, count).await?;
+            match kind {
+                Kind::Message | Kind::Part if length == 0 => {}
+                Kind::Message | Kind::Part => {
+                    self.link.meter.messages_received.fetch_add(1, Relaxed);
+                    self.link.inbox.push(Event::Message { peer, channel, bytes }, Some(room));
+                    if kind == Kind::Part {
+                        pacer.wake();
+                    }
+                }
+                Kind::Stamp => {
+                    let stamp = Stamp::decode(bytes[..].try_into().map_err(|_| End::Misplaced)?);
+                    if pacer.with(|it, now| it.on_stamp(now, peer, stamp)) {
+                        pacer.wake();
+                    }
+                }
+                Kind::Bulletin => {
+                    let bulletin = Bulletin { bytes, received: Instant::now() };
+                    *self.link.bulletins.newest.lock() = Some(bulletin);
+                }
             }
         }
     }
@@ -99,22 +134,29 @@ impl Connection<'_> {
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, End> {
+        let Link { peer, channel, ref pacer, ref queue, .. } = *self.link;
         loop {
-            let messages = self.link.queue.take().await;
-            let total: usize = messages.iter().map(|message| 4 + message.len()).sum();
+            let frames = queue.take().await;
+            let total: usize = frames.iter().map(|(_, body)| 4 + body.len()).sum();
             // Allocated for each write, so that an idle connection holds no buffer.
-            let mut gathered = Vec::with_capacity(total.min(WRITE_BYTES));
-            for message in messages {
-                let length = u32::try_from(message.len()).map_err(io::Error::other)?;
-                let bulletin = message.is_empty().then(|| self.link.bulletins.unsent.lock().take());
-                let (word, body) = match bulletin.flatten() {
-                    Some(bulletin) => (BULLETIN_FLAG | bulletin.len() as u32, bulletin),
-                    None => (length, message.clone()),
-                };
-                gather(&mut writer, &mut gathered, &word.to_be_bytes()).await?;
-                gather(&mut writer, &mut gathered, &body).await?;
-                self.link.queue.written(&message);
-                self.link.meter.messages_sent.fetch_add(u64::from(length > 0), Relaxed);
+            let mut gathered = Vec::with_capacity((4 + Stamp::BYTES + total).min(WRITE_BYTES));
+            if channel == Channel::Control {
+                let stamp = pacer.with(|it, now| it.stamp(now, peer)).encode();
+                gather_frame(&mut writer, &mut gathered, Kind::Stamp, &stamp).await?;
+            }
+            for (kind, body) in frames {
+                if kind == Kind::Message && !body.is_empty() {
+                    pacer.with(|it, now| it.on_sent(now, peer, body.len()));
+                }
+                let bulletin = body.is_empty().then(|| self.link.bulletins.unsent.lock().take());
+                match bulletin.flatten() {
+                    Some(it) => {
+                        gather_frame(&mut writer, &mut gathered, Kind::Bulletin, &it).await?
+                    }
+                    None => gather_frame(&mut writer, &mut gathered, kind, &body).await?,
+                }
+                queue.written(&body);
+                self.link.meter.messages_sent.fetch_add(u64::from(!body.is_empty()), Relaxed);
             }
             writer.write_all(&gathered).await?;
             writer.flush().await?;
@@ -129,14 +171,25 @@ impl Connection<'_> {
             tokio::time::sleep(channel.heartbeat_interval()).await;
             let after = meter.read();
             let idle = after.writes == before.writes && queue.bytes() == 0;
-            if idle && queue.push(Bytes::new(), Urgency::Prompt) {
-                queue.wake();
+            if idle {
+                queue.push_now(Kind::Message, Bytes::new());
             }
             let heard = after.bytes_received != before.bytes_received;
             silent = if heard || self.paused.load(Relaxed) { 0 } else { silent + 1 };
         }
         End::Silent
     }
+}
+
+async fn gather_frame(
+    writer: &mut (impl AsyncWrite + Unpin),
+    gathered: &mut Vec<u8>,
+    kind: Kind,
+    body: &[u8],
+) -> io::Result<()> {
+    let prefix = kind.prefix(body).ok_or(io::ErrorKind::InvalidInput)?;
+    gather(writer, gathered, &prefix).await?;
+    gather(writer, gathered, body).await
 }
 
 /// Appends `bytes` to `gathered`, and writes that out whenever it is full.
@@ -156,12 +209,18 @@ async fn gather(
 }
 
 /// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
-async fn read_exactly(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
+/// `progress` is told how many bytes each read brought, and whether they were the last.
+async fn read_exactly(
+    reader: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    progress: impl Fn(usize, bool),
+) -> io::Result<Bytes> {
     let mut bytes = Vec::with_capacity(length);
     let mut reader = reader.take(length as u64);
     while bytes.len() < length {
-        if reader.read_buf(&mut bytes).await? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        match reader.read_buf(&mut bytes).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => progress(read, bytes.len() == length),
         }
     }
     Ok(bytes.into())

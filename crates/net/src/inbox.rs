@@ -33,14 +33,25 @@ pub enum Event {
         /// Never empty, and otherwise unchecked.
         bytes: Bytes,
     },
+    /// All of an upload has been handed to the connection.
+    Uploaded {
+        /// Its receiver.
+        peer: ValidatorId,
+        /// Its tag.
+        tag: u64,
+    },
 }
 
 type Source = (ValidatorId, Channel);
 
 impl Event {
     fn source(&self) -> Source {
-        let (Self::Connected { peer, channel } | Self::Message { peer, channel, .. }) = self;
-        (*peer, *channel)
+        match *self {
+            Self::Connected { peer, channel } | Self::Message { peer, channel, .. } => {
+                (peer, channel)
+            }
+            Self::Uploaded { peer, .. } => (peer, Channel::Bulk),
+        }
     }
 }
 
@@ -82,14 +93,14 @@ pub(crate) struct Queues {
 #[derive(Default)]
 struct State {
     /// The queues that are not empty.
-    queues: BTreeMap<Source, VecDeque<(Event, OwnedSemaphorePermit)>>,
+    queues: BTreeMap<Source, VecDeque<(Event, Option<OwnedSemaphorePermit>)>>,
     /// The keys of `queues`, in the order in which they are served.
     turns: VecDeque<Source>,
 }
 
 impl Queues {
     /// Puts `event` at the end of its queue. `room` goes back to its sender when it is taken.
-    pub fn push(&self, event: Event, room: OwnedSemaphorePermit) {
+    pub fn push(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
         let source = event.source();
         let mut state = self.state.lock();
         if !state.queues.contains_key(&source) {

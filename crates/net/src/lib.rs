@@ -3,14 +3,13 @@
 //! Every pair of validators keeps one TCP connection per [`Channel`], so that a pause or a backlog
 //! on one never holds up another. The validator with the lower id dials. Both sides prove their
 //! Ed25519 key in TLS 1.3, and then exchange a hello that names the wire version, the cluster and
-//! the channel. After that a connection carries messages, each behind a four-byte big-endian
-//! length. A length of zero is a heartbeat, and one with the top bit set is a heartbeat that
-//! carries a [`Bulletin`].
+//! the channel. After that a connection carries frames: messages, heartbeats, [`Bulletin`]s, and
+//! the stamps by which [`pacing`] shares the link among all connections.
 //!
 //! The mesh promises little, because the protocol needs little:
 //!
 //! - A message that arrives was sent by the peer it names. Within one connection, messages arrive
-//!   in order and without gaps.
+//!   in order and without gaps, except that uploads wait for their turn and can be withdrawn.
 //! - Messages may be lost, but only together with their connection. The next connection begins with
 //!   [`Event::Connected`] on both sides, which is the cue to resend what the peer may lack.
 //! - Whatever a peer does, it costs no more than its [`Limits`], and delays another peer's message
@@ -22,14 +21,18 @@ mod channel;
 mod connection;
 mod dial;
 mod flush_first;
+mod frame;
 mod handshake;
 mod inbox;
 mod link;
 mod listener;
 mod mesh;
 mod outgoing;
+mod pacer;
+pub mod pacing;
 mod rate_limiter;
 mod socket;
+mod tcp;
 mod tls;
 mod token;
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tidelog_core::{Quota, ValidatorId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -16,7 +17,9 @@ use crate::channel::MESSAGE_OVERHEAD;
 use crate::handshake::Mismatch;
 use crate::inbox::Queues;
 use crate::outgoing::SendQueue;
+use crate::pacer::Pacer;
 use crate::socket::Meter;
+use crate::tcp::Throttle;
 use crate::{Channel, Limits, RateLimiter};
 
 /// A peer that has been quiet may send this much time's worth of its rates at once.
@@ -30,6 +33,8 @@ pub(crate) struct Link {
     pub limits: Limits,
     pub queue: SendQueue,
     pub inbox: Arc<Queues>,
+    pub pacer: Arc<Pacer>,
+    pub throttle: Mutex<Throttle>,
     pub meter: Arc<Meter>,
     pub bulletins: Bulletins,
     /// Whether the peer's last hello had another quota than this validator's.
@@ -41,13 +46,21 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, channel: Channel, limits: Limits, inbox: Arc<Queues>) -> Self {
+    pub fn new(
+        peer: ValidatorId,
+        channel: Channel,
+        limits: Limits,
+        inbox: Arc<Queues>,
+        pacer: Arc<Pacer>,
+    ) -> Self {
         Self {
             peer,
             channel,
             limits,
             queue: SendQueue::new(limits.queued_bytes),
             inbox,
+            pacer,
+            throttle: Mutex::default(),
             meter: Arc::default(),
             bulletins: Bulletins::default(),
             quota_differs: AtomicBool::new(false),
@@ -102,7 +115,8 @@ mod tests {
             bytes_per_second: 1,
             messages_per_second: 1,
         };
-        let link = Link::new(ValidatorId(1), Channel::Control, limits, Arc::default());
+        let link =
+            Link::new(ValidatorId(1), Channel::Control, limits, Arc::default(), Pacer::new(4));
         let (mut log, writer) = pipe().unwrap();
         let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(writer)).finish();
         tracing::subscriber::with_default(subscriber, || {

@@ -11,14 +11,18 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::dial::Dialer;
+use crate::frame::Kind;
 use crate::handshake::Identity;
 use crate::inbox::Queues;
 use crate::link::Link;
 use crate::listener::Listener;
+use crate::pacer::Pacer;
+use crate::pacing::{Action, Bandwidth, Upload};
 use crate::tls::Tls;
 use crate::token::TokenKeys;
 use crate::{
-    Bulletin, Channel, Inbox, Limits, MAX_BULLETIN_BYTES, PerChannel, Traffic, UnusableKey, Urgency,
+    Bulletin, Channel, Event, Inbox, Limits, MAX_BULLETIN_BYTES, PerChannel, Traffic, UnusableKey,
+    Urgency,
 };
 
 /// A member of the committee, as the mesh knows it.
@@ -68,6 +72,7 @@ struct Running {
     /// By validator id, where it is dialed if its id is higher.
     addresses: Vec<watch::Sender<String>>,
     queued_bytes: usize,
+    pacer: Arc<Pacer>,
     _tasks: JoinSet<()>,
 }
 
@@ -92,12 +97,18 @@ impl Mesh {
             Arc::new(Identity { tls, tokens, cluster: config.cluster, quota: config.quota });
         let (ordering, bulk) = (Arc::<Queues>::default(), Arc::<Queues>::default());
 
-        let mut tasks = JoinSet::new();
+        let (mut tasks, pacer) = (JoinSet::new(), Pacer::new(config.peers.len()));
         let (mut all_links, mut addresses) = (Vec::new(), Vec::new());
         for (id, peer) in members() {
             let links = PerChannel::from_fn(|channel| {
                 let inbox = if channel == Channel::Bulk { &bulk } else { &ordering };
-                Arc::new(Link::new(id, channel, config.limits[channel], inbox.clone()))
+                Arc::new(Link::new(
+                    id,
+                    channel,
+                    config.limits[channel],
+                    inbox.clone(),
+                    pacer.clone(),
+                ))
             });
             let address = watch::Sender::new(peer.address.clone());
             if id > config.me {
@@ -108,11 +119,13 @@ impl Mesh {
             all_links.push(links);
         }
         Listener::open(identity, &all_links[..config.me.index()], listener, &mut tasks);
+        tasks.spawn(pace(pacer.clone(), all_links.clone()));
 
         let mesh = Self(Arc::new(Running {
             links: all_links,
             addresses,
             queued_bytes: config.queued_bytes,
+            pacer,
             _tasks: tasks,
         }));
         Ok((mesh, Inboxes { ordering: Inbox(ordering), bulk: Inbox(bulk) }))
@@ -141,6 +154,37 @@ impl Mesh {
     /// Starts sending several messages, so that those to one peer can share a packet.
     pub fn outbox(&self) -> Outbox<'_> {
         Outbox { mesh: self, to_wake: Vec::new() }
+    }
+
+    /// Queues an answer for the bulk connection, to be sent as the peer's credit and the uplink
+    /// allow. An [`Event::Uploaded`] follows, unless it is withdrawn or the connection ends. The
+    /// caller bounds how many wait.
+    pub fn upload(&self, peer: ValidatorId, upload: Upload) {
+        if self.is_connected(peer, Channel::Bulk) {
+            self.0.pacer.with(|pacing, _| pacing.upload(peer, upload));
+            self.0.pacer.wake();
+        }
+    }
+
+    /// Drops what has not yet been sent of the upload with this `tag`.
+    pub fn withdraw(&self, peer: ValidatorId, tag: u64) {
+        self.0.pacer.with(|pacing, _| pacing.withdraw(peer, tag));
+    }
+
+    /// Says how many more `bytes` of uploads are wanted from `peer`. It gets no credit for others.
+    pub fn expect(&self, peer: ValidatorId, bytes: usize) {
+        self.0.pacer.with(|pacing, _| pacing.expect(peer, bytes));
+        self.0.pacer.wake();
+    }
+
+    /// In bytes a second: what the downlink has left for downloads.
+    pub fn download_budget(&self) -> f64 {
+        self.0.pacer.with(|pacing, _| pacing.download_budget())
+    }
+
+    /// The present estimates of the links.
+    pub fn bandwidth(&self) -> Bandwidth {
+        self.0.pacer.with(|pacing, _| pacing.bandwidth())
     }
 
     /// Sends `bulletin` to every connected peer, lazily, and cut to [`MAX_BULLETIN_BYTES`].
@@ -192,6 +236,41 @@ impl Mesh {
     }
 }
 
+/// Does what pacing says, for ever.
+async fn pace(pacer: Arc<Pacer>, links: Vec<PerChannel<Arc<Link>>>) {
+    let link = |peer: ValidatorId, channel| &links[peer.index()][channel];
+    // Credit is the peer's word, and one that gives it without reading must not fill the queue.
+    let has_room = |peer| {
+        let Link { queue, limits, .. } = &**link(peer, Channel::Bulk);
+        queue.bytes() < limits.queued_bytes / 4
+    };
+    let mut actions = Vec::new();
+    loop {
+        let deadline = pacer.with(|pacing, now| pacing.poll(now, has_room, &mut actions));
+        for action in actions.drain(..) {
+            match action {
+                Action::Send(to, part) => link(to, Channel::Bulk).queue.push_now(Kind::Part, part),
+                Action::Uploaded(peer, tag) => {
+                    link(peer, Channel::Bulk).inbox.push(Event::Uploaded { peer, tag }, None);
+                }
+                Action::Count(to) => {
+                    for channel in [Channel::Chunks, Channel::Bulk] {
+                        let Link { throttle, meter, .. } = &**link(to, channel);
+                        let (sent, lost) = throttle.lock().new_packets(meter.read().bytes_sent);
+                        pacer.with(|pacing, _| pacing.on_packets(to, sent, lost));
+                    }
+                }
+                Action::Limit { to, chunks, bulk } => {
+                    link(to, Channel::Chunks).throttle.lock().set(chunks);
+                    link(to, Channel::Bulk).throttle.lock().set(bulk);
+                }
+                Action::Stamp(to) => link(to, Channel::Control).queue.prompt(),
+            }
+        }
+        pacer.sleep_until(deadline).await;
+    }
+}
+
 /// Messages being sent together. Idle connections learn of them when it is dropped.
 pub struct Outbox<'a> {
     mesh: &'a Mesh,
@@ -204,7 +283,7 @@ impl Outbox<'_> {
         let Some(link) = self.mesh.link(peer, channel) else { return };
         if self.mesh.0.is_crowded_by(link) {
             link.queue.abandon();
-        } else if link.queue.push(message, urgency) {
+        } else if link.queue.push(Kind::Message, message, urgency) {
             self.to_wake.push(link);
         }
     }

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::channel::MESSAGE_OVERHEAD;
+use crate::frame::Kind;
 
 /// How long a lazy message waits for another to share its packet.
 const LAZY_WAIT: Duration = Duration::from_millis(200);
@@ -35,7 +36,7 @@ pub(crate) struct SendQueue {
 #[derive(Default)]
 struct State {
     open: bool,
-    messages: Vec<Bytes>,
+    messages: Vec<(Kind, Bytes)>,
     /// The highest urgency among `messages`.
     urgency: Option<Urgency>,
     /// The weight of `messages`, and of those taken but not yet written.
@@ -75,7 +76,7 @@ impl SendQueue {
 
     /// Adds a message, and says whether the caller must [`wake`](Self::wake) the writer for it.
     #[must_use]
-    pub fn push(&self, message: Bytes, urgency: Urgency) -> bool {
+    pub fn push(&self, kind: Kind, message: Bytes, urgency: Urgency) -> bool {
         let mut state = self.state.lock();
         if !state.open {
             return false;
@@ -86,10 +87,23 @@ impl SendQueue {
             return false;
         }
         state.bytes += weight(&message);
-        state.messages.push(message);
+        state.messages.push((kind, message));
         let raises = Some(urgency) > state.urgency;
         state.urgency = state.urgency.max(Some(urgency));
         raises
+    }
+
+    /// Adds a frame, and wakes the writer.
+    pub fn push_now(&self, kind: Kind, message: Bytes) {
+        if self.push(kind, message, Urgency::Prompt) {
+            self.wake();
+        }
+    }
+
+    /// Makes the writer write now, even if no message waits.
+    pub fn prompt(&self) {
+        self.state.lock().urgency = Some(Urgency::Prompt);
+        self.wake();
     }
 
     pub fn wake(&self) {
@@ -97,7 +111,7 @@ impl SendQueue {
     }
 
     /// Waits until a message is due, and takes all that are there.
-    pub async fn take(&self) -> Vec<Bytes> {
+    pub async fn take(&self) -> Vec<(Kind, Bytes)> {
         self.holds(Urgency::Lazy).await;
         let _ = tokio::time::timeout(LAZY_WAIT, self.holds(Urgency::Prompt)).await;
         let mut state = self.state.lock();

@@ -1,4 +1,4 @@
-//! A tuned TCP socket that counts what crosses it.
+//! A socket that counts what crosses it.
 
 use std::io;
 use std::ops::Add;
@@ -6,15 +6,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
 
-/// Unsent bytes that the kernel may hold. The rest waits in the send queue, where it is counted
-/// and where later messages can still join it.
-#[cfg(target_os = "linux")]
-const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+use crate::tcp::{Tcp, Throttle};
 
 /// A buffer size that turns buffering off: reads larger than the buffer bypass it, and all of TLS's
 /// are.
@@ -79,36 +75,32 @@ impl Meter {
 /// The socket beneath TLS.
 pub(crate) struct Socket {
     /// Absent only for a moment inside `adopt`.
-    stream: Option<BufReader<TcpStream>>,
+    stream: Option<BufReader<Tcp>>,
     meter: Arc<Meter>,
 }
 
 impl Socket {
     /// A socket with no buffer and a meter of its own: it may yet belong to a stranger.
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        stream.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(KERNEL_UNSENT_BYTES)?;
         Ok(Self {
-            stream: Some(BufReader::with_capacity(NO_READ_AHEAD, stream)),
+            stream: Some(BufReader::with_capacity(NO_READ_AHEAD, Tcp::new(stream)?)),
             meter: Arc::default(),
         })
     }
 
     /// Counts on a link's meter from now on, reads ahead, and ends with a reset. Called once, so no
     /// byte is buffered.
-    pub fn adopt(&mut self, meter: Arc<Meter>, read_ahead: usize) {
+    pub fn adopt(&mut self, meter: Arc<Meter>, read_ahead: usize) -> Throttle {
         self.meter = meter;
-        // After an ordinary close the kernel keeps what is unsent for minutes, where no budget
-        // counts it, and a peer that reconnects without ever reading could pile that up.
-        if let Some(stream) = &self.stream {
-            let _ = socket2::SockRef::from(stream.get_ref()).set_linger(Some(Duration::ZERO));
-        }
         self.stream =
             self.stream.take().map(|old| BufReader::with_capacity(read_ahead, old.into_inner()));
+        self.stream
+            .as_ref()
+            .map(|stream| stream.get_ref().adopt(self.meter.read().bytes_sent))
+            .unwrap_or_default()
     }
 
-    fn stream(&mut self) -> io::Result<Pin<&mut BufReader<TcpStream>>> {
+    fn stream(&mut self) -> io::Result<Pin<&mut BufReader<Tcp>>> {
         self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
     }
 

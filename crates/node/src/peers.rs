@@ -3,6 +3,7 @@
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use tidelog_core::Verifier;
 use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tidelog_protocol::wire::retrieval::PART_BYTES;
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{Config, Error};
@@ -60,7 +61,7 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
                 queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
                 bytes_per_second: 2_000_000 + 1000 * batches_per_s,
-                messages_per_second: 4000 + 4 * batches_per_s,
+                messages_per_second: 8000 + 8 * batches_per_s,
             }
         }
         Channel::Chunks => {
@@ -77,11 +78,11 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
         }
         // Retrieval is pulled by the receiver, which sets its own pace.
         Channel::Bulk => Limits {
-            message_bytes: 600_000,
+            message_bytes: 2 * PART_BYTES,
             queued_bytes: 4 << 20,
             unprocessed_bytes: 2 << 20,
             bytes_per_second: u64::MAX,
-            messages_per_second: 5000,
+            messages_per_second: 50_000,
         },
     }
 }

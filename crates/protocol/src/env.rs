@@ -40,11 +40,6 @@ impl Env {
         self.rules.window.into()
     }
 
-    /// The time as it is sent to peers.
-    pub fn micros(&self) -> u64 {
-        self.now.as_micros() as u64
-    }
-
     pub fn wake_at(&mut self, time: Duration) {
         self.deadline = self.deadline.min(time);
     }

@@ -21,6 +21,11 @@ impl RateLimiter {
         self.per_second = per_second;
     }
 
+    /// How much it allows in `time`.
+    pub fn amount_in(&self, time: Duration) -> usize {
+        (self.per_second * time.as_secs_f64()) as usize
+    }
+
     /// The earliest time at which more may be spent.
     pub fn ready_at(&self) -> Duration {
         self.paid_until.saturating_sub(self.burst)

@@ -66,6 +66,13 @@ pub enum Input {
     },
     /// A connection to the peer is new, so that what was sent before may be lost.
     Connected(ValidatorId),
+    /// The mesh's estimates, in bytes a second. They affect only speed.
+    Bandwidth {
+        /// What the own uplink carries. It is above zero.
+        uplink: f64,
+        /// What each validator says that its downlink carries.
+        downlinks: Vec<Option<f64>>,
+    },
     /// A client wants these in the log. They stay together, in order, in one batch.
     Submit {
         /// Comes back in [`Event::Accepted`] or [`Event::Refused`].

@@ -16,9 +16,4 @@ impl Timer {
         }
         time <= self.now
     }
-
-    /// Whether `held_until` is `None` or reached.
-    pub fn passes(&mut self, held_until: Option<Duration>) -> bool {
-        held_until.is_none_or(|time| self.reached(time))
-    }
 }

@@ -50,7 +50,6 @@ pub(crate) struct Audit {
     blocks: BTreeMap<BlockNumber, Digest>,
     headers: BTreeMap<Slot, Digest>,
     leaves: BTreeMap<Slot, Leaf>,
-    lengths: BTreeMap<Slot, u32>,
     /// The longest log that an honest validator has ordered.
     pub ordered: Slot,
     /// How many transactions of mended batches have page receipts.
@@ -147,14 +146,8 @@ impl Audit {
             self.ordered = block.end_slot();
             for (slot, header) in full.slots() {
                 agree("prefix", &mut self.headers, slot, header.digest());
-                self.lengths.insert(slot, header.length);
             }
         }
-    }
-
-    /// The size of all ordered batches from `slot` on.
-    pub fn bytes_from(&self, slot: Slot) -> u64 {
-        self.lengths.range(slot..).map(|(_, length)| u64::from(*length)).sum()
     }
 
     fn on_saved(&mut self, verifier: &dyn Verifier, who: ValidatorId, proof: &OrderProof) {

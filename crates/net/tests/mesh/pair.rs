@@ -65,7 +65,7 @@ impl End {
             [self.ordering.recv().await, self.ordering.recv().await, self.bulk.recv().await];
         let channels = events.map(|event| match event {
             Event::Connected { channel, .. } => channel,
-            Event::Message { .. } => panic!("a message came before the connections"),
+            other => panic!("{other:?} came before the connections"),
         });
         assert!(Channel::ALL.iter().all(|channel| channels.contains(channel)));
     }

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidelog_core::codec;
-use tidelog_net::{Event, Inbox};
+use tidelog_net::pacing::Bandwidth;
+use tidelog_net::{Event, Inbox, Mesh};
 use tidelog_protocol::{Input, Ordering, VotingState};
 use tidelog_store::{Error, Store};
 use tokio::sync::{mpsc, oneshot};
@@ -52,6 +53,7 @@ pub(crate) fn begin(
         orderer,
         start: Instant::now(),
         reading: outlet.reading.clone(),
+        mesh: outlet.mesh.clone(),
         committer: Committer::start(store, outlet, board.clone())?,
         board,
         peers,
@@ -96,6 +98,7 @@ struct Driver {
     peers: Inbox,
     clients: mpsc::Receiver<Input>,
     reading: Inlet,
+    mesh: Mesh,
     committer: Committer,
     state: VotingState,
     next_summary: Duration,
@@ -135,6 +138,7 @@ impl Driver {
     fn hear(&mut self, event: Event) {
         match event {
             Event::Connected { peer, .. } => self.handle(Input::Connected(peer)),
+            Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
             Event::Message { peer, channel, bytes } => match codec::decode(&bytes) {
                 Ok(message) if channel_of(&message) == channel => {
                     self.handle(Input::Message { from: peer, message });
@@ -149,13 +153,15 @@ impl Driver {
         self.orderer.handle(self.start.elapsed(), input);
     }
 
-    /// Posts a summary on the status board. If the last is still fresh, returns when the next is
-    /// due instead.
+    /// Tells the orderer of the links, and posts its summary on the status board. If the last is still
+    /// fresh, returns when the next is due instead.
     fn summarise(&mut self) -> Duration {
         let now = self.start.elapsed();
         if now < self.next_summary && self.state == VotingState::Voting {
             return self.next_summary;
         }
+        let Bandwidth { uplink, downlinks, .. } = self.mesh.bandwidth();
+        self.handle(Input::Bandwidth { uplink, downlinks });
         let summary = self.orderer.summary();
         if summary.state == VotingState::Voting && self.state != VotingState::Voting {
             tracing::info!(block = summary.block.0, "voting");

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use tidelog_core::{FullBlock, codec};
+use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency};
 use tidelog_protocol::Retrieving;
-use tidelog_protocol::retrieval::Input;
+use tidelog_protocol::retrieval::{Input, Transfer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -58,6 +59,7 @@ impl Driver {
             let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
             let now = start.elapsed();
+            self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
             for input in first.into_iter().chain(messages.filter_map(input)) {
                 self.retriever.handle(now, input);
             }
@@ -73,7 +75,7 @@ impl Driver {
             outbox.send(*peer, Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
         }
         drop(outbox);
-        step.hang_ups.iter().for_each(|peer| self.mesh.hang_up(*peer, Channel::Bulk));
+        step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
         step.tasks.into_iter().for_each(|task| self.workers.give(task));
         for event in step.events {
             self.stores.note(&event);
@@ -82,11 +84,23 @@ impl Driver {
         let behind_since = self.retriever.behind_since().map(|since| (start + since).into_std());
         self.shared.set_progress(self.retriever.retrieved(), behind_since);
     }
+
+    fn transfer(&self, transfer: Transfer) {
+        match transfer {
+            Transfer::Upload { to, tag, is_urgent, parts } => {
+                let parts = parts.iter().map(codec::encode).collect();
+                self.mesh.upload(to, Upload { tag, is_urgent, parts });
+            }
+            Transfer::Withdraw { to, tag } => self.mesh.withdraw(to, tag),
+            Transfer::Expect { from, bytes } => self.mesh.expect(from, bytes),
+        }
+    }
 }
 
 fn input(event: Event) -> Option<Input> {
     match event {
         Event::Connected { peer, .. } => Some(Input::Connected(peer)),
+        Event::Uploaded { peer, tag } => Some(Input::Uploaded(peer, tag)),
         Event::Message { peer, bytes, .. } => {
             let envelope = codec::decode(&bytes)
                 .inspect_err(|error| tracing::debug!(%peer, %error, "dropped a bulk message"));

@@ -185,6 +185,8 @@ impl Cluster {
                 while !validator.is_away()
                     && (validator.woken || validator.retriever.deadline() <= self.now)
                 {
+                    let budget = self.network.down[from].mbps * 125e3;
+                    validator.handle(self.now, Input::Budget(budget));
                     for (to, envelope) in validator.poll(self.now) {
                         self.network.send(self.now, from, to.index(), envelope);
                     }

@@ -182,14 +182,19 @@ fn a_stuck_disk_stops_the_download_when_the_buffer_is_full() {
 /// Ten seconds in which each of 64 lanes has one small batch a second.
 fn trickle_of_small_batches(cluster: &mut Cluster) {
     for _ in 0..10 {
-        (0..64).for_each(|lane| _ = cluster.disperse(lane, 2000));
+        for lane in 0..64 {
+            let slot = cluster.disperse(lane, 2000);
+            let (header, batch) = cluster.log[slot.0 as usize].clone();
+            cluster[lane]
+                .commit(|it| it.put_own_batch(header.root, batch.unwrap().bytes().clone()));
+        }
         cluster.order();
         cluster.run_for(seconds(1));
     }
 }
 
 #[test]
-fn a_large_committee_relays_a_light_log_and_does_without_a_relay_that_fails() {
+fn a_large_committee_takes_small_batches_from_their_owners_and_does_without_those_that_fail() {
     let mut cluster = Cluster::new(64);
     cluster[16].manner = Manner::Away;
     cluster[32].manner = Manner::Lying(garble);
@@ -198,9 +203,8 @@ fn a_large_committee_relays_a_light_log_and_does_without_a_relay_that_fails() {
     (0..64).filter(|index| *index != 16).for_each(|index| cluster.assert_has_log(index));
 
     let log = 640 * 2000;
-    assert!(cluster.network.down[0].carried > 3 * log, "the first of a group gathers chunks");
-    let others: Vec<_> = (1..16).map(|index| cluster.network.down[index].carried).collect();
-    assert!(others.iter().all(|carried| *carried < 2 * log), "{others:?}");
+    let carried: Vec<_> = (0..16).map(|index| cluster.network.down[index].carried).collect();
+    assert!(carried.iter().all(|carried| *carried < 2 * log), "{carried:?}");
 }
 
 #[test]

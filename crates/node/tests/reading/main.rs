@@ -5,7 +5,6 @@ mod checkpoints;
 mod cluster;
 mod downloads;
 mod network;
-mod pacing;
 mod serving;
 mod storage;
 mod validator;

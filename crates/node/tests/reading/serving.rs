@@ -12,8 +12,7 @@ fn from_liar(message: Message) -> Input {
 }
 
 fn request(id: u64, question: Question) -> Input {
-    let (bytes_per_s, max_wait_ms) = (u32::MAX, u32::MAX);
-    from_liar(Message::Request(Request { id: RequestId(id), question, bytes_per_s, max_wait_ms }))
+    from_liar(Message::Request(Request { id: RequestId(id), question }))
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_core::{CheckpointProof, Committee, Keyring, Signer, Slot, ValidatorId, Verifier};
 use tidelog_node::reading::LogStores;
-use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, Outcome, Task};
+use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, Outcome, Task, Transfer};
 use tidelog_protocol::wire::retrieval::{Answer, Envelope, Message};
 use tidelog_protocol::{Retriever, Retrieving};
 use tidelog_store::{Commit, FolderArchive, Maintenance, MemoryDisk, Settings, Store};
@@ -146,9 +146,15 @@ impl Validator {
             }
         }
         let mut sends = step.sends;
+        for transfer in step.transfers {
+            if let Transfer::Upload { to, tag, parts, .. } = transfer {
+                sends.extend(parts.into_iter().map(|part| (to, part)));
+                self.handle(now, Input::Uploaded(to, tag));
+            }
+        }
         sends.retain_mut(|(_, envelope)| match (&mut envelope.message, self.manner) {
             (Message::Request(_), _) => self.reads,
-            (Message::Part(_) | Message::Busy(_), Manner::Silent) => false,
+            (Message::Part(_), Manner::Silent) => false,
             (Message::Part(part), Manner::Trickling) => {
                 (part.bytes, part.last) = (part.bytes.slice(..1), false);
                 true

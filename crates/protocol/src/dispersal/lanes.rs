@@ -66,10 +66,10 @@ impl Lanes {
         self.version
     }
 
-    /// Checks an offer, and says whether it has queued it for a vote.
-    pub fn on_offer(&mut self, cx: &mut Context, owner: ValidatorId, offer: Offer) -> bool {
+    /// Checks an offer, and queues it for a vote.
+    pub fn on_offer(&mut self, cx: &mut Context, owner: ValidatorId, offer: Offer) {
         self.waiting.insert(owner);
-        self.lanes[owner.index()].voter.on_offer(cx, offer)
+        self.lanes[owner.index()].voter.on_offer(cx, offer);
     }
 
     pub fn on_want_vote(

@@ -95,11 +95,11 @@ impl Voter {
     }
 
     /// Checks an offer from this lane's owner, and says whether it has queued it.
-    pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) -> bool {
+    pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) {
         let Offer { signed, chunk, as_of } = offer;
         let (lane, header) = (self.ordered.lane, signed.header);
         if self.waiting.len() >= MOST_WAITING && !cx.admits(lane, 4) {
-            return false;
+            return;
         }
         let well_formed = header.lane == lane
             && header.generation.0 > 0
@@ -113,8 +113,7 @@ impl Voter {
             .flatten()
             .and_then(|chunk| chunk.verify_row(cx.thresholds(), &header));
         let Some(chunk) = chunk else {
-            cx.env.ignore(lane, "a false offer");
-            return false;
+            return cx.env.ignore(lane, "a false offer");
         };
         self.waiting
             .retain(|it| it.signed != signed && it.signed.header.generation >= header.generation);
@@ -123,7 +122,6 @@ impl Voter {
         }
         let place = self.waiting.partition_point(|it| it.signed.header.id() < header.id());
         self.waiting.insert(place, Waiting { signed, chunk, as_of });
-        true
     }
 
     /// Answers the offers that need wait no longer. Returns whether it cast a new vote.

@@ -143,42 +143,32 @@ impl Orderer {
             LinkMessage::Ping(nonce, report) => {
                 self.policy.on_report(from, report);
                 if self.cx.admits(from, 1) {
-                    let clock = self.cx.env.micros();
-                    self.cx.send_now([from], LinkMessage::Pong { nonce, clock });
+                    self.cx.send_now([from], LinkMessage::Pong { nonce });
                 }
             }
-            LinkMessage::Pong { nonce, clock } => {
-                self.policy.on_pong(&self.cx.env, from, nonce, clock);
+            LinkMessage::Pong { nonce } => {
+                self.policy.on_pong(&self.cx.env, from, nonce);
             }
             LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
     }
 
     fn on_dispersal_message(&mut self, from: ValidatorId, message: DispersalMessage) {
-        let Self { cx, policy, owner, lanes, ledger, .. } = self;
+        let Self { cx, owner, lanes, ledger, .. } = self;
         match message {
-            DispersalMessage::Offer(offer) => {
-                let arrived = DispersalMessage::Arrived(offer.signed.header.id(), cx.env.micros());
-                if lanes.on_offer(cx, from, *offer) && from != cx.me() {
-                    cx.send_lazily([from].into_iter().collect(), arrived);
-                }
-            }
+            DispersalMessage::Offer(offer) => lanes.on_offer(cx, from, *offer),
             DispersalMessage::WantVote(id, as_of) => lanes.on_want_vote(cx, from, id, as_of),
             DispersalMessage::Vote(id, as_of, vote) => {
                 self.own_lane().on_vote(from, id, as_of, vote)
             }
             DispersalMessage::Conflict(shown) => owner.on_conflict(cx, from, &shown, ledger.head()),
             DispersalMessage::Certified(certificate) => lanes.on_certificate(cx, from, certificate),
-            DispersalMessage::Arrived(id, clock) => {
-                policy.on_arrived(&cx.env, &owner.disperser, (from, id), clock);
-            }
         }
     }
 
     /// Sends `peer` all that it may have missed and still needs (rule A10).
     fn resend_to(&mut self, peer: ValidatorId) {
         let (cx, to) = (&mut self.cx, ValidatorSet::from_iter([peer]));
-        self.policy.on_connected(peer);
         self.recovery.ask(cx, &to);
         if self.recovery.horizon().is_some() {
             // A validator that has just begun asks this of itself, and then tells everybody.
@@ -284,6 +274,7 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
+            Input::Bandwidth { uplink, downlinks } => self.policy.on_bandwidth(uplink, &downlinks),
             Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
                 let room = it.policy.queue_bytes(&it.cx.env);
                 it.owner.pending.submit(now, ticket, session, transactions, room)

@@ -38,6 +38,7 @@ pub(super) struct OwnLane<'a> {
 
 impl OwnLane<'_> {
     pub fn on_vote(&mut self, voter: ValidatorId, id: BatchId, as_of: BlockNumber, vote: Vote) {
+        self.policy.on_vote(&self.cx.env, voter, id);
         if self.owner.disperser.on_vote(self.cx, voter, (id, as_of), vote) {
             self.announce(id);
             self.policy.on_certified(&self.cx.env, id);

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
-use super::uplink::Uplink;
 use crate::env::Env;
+use crate::rate_limiter::RateLimiter;
 
 pub(super) struct BatchLimit {
     /// The bytes that the voters take in time.
@@ -32,12 +32,12 @@ impl Default for BatchLimit {
 }
 
 impl BatchLimit {
-    pub fn batch_bytes(&self, env: &Env, uplink: &Uplink) -> usize {
+    pub fn batch_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
         uplink_takes(env, uplink).min(self.voters_take)
     }
 
     /// How many submitted bytes may wait for a batch: about half a second's worth.
-    pub fn queue_bytes(&self, env: &Env, uplink: &Uplink) -> usize {
+    pub fn queue_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
         (2 * uplink_takes(env, uplink)).min(4 * self.voters_take)
     }
 
@@ -56,8 +56,9 @@ impl BatchLimit {
     }
 }
 
-/// The largest batch of which the uplink carries a quorum's chunks in time.
-fn uplink_takes(env: &Env, uplink: &Uplink) -> usize {
-    let bytes = uplink.bytes_in(BATCH_TIME) * env.thresholds.k / env.thresholds.q;
+/// The largest batch of which the uplink carries a quorum's chunks in time, and the quota allows as much.
+fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
+    let bytes = uplink.amount_in(BATCH_TIME) * env.thresholds.k / env.thresholds.q;
+    let bytes = bytes.min((env.rules.quota.bytes_per_s as f64 * BATCH_TIME.as_secs_f64()) as usize);
     bytes.clamp(SMALLEST_LIMIT_BYTES, LARGEST_BATCH_BYTES)
 }

@@ -59,6 +59,7 @@ impl Policy {
     /// There is a new head.
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         self.batch_timer.on_block(env, block);
+        self.offers.peers.on_block(env, block);
         self.catch_up.on_block(block.block.number);
         self.unordered.on_block(block);
     }
@@ -66,6 +67,13 @@ impl Policy {
 
 /// Measuring the links.
 impl Policy {
+    /// The mesh's estimates of the own `uplink` and the peers' `downlinks`, in bytes a second.
+    pub fn on_bandwidth(&mut self, uplink: f64, downlinks: &[Option<f64>]) {
+        self.links.on_uplink_rate(uplink);
+        self.offers.uplink.set_rate(uplink);
+        self.offers.peers.on_downlinks(downlinks);
+    }
+
     /// The nonce and the report of a ping to everybody, if one is due.
     pub fn ping(
         &mut self,
@@ -80,13 +88,8 @@ impl Policy {
         self.links.on_report(from, report);
     }
 
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64, clock: u64) {
-        self.links.on_pong(env, from, nonce, clock);
-    }
-
-    /// `peer` may have restarted.
-    pub fn on_connected(&mut self, peer: ValidatorId) {
-        self.links.forget_clock(peer);
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
+        self.links.on_pong(env, from, nonce);
     }
 }
 
@@ -99,7 +102,7 @@ impl Policy {
 
     /// The estimate of what the own link can carry.
     pub fn link_bytes_per_s(&self) -> usize {
-        self.offers.uplink.bytes_in(Duration::from_secs(1))
+        self.offers.uplink.amount_in(Duration::from_secs(1))
     }
 
     /// How long a submission may wait for a batch, while `queued` bytes do.
@@ -139,15 +142,8 @@ impl Policy {
         self.offers.on_offered(env, &self.links, offer, bytes);
     }
 
-    /// The offer of a batch to a peer arrived when the peer's clock showed `clock`.
-    pub fn on_arrived(
-        &mut self,
-        env: &Env,
-        votes: &impl Votes,
-        offer: (ValidatorId, BatchId),
-        clock: u64,
-    ) {
-        self.offers.on_arrived(env, &mut self.links, votes, offer, clock);
+    pub fn on_vote(&mut self, env: &Env, voter: ValidatorId, id: BatchId) {
+        self.offers.peers.on_vote(env, &self.links, voter, id);
     }
 
     /// The batches for which to ask everybody again now.
@@ -170,7 +166,7 @@ impl Policy {
     }
 
     pub fn on_certified(&mut self, env: &Env, id: BatchId) {
-        if let Some(dispersed) = self.offers.on_certified(env, &mut self.links, id) {
+        if let Some(dispersed) = self.offers.on_certified(env, &self.links, id) {
             self.batch_limit.learn(env, &self.links, dispersed);
         }
     }
@@ -213,7 +209,11 @@ impl Policy {
         for view in 0..leader_views {
             // A complaint covers all earlier instances, so it must stop at the first live leader.
             let is_over = |it: &&OpenView| {
-                it.view.0 as usize > view || self.links.has_gone_silent(env, it.leaders[view])
+                // The rotation may come round to a leader that has failed before it is known to be silent.
+                let has_failed = view > 0 && self.leader_election.is_banned(env, it.leaders[view]);
+                it.view.0 as usize > view
+                    || has_failed
+                    || self.links.has_gone_silent(env, it.leaders[view])
             };
             let silent = views.iter().take_while(is_over).filter(|it| it.view.0 as usize <= view);
             if let Some(last) = silent.last() {

@@ -42,14 +42,17 @@ impl LeaderElection {
         }
     }
 
+    pub fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {
+        env.now < self.bans[id.index()].0
+    }
+
     /// The first validator that is placed well enough, counting from the `incumbent`, or after a
     /// failure from this one. Several leaders would bunch their blocks, and this makes them one.
     pub fn nominate(&self, env: &Env, links: &Links, incumbent: ValidatorId) -> ValidatorId {
         let after_failure = self.failure.is_some_and(|(_, at)| env.now < at + MEMORY / 2);
         let start = if after_failure { env.me } else { incumbent };
-        let is_eligible = |id: &ValidatorId| {
-            *id == env.me || (env.now >= self.bans[id.index()].0 && env.listens_to(*id))
-        };
+        let is_eligible =
+            |id: &ValidatorId| *id == env.me || (!self.is_banned(env, *id) && env.listens_to(*id));
         let (earlier, later) = env.thresholds.validators().partition::<Vec<_>, _>(|it| *it < start);
         let eligible = later.into_iter().chain(earlier).filter(is_eligible);
         let candidates: Vec<_> =

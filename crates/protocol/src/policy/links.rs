@@ -34,10 +34,6 @@ struct Link {
     report: RoundTrips,
     /// The peer's round trip to a quorum, by the others' reports.
     to_quorum: Option<Duration>,
-    /// The least one-way delay of the current period and of the one before. It includes the offset
-    /// between the two clocks.
-    least_delay: [Option<i64>; 2],
-    period: u64,
 }
 
 impl Link {
@@ -106,32 +102,12 @@ impl Links {
             && self.links.iter().filter(|link| link.answers(env.now)).count() >= env.thresholds.q
     }
 
-    /// How long a message was queued that left at `sent` and arrived when the peer's clock showed
-    /// `clock`: its one-way delay, less the least that has been seen lately.
-    pub fn queueing_delay(&mut self, peer: ValidatorId, sent: Duration, clock: u64) -> Duration {
-        let link = &mut self.links[peer.index()];
-        let period = sent.as_secs() / LEAST_DELAY_PERIOD_S;
-        if period > link.period {
-            (link.period, link.least_delay) = (period, [None, link.least_delay[0]]);
-        }
-        let delay = clock.wrapping_sub(sent.as_micros() as u64) as i64;
-        link.least_delay[0] = Some(link.least_delay[0].map_or(delay, |least| least.min(delay)));
-        let least = link.least_delay.into_iter().flatten().min().unwrap_or(delay);
-        Duration::from_micros(delay.abs_diff(least)).min(LONGEST_DELAY)
-    }
-
-    /// A peer that has restarted has a new clock.
-    pub fn forget_clock(&mut self, peer: ValidatorId) {
-        self.links[peer.index()].least_delay = [None; 2];
-    }
-
     pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
         self.links[from.index()].report = report;
     }
 
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64, clock: u64) {
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
         let Some(&(_, sent)) = self.pings.iter().find(|ping| ping.0 == nonce) else { return };
-        self.queueing_delay(from, sent, clock);
         let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
         let link = &mut self.links[from.index()];
         // A shorter sample weighs more, because a queue that has drained leaves no trace.

@@ -10,9 +10,9 @@
 //!
 //! | part | decides |
 //! | --- | --- |
-//! | `links` | nothing: it measures round trips and queues for the others |
+//! | `links` | nothing: it measures round trips for the others |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
-//! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
+//! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `leader_election` | whom to name as leader |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
@@ -32,7 +32,6 @@ mod peer_selection;
 pub(crate) mod retrieval;
 mod tuning;
 mod unordered;
-mod uplink;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;

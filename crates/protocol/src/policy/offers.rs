@@ -13,9 +13,9 @@ use super::batch_limit::Dispersed;
 use super::links::Links;
 use super::parameters::ordering::offers::*;
 use super::peer_selection::{PeerSelection, Plan};
-use super::uplink::{Sample, Uplink};
 use crate::backoff::Backoff;
 use crate::env::Env;
+use crate::rate_limiter::RateLimiter;
 
 /// What the policy may know of the votes on the own batches.
 pub(crate) trait Votes {
@@ -32,8 +32,9 @@ pub(crate) trait Votes {
 pub(super) struct Offers {
     /// Lowest first. The lane's quota bounds them.
     batches: VecDeque<Schedule>,
-    peers: PeerSelection,
-    pub uplink: Uplink,
+    pub peers: PeerSelection,
+    /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
+    pub uplink: RateLimiter,
 }
 
 struct Schedule {
@@ -42,7 +43,6 @@ struct Schedule {
     offered: ValidatorSet,
     /// The peers whose offer has been repeated for a new connection.
     reconnected: ValidatorSet,
-    samples: Vec<Sample>,
     times: Dispersed,
     hedges: u32,
     /// When the votes of the needed peers that have their offer should all be in.
@@ -60,7 +60,11 @@ fn uncertified<'a>(
 
 impl Offers {
     pub fn new(env: &Env) -> Self {
-        Self { batches: VecDeque::new(), peers: PeerSelection::new(env), uplink: Uplink::default() }
+        Self {
+            batches: VecDeque::new(),
+            peers: PeerSelection::new(env),
+            uplink: RateLimiter::new(FIRST_RATE, BURST),
+        }
     }
 
     /// Whether another batch could leave at once.
@@ -82,7 +86,6 @@ impl Offers {
             plan: self.peers.plan(env, links),
             offered: [env.me].into_iter().collect(),
             reconnected: ValidatorSet::default(),
-            samples: Vec::new(),
             times: Dispersed {
                 bytes: header.length as usize,
                 launched_at: env.now,
@@ -115,7 +118,7 @@ impl Offers {
         [true, false].into_iter().find_map(|needed| {
             uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
                 let queue = if needed { &mut batch.plan.needed } else { &mut batch.plan.optional };
-                let to = queue.pop_front_if(|_| self.uplink.is_free(env))?;
+                let to = queue.pop_front_if(|_| env.reached(self.uplink.ready_at()))?;
                 Some(PlannedOffer { id: batch.id, to, needed })
             })
         })
@@ -128,50 +131,21 @@ impl Offers {
         if batch.offered.insert(to) && batch.offered.len() == env.thresholds.q {
             batch.times.sent_at = env.now;
         }
-        self.peers.on_offered(to, id, self.uplink.on_sent(env.now, bytes + OVERHEAD_BYTES));
+        self.uplink.spend(env.now, bytes + OVERHEAD_BYTES);
+        self.peers.on_offered(env.now, to, id);
         if needed {
             batch.due = batch.due.max(env.now + self.peers.expected_delay(links, to) + HEDGE_AFTER);
             env.wake_at(batch.due);
         }
     }
 
-    pub fn on_arrived(
-        &mut self,
-        env: &Env,
-        links: &mut Links,
-        votes: &impl Votes,
-        (from, id): (ValidatorId, BatchId),
-        clock: u64,
-    ) {
-        let Some((departure, delay)) = self.peers.on_arrived(env, links, (from, id), clock) else {
-            return;
-        };
-        self.uplink.on_arrived(&departure);
-        if let Some((batch, _)) = uncertified(&mut self.batches, votes).find(|it| it.0.id == id)
-            && batch.samples.len() < env.thresholds.n
-        {
-            batch.samples.push((departure, delay));
-            // A sharp fall of the uplink's rate shows long before the certificate.
-            if delay > COLLAPSE && batch.samples.len() == env.thresholds.k {
-                self.uplink.learn(env.now, links, &mut batch.samples);
-            }
-        }
-    }
-
-    /// Learns from the offers of a batch that has its last vote, and says how long they took.
-    pub fn on_certified(
-        &mut self,
-        env: &Env,
-        links: &mut Links,
-        id: BatchId,
-    ) -> Option<&Dispersed> {
-        let batch = self.batches.iter_mut().find(|batch| batch.id == id)?;
-        self.uplink.learn(env.now, links, &mut batch.samples);
+    /// How long the offers of a batch took that has just had its last vote.
+    pub fn on_certified(&self, env: &Env, links: &Links, id: BatchId) -> Option<&Dispersed> {
+        let batch = self.batches.iter().find(|batch| batch.id == id)?;
         tracing::debug!(
             bytes = batch.times.bytes,
             ms = (env.now - batch.times.launched_at).as_millis(),
             offered = batch.offered.len(),
-            uplink_mbps = self.uplink.bytes_in(Duration::from_secs(8)) / 1_000_000,
             quorum_round_trip_ms = links.quorum_round_trip().as_millis(),
             "certified"
         );

@@ -1,43 +1,45 @@
 //! Whom to offer a batch to, and in which order (rules D2 and D3).
 //!
-//! A batch needs only a quorum, and takes the peers that should answer soonest. Any other peer gets
-//! a share of the batches, which falls as soon as its chunks are queued.
+//! A batch needs only a quorum, and takes the peers whose votes have been coming soonest. That is
+//! measured here, so a liar cannot look near without voting. The others get their chunk too if the
+//! uplink has time, since that covers a late vote and spreads the downloads.
 //!
-//! If a quorum must hold some slow peers, each batch takes those that owe this owner the fewest
-//! answers. So the batches spread over the slow peers, each of which gets them as fast as it answers.
+//! A peer whose downlink is too thin for every chunk of the log is left out of enough batches. If a
+//! quorum must hold some of those, each batch draws them at random, so that they share the load. All
+//! that a peer can do by its word on its downlink is to be asked less.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{BatchId, ValidatorId};
+use tidelog_core::{BatchId, FullBlock, ValidatorId, chunk_size};
 
 use super::links::Links;
 use super::parameters::ordering::peer_selection::*;
-use super::uplink::{Departure, Sample};
 use crate::env::Env;
 
 pub(super) struct PeerSelection {
     peers: Vec<Peer>,
-    /// The queueing delays of the latest offers. The low ones show this validator's own queue.
-    delays: VecDeque<Duration>,
+    /// In bytes a second: the chunks of the whole log, as of `counted_at`.
+    chunk_rate: f64,
+    counted_at: Duration,
     planned_at: Duration,
 }
 
 #[derive(Clone, Default)]
 struct Peer {
-    unanswered: VecDeque<(BatchId, Departure)>,
-    /// The fraction of batches that it is offered when no quorum needs it.
-    share: f64,
-    lowered_at: Duration,
-    /// How long its last offers were queued, beyond this validator's own queue.
-    queue: Duration,
+    /// The offers that it has not voted on, each with when it left.
+    unanswered: VecDeque<(BatchId, Duration)>,
+    /// How much longer than a round trip its votes have been taking.
+    delay: Duration,
+    /// In bytes a second, by its own word.
+    downlink: Option<f64>,
 }
 
 /// The peers, in the order in which one batch is offered to them.
 #[derive(Default)]
 pub(super) struct Plan {
-    /// Enough for a quorum, and a few more if they are not slow.
+    /// Enough for a quorum, and a few more if their links have room.
     pub needed: VecDeque<ValidatorId>,
     /// Those that get their chunk if the uplink has time for it.
     pub optional: VecDeque<ValidatorId>,
@@ -45,51 +47,40 @@ pub(super) struct Plan {
     pub reserve: VecDeque<ValidatorId>,
 }
 
-impl Peer {
-    /// Lowers the share, at most once for all the offers that were under way together.
-    fn lower_share(&mut self, now: Duration, offered_at: Duration, queue: Duration) {
-        if offered_at >= self.lowered_at {
-            let factor = QUEUE.div_duration_f64(queue).min(0.6);
-            self.share = (self.share * factor).max(LEAST_SHARE);
-            self.lowered_at = now;
-        }
-    }
-
-    /// Lets `passed` seconds go by, and says whether the peer is behind.
-    fn age(&mut self, now: Duration, passed: f64, round_trip: Duration) -> bool {
-        self.unanswered.retain(|(_, departure)| now < departure.at + LOST);
-        let oldest = self.unanswered.front().map(|(_, departure)| departure.at);
-        let overdue = oldest.filter(|offered_at| now > *offered_at + round_trip + OVERDUE);
-        if let Some(offered_at) = overdue {
-            self.lower_share(now, offered_at, OVERDUE);
-        } else {
-            self.share =
-                (self.share + passed * (SHARE_GROWTH.0 + SHARE_GROWTH.1 * self.share)).min(1.0);
-            self.queue = self.queue.div_f64(1.0 + passed / HALF_LIFE_S);
-        }
-        overdue.is_some()
-    }
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    HasRoom,
+    Thin,
+    Overdue,
 }
 
 impl PeerSelection {
     pub fn new(env: &Env) -> Self {
-        let peers = vec![Peer { share: 1.0, ..Peer::default() }; env.thresholds.n];
-        Self { peers, delays: VecDeque::new(), planned_at: env.now }
+        let peers = vec![Peer::default(); env.thresholds.n];
+        Self { peers, chunk_rate: 0.0, counted_at: env.now, planned_at: env.now }
+    }
+
+    pub fn on_downlinks(&mut self, downlinks: &[Option<f64>]) {
+        self.peers.iter_mut().zip(downlinks).for_each(|(peer, it)| peer.downlink = *it);
+    }
+
+    pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
+        let chunks = block.headers.iter().map(|it| chunk_size(env.thresholds, it.length));
+        let passed = env.now - std::mem::replace(&mut self.counted_at, env.now);
+        self.chunk_rate *= (-passed.div_duration_f64(MEMORY)).exp();
+        self.chunk_rate += chunks.sum::<usize>() as f64 / MEMORY.as_secs_f64();
     }
 
     pub fn plan(&mut self, env: &mut Env, links: &Links) -> Plan {
         let (least, spare) = (env.thresholds.q - 1, 1 + env.thresholds.n / 32);
         let mut plan = Plan::default();
-        for (place, (behind, id)) in self.rank(env, links).into_iter().enumerate() {
-            let share = self.peers[id.index()].share;
-            let queue =
-                if place < least || (!behind && place < least + spare && share >= SLOW_SHARE) {
-                    &mut plan.needed
-                } else if !behind && env.rng.random_bool(share) {
-                    &mut plan.optional
-                } else {
-                    &mut plan.reserve
-                };
+        for (place, (fitness, id)) in self.rank(env, links).into_iter().enumerate() {
+            let queue = match fitness {
+                _ if place < least => &mut plan.needed,
+                Fitness::HasRoom if place < least + spare => &mut plan.needed,
+                Fitness::HasRoom => &mut plan.optional,
+                Fitness::Thin | Fitness::Overdue => &mut plan.reserve,
+            };
             queue.push_back(id);
         }
         // The farthest go first, so that all the votes come in together.
@@ -97,66 +88,61 @@ impl PeerSelection {
         plan
     }
 
-    /// The peers, best first, each with whether it is behind.
-    fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(bool, ValidatorId)> {
-        let passed = (env.now - std::mem::replace(&mut self.planned_at, env.now)).as_secs_f64();
+    /// The peers, best first.
+    fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
+        let passed = env.now - std::mem::replace(&mut self.planned_at, env.now);
         let (me, mut ranked) = (env.me, Vec::new());
         for (id, peer) in env.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != me) {
-            let round_trip = links.round_trip(id);
-            let behind = peer.age(env.now, passed, round_trip)
-                || !links.answers(id, env.now)
-                || !env.listens_to(id);
-            let mut cost = round_trip + peer.queue;
-            if peer.share < SLOW_SHARE {
-                // The jitter keeps owners from all turning to the same slow peer at once.
-                let owed = peer.unanswered.len() as f64 + env.rng.random_range(0.5..1.5);
-                cost += SLOW_PENALTY.mul_f64(owed);
+            // An offer that is given up counts as a very late vote.
+            while peer.unanswered.pop_front_if(|(_, at)| env.now >= *at + LOST).is_some() {
+                peer.delay = LOST;
             }
-            ranked.push((behind, cost, id));
+            peer.delay = peer.delay.mul_f64((-passed.div_duration_f64(MEMORY)).exp());
+            let round_trip = links.round_trip(id);
+            let waited = peer.unanswered.front().map_or(Duration::ZERO, |(_, at)| env.now - *at);
+            let expected = waited.max(round_trip + peer.delay);
+            let share = peer.downlink.map_or(1.0, |it| it * CHUNKS_SHARE / self.chunk_rate);
+            let lot = env.rng.random::<f64>() / share;
+            let (fitness, key) = if expected > round_trip + OVERDUE
+                || !links.answers(id, env.now)
+                || !env.listens_to(id)
+            {
+                (Fitness::Overdue, expected.as_secs_f64())
+            } else if lot > 1.0 {
+                (Fitness::Thin, lot)
+            } else {
+                (Fitness::HasRoom, expected.as_secs_f64())
+            };
+            ranked.push((fitness, key, id));
         }
-        ranked.sort_unstable();
-        ranked.into_iter().map(|(behind, _, id)| (behind, id)).collect()
+        ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        ranked.into_iter().map(|(fitness, _, id)| (fitness, id)).collect()
     }
 
     /// How long the peer's vote may take before it is late.
     pub fn expected_delay(&self, links: &Links, peer: ValidatorId) -> Duration {
-        links.round_trip(peer) + 2 * self.peers[peer.index()].queue.min(OVERDUE)
+        links.round_trip(peer) + self.peers[peer.index()].delay.min(OVERDUE)
     }
 
-    pub fn on_offered(&mut self, to: ValidatorId, id: BatchId, departure: Departure) {
-        self.peers[to.index()].unanswered.push_back((id, departure));
+    pub fn on_offered(&mut self, now: Duration, to: ValidatorId, id: BatchId) {
+        self.peers[to.index()].unanswered.push_back((id, now));
     }
 
     /// Whether an offer of `id` may still be on its way to the peer.
     pub fn is_in_transit(&self, now: Duration, to: ValidatorId, id: BatchId) -> bool {
-        self.peers[to.index()].unanswered.iter().any(|it| it.0 == id && now < it.1.at + LOST)
+        self.peers[to.index()].unanswered.iter().any(|(it, at)| *it == id && now < *at + LOST)
     }
 
     pub fn on_connected(&mut self, peer: ValidatorId) {
         self.peers[peer.index()].unanswered.clear();
     }
 
-    /// An offer arrived when the peer's clock showed `clock`.
-    pub fn on_arrived(
-        &mut self,
-        env: &Env,
-        links: &mut Links,
-        (from, id): (ValidatorId, BatchId),
-        clock: u64,
-    ) -> Option<Sample> {
+    /// Offers travel in order, so a vote also answers for the earlier ones.
+    pub fn on_vote(&mut self, env: &Env, links: &Links, from: ValidatorId, id: BatchId) {
         let peer = &mut self.peers[from.index()];
-        let place = peer.unanswered.iter().position(|it| it.0 == id)?;
-        let (_, departure) = peer.unanswered.drain(..=place).next_back()?;
-        let delay = links.queueing_delay(from, departure.at, clock);
-        self.delays.push_front(delay);
-        self.delays.truncate((env.thresholds.n / 2).max(3));
-        let mut latest = Vec::from(self.delays.clone());
-        let queue = delay.saturating_sub(*latest.select_nth_unstable(self.delays.len() / 4).1);
-
-        peer.queue = (peer.queue * 3 + queue) / 4;
-        if queue > QUEUE {
-            peer.lower_share(env.now, departure.at, queue);
-        }
-        Some((departure, delay))
+        let Some(place) = peer.unanswered.iter().position(|it| it.0 == id) else { return };
+        let took = env.now - peer.unanswered[0].1;
+        peer.unanswered.drain(..=place);
+        peer.delay = (peer.delay * 3 + took.saturating_sub(links.round_trip(from))) / 4;
     }
 }

@@ -98,11 +98,11 @@ impl Backfill {
             State::Fetching(anchor) if anchor.last == last => anchor,
             _ => return Check::Unchecked,
         };
-        let Answer::Blocks(blocks) = answer else { return Check::Passed { missing: 1 } };
+        let Answer::Blocks(blocks) = answer else { return Check::Unchecked };
         let Some(blocks) = chain(&anchor, blocks) else { return Check::Failed };
         step.tasks.push(Task::Backfill(blocks));
         self.state = State::Storing;
-        Check::Passed { missing: 0 }
+        Check::Passed
     }
 
     /// Looks for a gap if that is due. Returns a block whose hash all peers should be asked for.

@@ -47,13 +47,9 @@ impl Holdings {
         if holdings.len() != slots.len() || holdings.iter().any(is_unasked) {
             return Check::Failed;
         }
-        let is_missing = |held: &&Holding| {
-            matches!(held, Holding::Missing | Holding::Invalid(None) | Holding::Mended(None, None))
-        };
-        let missing = holdings.iter().filter(is_missing).count();
         let mut pairs = slots.iter().zip(holdings);
         let passed = pairs.all(|(slot, held)| self.take(buffer, *slot, (peer, form), held));
-        if passed { Check::Passed { missing } } else { Check::Failed }
+        if passed { Check::Passed } else { Check::Failed }
     }
 
     /// Uses what `peer` has at `slot`. `false` if that is a lie.

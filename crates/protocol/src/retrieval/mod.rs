@@ -44,4 +44,4 @@ pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};
 pub(crate) use self::serving::Serving;
 pub(crate) use self::signer::CheckpointSigner;
-pub use self::step::{Certified, Event, Input, Outcome, Step, Storage, Task};
+pub use self::step::{Certified, Event, Input, Outcome, Step, Storage, Task, Transfer};

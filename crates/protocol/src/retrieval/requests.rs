@@ -4,38 +4,41 @@
 //! answer may be no longer than its question allows, which bounds what a liar can keep in memory.
 
 use std::collections::BTreeMap;
+use std::mem;
 
-use tidelog_core::{ValidatorId, codec};
+use tidelog_core::{ValidatorId, ValidatorSet, codec};
 
+use super::step::{Step, Transfer};
 use crate::wire::retrieval::{
-    ANSWER_BYTES, Answer, OPEN_REQUESTS, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, OPEN_REQUESTS, PART_BYTES, Part, Question, Request, RequestId,
 };
 
 /// The bytes that an answer's encoding may add to its contents.
 const FRAMING_BYTES: usize = 16;
+/// About what a message adds to a part.
+const ENVELOPE_BYTES: usize = 32;
 
 /// What a part did to its answer.
 pub enum Received {
     /// More is to come.
     Part,
-    /// The answer had so many bytes, and waits in [`Requests::take_answer`].
-    Complete(usize),
-    /// The answer is too long or cannot be decoded, after so many bytes. The request is closed.
-    Malformed(usize),
+    /// The answer waits in [`Requests::take_answer`].
+    Complete,
+    /// The answer is too long or cannot be decoded. The request is closed.
+    Malformed,
 }
 
 /// What the rules made of a complete answer.
 pub enum Check {
-    /// All of it is true, but it lacks so many of the things that were asked for.
-    Passed { missing: usize },
+    /// All of it is true, though it may lack some of what was asked for.
+    Passed,
     /// Some of it is false.
     Failed,
-    /// It is no longer needed, or cannot be checked by itself.
+    /// It is empty or no longer needed, or cannot be checked by itself.
     Unchecked,
 }
 
 struct Open {
-    peer: ValidatorId,
     question: Question,
     received: Vec<u8>,
 }
@@ -43,67 +46,81 @@ struct Open {
 pub struct Requests {
     /// No honest block is larger, with every lane's whole allowance in it.
     largest_block: usize,
-    open: BTreeMap<RequestId, Open>,
-    answered: BTreeMap<RequestId, (ValidatorId, Question, Answer)>,
+    open: BTreeMap<(ValidatorId, RequestId), Open>,
+    answered: BTreeMap<(ValidatorId, RequestId), (Question, Answer)>,
+    /// The peers whose debt has changed since the mesh was told.
+    changed: ValidatorSet,
 }
 
 impl Requests {
     pub fn new(largest_block: usize) -> Self {
-        Self { largest_block, open: BTreeMap::new(), answered: BTreeMap::new() }
+        let (open, answered, changed) = Default::default();
+        Self { largest_block, open, answered, changed }
+    }
+
+    fn open_with(&self, peer: ValidatorId) -> impl Iterator<Item = &Open> {
+        self.open.range((peer, RequestId(0))..=(peer, RequestId(u64::MAX))).map(|(_, open)| open)
     }
 
     /// `request` is being sent to `peer`.
     pub fn open(&mut self, peer: ValidatorId, request: &Request) {
         debug_assert!(
-            self.open.values().filter(|open| open.peer == peer).count() < OPEN_REQUESTS,
+            self.open_with(peer).count() < OPEN_REQUESTS,
             "too many requests to one peer"
         );
-        let open = Open { peer, question: request.question.clone(), received: Vec::new() };
-        let earlier = self.open.insert(request.id, open);
+        let open = Open { question: request.question.clone(), received: Vec::new() };
+        let earlier = self.open.insert((peer, request.id), open);
         debug_assert!(earlier.is_none(), "each request has an id of its own");
+        self.changed.insert(peer);
     }
 
     /// Drops what has come of the answer, and ignores the rest.
-    pub fn close(&mut self, id: RequestId) {
-        self.open.remove(&id);
-    }
-
-    /// Closes request `id` if `from` was asked it, and says whether it was.
-    pub fn handle_busy(&mut self, from: ValidatorId, id: RequestId) -> bool {
-        self.open.get(&id).is_some_and(|open| open.peer == from) && self.open.remove(&id).is_some()
+    pub fn close(&mut self, peer: ValidatorId, id: RequestId) {
+        self.open.remove(&(peer, id));
+        self.changed.insert(peer);
     }
 
     /// `None` if the part does not count.
     pub fn handle_part(&mut self, from: ValidatorId, part: Part) -> Option<Received> {
-        let open = self.open.get_mut(&part.id)?;
-        if open.peer != from || part.offset as usize != open.received.len() {
+        // Even a part that does not count has used up credit.
+        self.changed.insert(from);
+        let open = self.open.get_mut(&(from, part.id))?;
+        if part.offset as usize != open.received.len() {
             return None;
         }
         let limit = match open.question {
             Question::Blocks { .. } => ANSWER_BYTES + self.largest_block,
             _ => open.question.bytes() + FRAMING_BYTES,
         };
-        let bytes = open.received.len() + part.bytes.len();
-        if bytes > limit {
-            self.close(part.id);
-            return Some(Received::Malformed(bytes));
+        if open.received.len() + part.bytes.len() > limit {
+            self.close(from, part.id);
+            return Some(Received::Malformed);
         }
-        // An answer in a single part is decoded without a copy.
-        if !part.last || !open.received.is_empty() {
-            open.received.extend_from_slice(&part.bytes);
-        }
+        open.received.extend_from_slice(&part.bytes);
         if !part.last {
             return Some(Received::Part);
         }
-        let Open { peer, question, received } = self.open.remove(&part.id)?;
-        let whole = if received.is_empty() { &part.bytes[..] } else { &received[..] };
-        let Ok(answer) = codec::decode(whole) else { return Some(Received::Malformed(bytes)) };
-        self.answered.insert(part.id, (peer, question, answer));
-        Some(Received::Complete(bytes))
+        let Open { question, received } = self.open.remove(&(from, part.id))?;
+        let Ok(answer) = codec::decode(&received) else { return Some(Received::Malformed) };
+        self.answered.insert((from, part.id), (question, answer));
+        Some(Received::Complete)
     }
 
-    /// A complete answer, with its sender and its question. Nothing in it has been checked.
-    pub fn take_answer(&mut self, id: RequestId) -> Option<(ValidatorId, Question, Answer)> {
-        self.answered.remove(&id)
+    /// A complete answer, with its question. Nothing in it has been checked.
+    pub fn take_answer(&mut self, from: ValidatorId, id: RequestId) -> Option<(Question, Answer)> {
+        self.answered.remove(&(from, id))
+    }
+
+    /// Tells the mesh what each peer still owes.
+    pub fn poll(&mut self, step: &mut Step) {
+        // The size of blocks is only a guess, so an answer that has outgrown it may double.
+        let rest = |open: &Open| match open.question.bytes().checked_sub(open.received.len()) {
+            Some(rest) => rest + (rest / PART_BYTES + 1) * ENVELOPE_BYTES,
+            None => open.received.len(),
+        };
+        for from in mem::take(&mut self.changed).iter() {
+            let bytes = self.open_with(from).map(rest).sum();
+            step.transfers.push(Transfer::Expect { from, bytes });
+        }
     }
 }

@@ -22,6 +22,10 @@ pub enum Input {
     },
     /// A new connection to this peer is up, and what was under way on the old one is lost.
     Connected(ValidatorId),
+    /// The [`Transfer::Upload`] to this peer with this tag has left.
+    Uploaded(ValidatorId, u64),
+    /// The downlink has so many bytes a second for downloads. This affects only speed.
+    Budget(f64),
     /// A block is decided and in [`Storage`]. There may be a gap before it.
     Block(Arc<FullBlock>),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
@@ -37,9 +41,8 @@ pub enum Input {
 pub struct Step {
     /// Messages to send at once.
     pub sends: Vec<(ValidatorId, Envelope)>,
-    /// Peers whose Bulk connection should be dropped, with all that is queued in it. It is made
-    /// afresh by itself. This affects only speed.
-    pub hang_ups: Vec<ValidatorId>,
+    /// What the mesh is to pace, in order.
+    pub transfers: Vec<Transfer>,
     /// Slow work, to be done on any thread and in any order.
     pub tasks: Vec<Task>,
     /// News for readers.
@@ -50,6 +53,36 @@ impl Step {
     pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
         self.sends.push((to, message.into()));
     }
+}
+
+/// Answers take most of the link, so the mesh paces them at both ends (rule B5).
+#[derive(Debug)]
+pub enum Transfer {
+    /// Send an answer as the link allows, and then give an [`Input::Uploaded`].
+    Upload {
+        /// The peer that asked.
+        to: ValidatorId,
+        /// A name for this upload.
+        tag: u64,
+        /// Whether it goes before those that are not.
+        is_urgent: bool,
+        /// The answer.
+        parts: Vec<Envelope>,
+    },
+    /// Drop what has not been sent of an upload.
+    Withdraw {
+        /// Its receiver.
+        to: ValidatorId,
+        /// Its name.
+        tag: u64,
+    },
+    /// Let a peer send what it still owes.
+    Expect {
+        /// The peer.
+        from: ValidatorId,
+        /// How much that is at most.
+        bytes: usize,
+    },
 }
 
 /// Work that waits for a disk or hashes much. Each comes back as the [`Outcome`] of its name.

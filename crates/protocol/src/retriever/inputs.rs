@@ -6,8 +6,8 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Serving};
-use crate::wire::retrieval::{Message, Request};
+use crate::retrieval::{Failed, Failure, Input, Outcome, Received};
+use crate::wire::retrieval::Message;
 
 /// How many [`Input::Recall`]s one poll takes. Readers repeat theirs.
 const RECALLS: usize = 16;
@@ -16,22 +16,24 @@ impl Retriever {
     pub(super) fn handle_input(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
-                self.policy.handle_envelope(now, from, &envelope);
-                self.act();
+                self.policy.handle_progress(from, envelope.whole);
                 self.handle_message(now, from, envelope.message);
             }
             Input::Connected(peer) if self.is_peer(peer) => {
-                self.policy.handle_connected(peer);
+                self.policy.handle_connected(now, peer);
                 self.act();
-                self.serving.handle_connected(peer);
+                self.serving.cancel(peer, |_| true, &mut self.step);
                 self.checkpoints.handle_connected(peer, &mut self.step);
             }
             Input::Message { .. } | Input::Connected(_) => {}
+            Input::Uploaded(peer, tag) => self.serving.uploaded(peer, tag),
+            Input::Budget(bytes_per_s) => self.policy.handle_budget(bytes_per_s),
             Input::Block(full) => {
                 if full.block.first_slot > self.backlog.ordered() {
                     self.backfill.look();
                 }
                 self.backlog.handle_block(now, &full.block);
+                self.policy.handle_block(now, full.block.first_slot);
             }
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Recall(slot) if self.recalls.len() < RECALLS => self.recalls.push(slot),
@@ -47,27 +49,22 @@ impl Retriever {
     pub(super) fn handle_message(&mut self, now: Duration, from: ValidatorId, message: Message) {
         match message {
             Message::Request(request) => {
-                let has_time = |serving: &Serving, request: &Request| {
-                    self.policy.accept(from, request, |peer| serving.owed(peer))
-                };
-                self.serving.handle_request(now, from, request, has_time, &mut self.step);
+                let is_urgent = self.policy.is_urgent(&request.question);
+                self.serving.handle_request(now, from, request, is_urgent);
             }
+            Message::Cancel(id) => self.serving.cancel(from, |it| it == id, &mut self.step),
             Message::Part(part) => {
-                let id = part.id;
+                let (id, bytes) = (part.id, part.bytes.len());
                 let reply = match self.requests.handle_part(from, part) {
-                    Some(Received::Part) => Reply::Part,
-                    Some(Received::Complete(bytes)) => Reply::Complete { bytes },
-                    Some(Received::Malformed(bytes)) => Reply::Malformed { bytes },
+                    Some(Received::Part) => Reply::Part(bytes),
+                    Some(Received::Complete) => Reply::Last(bytes),
+                    Some(Received::Malformed) => Reply::Malformed,
                     None => return,
                 };
-                self.policy.handle_reply(now, id, reply);
+                self.policy.handle_reply(now, from, id, reply);
+                self.act();
             }
-            Message::Busy(id) => {
-                if self.requests.handle_busy(from, id) {
-                    self.policy.handle_reply(now, id, Reply::Busy);
-                }
-            }
-            Message::Blank | Message::Ping => {}
+            Message::Progress => {}
             Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
                 self.checkpoints.handle_ack(from, checkpoint, signature, &mut self.step);
@@ -77,7 +74,7 @@ impl Retriever {
 
     fn handle_outcome(&mut self, now: Duration, outcome: Outcome) {
         match outcome {
-            Outcome::Served(peer, answer) => self.serving.served(peer, &answer),
+            Outcome::Served(peer, answer) => self.serving.served(peer, &answer, &mut self.step),
             Outcome::LookedUp(holdings) => {
                 let slots: Vec<_> = holdings.iter().map(|(slot, _)| *slot).collect();
                 for (slot, holding) in holdings {
@@ -100,7 +97,7 @@ impl Retriever {
             Outcome::Appended(durable) => {
                 // The buffer starts afresh when the whole log was cut back.
                 if durable < self.buffer.retrieved() {
-                    self.policy.cancel_all();
+                    self.policy.cancel_all(now);
                 }
                 self.buffer.appended(now, durable, &mut self.step);
                 self.backlog.forget_before(self.buffer.retrieved());

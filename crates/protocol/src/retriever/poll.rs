@@ -4,12 +4,11 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::Slot;
+use tidelog_core::{Slot, ValidatorId};
 
 use super::state::Retriever;
 use crate::policy::parameters::retrieval::schedule::INSPECTION;
-use crate::policy::retrieval::Grade;
-use crate::retrieval::{Check, Event, Step, Storage};
+use crate::retrieval::{Check, Event, Step, Storage, Transfer};
 use crate::timer::Timer;
 use crate::wire::retrieval::{Message, Question, RequestId};
 
@@ -17,35 +16,37 @@ impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
         let timer = &mut Timer { now, next: None };
         self.policy.advance(now);
-        while let Some(answer) = self.policy.next_answer() {
-            let grade = match self.check_answer(now, answer.id()) {
-                Check::Passed { missing } => Grade::True { missing },
-                Check::Failed => Grade::False,
-                Check::Unchecked => Grade::Unknown,
-            };
-            self.policy.grade(now, answer, grade);
+        self.act();
+        while let Some((peer, id)) = self.policy.next_answer() {
+            if matches!(self.check_answer(now, peer, id), Check::Failed) {
+                self.policy.handle_lie(now, peer);
+            }
         }
         self.poll_recalls(now, storage);
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
-        self.poll_serving(timer);
-        self.policy.finish(timer);
-        self.act();
+        self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
+        self.policy.set_timer(timer);
+        self.requests.poll(&mut self.step);
 
         let whole = storage.first_whole()..self.buffer.retrieved();
         for (to, envelope) in &mut self.step.sends {
             debug_assert_ne!(*to, self.me, "messages to itself never leave a validator");
             envelope.whole = whole.clone();
-            envelope.timestamp = Some(self.policy.timestamp(now, *to));
+        }
+        for transfer in &mut self.step.transfers {
+            if let Transfer::Upload { parts, .. } = transfer {
+                parts.iter_mut().for_each(|envelope| envelope.whole = whole.clone());
+            }
         }
         self.deadline = timer.next.map_or(self.inspect_at, |next| next.min(self.inspect_at));
         mem::take(&mut self.step)
     }
 
-    /// Has an answer checked. Its sender and question come from the rules' record, not the policy's.
-    fn check_answer(&mut self, now: Duration, id: RequestId) -> Check {
-        let Some((peer, question, answer)) = self.requests.take_answer(id) else {
+    /// Has an answer checked. Its question comes from the rules' record, not the policy's.
+    fn check_answer(&mut self, now: Duration, peer: ValidatorId, id: RequestId) -> Check {
+        let Some((question, answer)) = self.requests.take_answer(peer, id) else {
             return Check::Unchecked;
         };
         match question {
@@ -56,7 +57,11 @@ impl Retriever {
                 check
             }
             Question::Blocks { last, .. } => {
-                self.backfill.handle_blocks(last, answer, &mut self.step)
+                let check = self.backfill.handle_blocks(last, answer, &mut self.step);
+                if matches!(check, Check::Passed) {
+                    self.policy.handle_blocks();
+                }
+                check
             }
             Question::BlockHash(number) => {
                 self.backfill.handle_hash(peer, number, answer);
@@ -65,7 +70,7 @@ impl Retriever {
             Question::Leaf { slot, .. } => match self.proofs.handle_leaf(slot, answer) {
                 Ok(proof) => {
                     self.step.events.push(Event::Proved(proof));
-                    Check::Passed { missing: 0 }
+                    Check::Passed
                 }
                 Err(check) => check,
             },
@@ -76,7 +81,7 @@ impl Retriever {
     fn poll_recalls(&mut self, now: Duration, storage: &dyn Storage) {
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
-            self.policy.trace();
+            self.announce_progress();
             self.backfill.look();
             if let Some(damaged) = storage.first_damaged() {
                 self.recall(now, damaged, storage);
@@ -87,9 +92,17 @@ impl Retriever {
         }
     }
 
+    /// Peers that have not asked it for anything learn in this way that it has batches whole.
+    fn announce_progress(&mut self) {
+        if mem::replace(&mut self.announced, self.buffer.retrieved()) != self.announced {
+            let peers = self.thresholds.validators().filter(|id| *id != self.me);
+            peers.for_each(|peer| self.step.send(peer, Message::Progress));
+        }
+    }
+
     fn recall(&mut self, now: Duration, slots: Range<Slot>, storage: &dyn Storage) {
         let batches = self.buffer.recall(slots, storage);
-        self.policy.want_recalled(now, &batches);
+        self.policy.want(now, &batches);
     }
 
     fn poll_backfill(&mut self, storage: &dyn Storage, timer: &mut Timer) {
@@ -105,9 +118,9 @@ impl Retriever {
 
     fn poll_downloads(&mut self, storage: &dyn Storage, timer: &mut Timer) {
         let ordered = self.backlog.ordered().min(storage.download_end());
-        if self.buffer.has_room_before(ordered) && self.policy.may_admit(timer) {
+        if self.buffer.has_room_before(ordered) {
             let batches = self.buffer.admit(ordered, storage);
-            self.policy.want_new(timer.now, &batches);
+            self.policy.want(timer.now, &batches);
         }
         self.policy.fetch_batches(self.buffer.retrieved(), timer);
         self.act();
@@ -133,15 +146,5 @@ impl Retriever {
         for (_, envelope) in own {
             self.handle_message(timer.now, self.me, envelope.message);
         }
-    }
-
-    fn poll_serving(&mut self, timer: &mut Timer) {
-        while let Some((peer, length)) = self.policy.next_part(timer, |to| self.serving.ready(to)) {
-            self.serving.send_part(peer, length, &mut self.step);
-            if self.serving.is_idle(peer) {
-                self.policy.handle_served(peer);
-            }
-        }
-        self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
     }
 }

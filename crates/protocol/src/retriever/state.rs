@@ -31,6 +31,8 @@ pub struct Retriever {
     /// The slots from which readers want to read on, until the next poll.
     pub(super) recalls: Vec<Slot>,
     pub(super) inspect_at: Duration,
+    /// How far all peers have been told that it has retrieved.
+    pub(super) announced: Slot,
     pub(super) step: Step,
     pub(super) deadline: Duration,
 }
@@ -66,6 +68,7 @@ impl Retriever {
             proofs: Proofs::default(),
             recalls: Vec::new(),
             inspect_at: Duration::ZERO,
+            announced: Slot(0),
             step: Step::default(),
             deadline: Duration::ZERO,
         }
@@ -79,16 +82,16 @@ impl Retriever {
                     self.requests.open(peer, &request);
                     self.step.send(peer, Message::Request(request));
                 }
-                Action::Abandon(id) => self.requests.close(id),
+                Action::Cancel(peer, id) => {
+                    self.requests.close(peer, id);
+                    self.step.send(peer, Message::Cancel(id));
+                }
                 Action::LookUp(slots) => {
                     let with_header = |slot| Some((slot, *self.buffer.gathering(slot)?));
                     let wanted: Vec<_> = slots.iter().copied().filter_map(with_header).collect();
                     debug_assert_eq!(wanted.len(), slots.len(), "the policy knows what is wanted");
                     self.step.tasks.push(Task::LookUp(wanted));
                 }
-                Action::SendBlank(peer) => self.step.send(peer, Message::Blank),
-                Action::Ping(peer) => self.step.send(peer, Message::Ping),
-                Action::HangUp(peer) => self.step.hang_ups.push(peer),
             }
         }
     }
@@ -104,7 +107,8 @@ impl Retriever {
             self.policy.handle_chunk(slot, from, owner);
         }
         for slot in slots.iter().filter(|slot| self.buffer.gathering(**slot).is_none()) {
-            self.policy.cancel(*slot);
+            self.policy.cancel(now, *slot);
         }
+        self.act();
     }
 }

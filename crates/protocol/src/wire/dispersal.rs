@@ -18,8 +18,6 @@ pub enum DispersalMessage {
     Conflict(SignedHeader),
     /// A batch has its q votes.
     Certified(AvailabilityCertificate),
-    /// To the owner: your offer arrived when my clock showed this many microseconds.
-    Arrived(BatchId, u64),
 }
 
 /// One validator's part of a batch.
@@ -63,11 +61,7 @@ impl Fits for DispersalMessage {
     fn fits(&self, thresholds: Thresholds) -> bool {
         match self {
             Self::Certified(certificate) => certificate.fits(thresholds),
-            Self::Offer(_)
-            | Self::WantVote(..)
-            | Self::Vote(..)
-            | Self::Conflict(_)
-            | Self::Arrived(..) => true,
+            Self::Offer(_) | Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) => true,
         }
     }
 }

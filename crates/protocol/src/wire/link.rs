@@ -15,8 +15,6 @@ pub enum LinkMessage {
     Pong {
         /// The ping's nonce.
         nonce: u64,
-        /// When it arrived, in microseconds on my clock.
-        clock: u64,
     },
     /// I want these views left.
     Complaint(Complaint),

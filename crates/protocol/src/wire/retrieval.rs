@@ -13,34 +13,23 @@ use tidelog_core::{
 pub const ANSWER_BYTES: usize = 512 << 10;
 /// The most slots that one request may name.
 pub const REQUEST_SLOTS: usize = 1024;
-/// The most bytes of an answer that travel in one message.
-pub const PART_BYTES: usize = 512 << 10;
+/// The most bytes of an answer that travel in one message. Even a slow link is soon free again.
+pub const PART_BYTES: usize = 8 << 10;
 /// How many requests a validator may have in flight to one peer.
 pub const OPEN_REQUESTS: usize = 16;
 
 /// One message as it goes on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope {
-    /// What both ends need to measure the queues between them.
-    pub timestamp: Option<Timestamp>,
     /// The slots whose batches the sender has whole.
     pub whole: Range<Slot>,
     /// The content.
     pub message: Message,
 }
 
-/// A sample of the one-way delay to the receiver, and the result of the last one the other way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timestamp {
-    /// When it was sent, in microseconds on the sender's clock.
-    pub sent_us: u64,
-    /// How long the receiver's last message seems to have waited on the receiver's own uplink.
-    pub echo_ms: Option<u16>,
-}
-
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { timestamp: None, whole: Range::default(), message }
+        Self { whole: Range::default(), message }
     }
 }
 
@@ -51,12 +40,10 @@ pub enum Message {
     Request(Request),
     /// The next piece of an encoded [`Answer`].
     Part(Part),
-    /// The peer could not answer this request in time, and will not.
-    Busy(RequestId),
-    /// Has no content. It is sent for the envelope's timestamp and progress.
-    Blank,
-    /// Asks for a [`Message::Blank`].
-    Ping,
+    /// The answer to this request is no longer wanted.
+    Cancel(RequestId),
+    /// Has no content. It is sent for the envelope, when the sender has retrieved more.
+    Progress,
     /// Asks for a checkpoint ack, to be sent as soon as the peer can sign it (rule C2).
     WantAck {
         /// The length of the prefix.
@@ -72,17 +59,13 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
-/// A question, with the terms on which the answer is wanted.
+/// A question, and its name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// What the parts of the answer will carry.
     pub id: RequestId,
     /// What is wanted.
     pub question: Question,
-    /// The answer should come no faster than this.
-    pub bytes_per_s: u32,
-    /// If the answer would be held up for longer, the asker prefers to hear [`Message::Busy`].
-    pub max_wait_ms: u32,
 }
 
 /// What a validator can be asked for.
@@ -130,7 +113,7 @@ impl Question {
     }
 }
 
-/// A piece of an encoded [`Answer`]. Answers are cut up so that both ends can pace them.
+/// A piece of an encoded [`Answer`]. Answers are cut up so that they can be paced and withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Part {
     /// The request that is answered.
@@ -174,7 +157,7 @@ pub enum Holding {
 }
 
 /// The ways to be given a batch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Form {
     /// The own chunk, from each of k validators, if it is stored.
     Chunk,

@@ -25,13 +25,19 @@ fn a_flood_of_requests_gets_answers_up_to_the_peers_budget_and_fewer_large_ones(
 
 #[test]
 fn offers_beyond_a_full_queue_are_checked_only_up_to_the_owners_budget() {
-    let mut solo = Solo::new();
-    for header in chain(1, 1, 100) {
-        solo.send(1, DispersalMessage::Offer(Box::new(empty_offer(header))));
-    }
-    let answers = solo.wait(MOMENT);
-    let checked = answers.dispersal().filter(|it| matches!(it, DispersalMessage::Arrived(..)));
-    assert_eq!(checked.count(), 8 + 51);
+    let is_checked = |place: usize| {
+        let mut solo = Solo::new();
+        for (at, header) in chain(1, 1, 100).into_iter().enumerate() {
+            let mut offer = empty_offer(header);
+            if at == place {
+                offer.signed.signature.0[0] ^= 1;
+            }
+            solo.send(1, DispersalMessage::Offer(Box::new(offer)));
+        }
+        solo.wait(MOMENT);
+        solo.summary().ignored == [ValidatorId(1)]
+    };
+    assert!(is_checked(8 + 50) && !is_checked(8 + 51));
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn whole_bytes_count_if_they_pass_and_prove_nothing_if_they_fail() {
     for (whole, is_true) in [(&stored, true), (&other, false)] {
         let mut reader = Reader::new(stored.header);
         reader.peers_have_whole = Slot(0)..Slot(1);
-        OTHERS.into_iter().for_each(|id| reader.send(id, Message::Blank));
+        OTHERS.into_iter().for_each(|id| reader.send(id, Message::Progress));
         let only_whole = |_, form| match form {
             Form::Whole => Holding::Whole(whole.batch.bytes().clone()),
             _ => Holding::Missing,

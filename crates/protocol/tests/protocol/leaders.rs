@@ -190,7 +190,7 @@ fn named(reports: [[u64; 4]; 3]) -> u16 {
         for (from, report) in OTHERS.into_iter().zip(reports) {
             let report = RoundTrips::from_iter(report.map(|ms| Some(Duration::from_millis(ms))));
             solo.send(from, LinkMessage::Ping(0, report));
-            solo.send(from, LinkMessage::Pong { nonce: nonce.unwrap(), clock: 0 });
+            solo.send(from, LinkMessage::Pong { nonce: nonce.unwrap() });
         }
     }
     let answers = solo.announce(1, certificate(opening(1, 1)));
@@ -209,9 +209,7 @@ fn a_peer_is_named_for_what_the_others_measure_and_never_for_what_it_says() {
 #[test]
 fn a_pong_without_the_nonce_measures_nothing() {
     let mut solo = Solo::with(with_leaders());
-    OTHERS
-        .into_iter()
-        .for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX, clock: 0 }));
+    OTHERS.into_iter().for_each(|id| solo.send(id, LinkMessage::Pong { nonce: u64::MAX }));
     let report = find!(link(&solo.wait(3 * MOMENT)), LinkMessage::Ping(_, it) => it.clone());
     assert_eq!(report.unwrap().get(ValidatorId(1)), None);
 }

@@ -70,7 +70,7 @@ fn the_whole_bytes_of_a_mended_batch_prove_nothing() {
     let stored = Stored::unclean(PAYMENT, true);
     let mut reader = Reader::new(stored.header);
     reader.peers_have_whole = Slot(0)..Slot(1);
-    OTHERS.into_iter().for_each(|id| reader.send(id, Message::Blank));
+    OTHERS.into_iter().for_each(|id| reader.send(id, Message::Progress));
     let only_whole = |_, form| match form {
         Form::Whole => Holding::Whole(stored.batch.bytes().clone()),
         _ => Holding::Missing,

@@ -307,6 +307,7 @@ impl<'a> Nemesis<'a> {
                 cluster.slow_disk(host, cluster.world.shape.sync_time);
                 cluster.world.network.lag[usize::from(host)] = Duration::ZERO;
                 cluster.world.network.unthrottle(host.into());
+                cluster.world.report_links();
             }
             Remedy::Lift(obstacle) => cluster.world.lift(obstacle),
         }

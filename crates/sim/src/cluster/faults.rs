@@ -60,6 +60,7 @@ impl Cluster {
     /// Lets offered chunks reach a validator at this rate only, until [`Self::release`].
     pub fn throttle(&mut self, id: u16, bytes_per_s: f64) -> &mut Self {
         self.world.network.throttles.insert(id.into(), (bytes_per_s, Duration::ZERO));
+        self.world.report_links();
         self
     }
 
@@ -73,6 +74,7 @@ impl Cluster {
     pub fn release(&mut self) -> &mut Self {
         self.world.scheduler = None;
         (0..self.world.hosts.len()).for_each(|host| self.world.network.unthrottle(host));
+        self.world.report_links();
         self.world.network.obstacles().into_iter().for_each(|id| self.world.lift(id));
         self
     }

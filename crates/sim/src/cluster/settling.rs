@@ -11,32 +11,20 @@ use crate::world::Host;
 
 /// Longer than any back-off, and than several periods for which a peer can go unheard.
 const LONGEST_WAIT: Duration = Duration::from_secs(180);
-/// The bytes a second below which retrieval never slows down (rule R5).
-const LOWEST_RETRIEVAL_RATE: u64 = 20_000;
 
 impl Cluster {
-    /// Lets time pass until `done`, which is what the story is `waiting_for`.
+    /// Lets time pass until `done`, which is what the story is `waiting_for`. The limit on that counts
+    /// from when the queues of all lifted throttles have drained.
     #[track_caller]
     pub fn run_until(
         &mut self,
-        waiting_for: &str,
-        done: impl FnMut(&mut Self) -> bool,
-    ) -> &mut Self {
-        self.run_within(LONGEST_WAIT, waiting_for, done)
-    }
-
-    /// The `limit` counts from when the queues of all lifted throttles have drained.
-    #[track_caller]
-    fn run_within(
-        &mut self,
-        limit: Duration,
         waiting_for: &str,
         mut done: impl FnMut(&mut Self) -> bool,
     ) -> &mut Self {
         let start = self.now();
         while !done(self) {
             let waited = self.now().saturating_sub(start.max(self.world.network.drained_at));
-            assert!(waited < limit, "waited in vain for {waiting_for}\n{}", self.describe());
+            assert!(waited < LONGEST_WAIT, "waited in vain for {waiting_for}\n{}", self.describe());
             self.run_for(Duration::from_millis(1).max((self.now() - start) / 16));
         }
         self
@@ -74,23 +62,11 @@ impl Cluster {
                     .any(|it| it.saved.is_some() || is_running(it.validator.0))
         });
         let end = self.ordered();
-        // Retrieval takes jitter for a queue, and may then slow down to its lowest rate.
-        let behind = self.running().map(Host::retrieved).min().unwrap_or(end);
-        let download = self.world.audit.bytes_from(behind) / LOWEST_RETRIEVAL_RATE;
-        self.run_within(
-            LONGEST_WAIT + Duration::from_secs(download),
-            "all to catch up",
-            |cluster| {
-                let is_done = |it: &Host| {
-                    if it.vote_only {
-                        it.is_restored() || it.waits_for_release()
-                    } else {
-                        it.retrieved() >= end
-                    }
-                };
-                cluster.running().all(is_done)
-            },
-        );
+        let is_done = |it: &Host| match it.vote_only {
+            true => it.is_restored() || it.waits_for_release(),
+            false => it.retrieved() >= end,
+        };
+        self.run_until("all to catch up", |cluster| cluster.running().all(is_done));
         self.world.audit.check_saved();
         self
     }

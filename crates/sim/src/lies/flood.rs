@@ -91,7 +91,7 @@ fn far_future(cx: &mut Context) -> Message {
         5 => LinkMessage::Complaint(Complaint::of_all(instance)).into(),
         6 => {
             let id = BatchId { generation: Generation(1), height: Height(far(cx)) };
-            DispersalMessage::Arrived(id, far(cx)).into()
+            DispersalMessage::WantVote(id, BlockNumber(far(cx))).into()
         }
         _ => LedgerMessage::Newest(instance.plus(100), Signature([0; 64])).into(),
     }

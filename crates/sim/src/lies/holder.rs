@@ -13,7 +13,7 @@ use tidelog_core::{
     Signer, Slot, Thresholds, ValidatorId, View, codec,
 };
 use tidelog_protocol::Retrieving;
-use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage};
+use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage, Transfer};
 use tidelog_protocol::wire::retrieval::{
     ANSWER_BYTES, Answer, Form, Message, Part, Question, Request, RequestId,
 };
@@ -104,16 +104,17 @@ impl LyingHolder {
 
     /// Holds back some answers, to send them a byte at a time.
     fn begin_trickles(&mut self, step: &mut Step) {
-        step.sends.retain(|(peer, envelope)| match &envelope.message {
-            Message::Part(part)
-                if self.trickles.len() < TRICKLES && self.rng.random_ratio(1, 3) =>
+        for transfer in &mut step.transfers {
+            if let Transfer::Upload { to, parts, .. } = transfer
+                && let Some(Message::Part(part)) = parts.first().map(|it| &it.message)
+                && self.trickles.len() < TRICKLES
+                && self.rng.random_ratio(1, 3)
             {
                 let bytes = part.bytes.slice(..part.bytes.len().min(DROPS));
-                self.trickles.push_back((*peer, Part { bytes, last: false, ..part.clone() }));
-                false
+                self.trickles.push_back((*to, Part { bytes, last: false, ..part.clone() }));
+                parts.clear();
             }
-            _ => true,
-        });
+        }
     }
 
     fn trickle(&mut self, step: &mut Step) {
@@ -135,10 +136,8 @@ impl LyingHolder {
             Question::Blocks { first: BlockNumber(0), last: BlockNumber(far.0) },
             Question::Leaf { slot: far, slots: retrieved },
         ];
-        let requests = questions.map(|question| {
-            let (id, bytes_per_s) = (RequestId(u64::MAX), u32::MAX >> rng.random_range(0..32));
-            Message::Request(Request { id, question, bytes_per_s, max_wait_ms: u32::MAX })
-        });
+        let requests = questions
+            .map(|question| Message::Request(Request { id: RequestId(u64::MAX), question }));
         let checkpoint = Checkpoint { slots: retrieved, root: Digest(rng.random()) };
         let others = [
             Message::WantAck { slots: far, oldest: Slot(0) },

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Slot, Tip, ValidatorId, View};
-use tidelog_protocol::retrieval::Step;
+use tidelog_protocol::retrieval::{Step, Transfer};
 use tidelog_protocol::wire::retrieval::{
     self, ANSWER_BYTES, Form, OPEN_REQUESTS, Question, Request, RequestId,
 };
@@ -66,15 +66,11 @@ pub(super) struct DownloadLeech {
 impl DownloadLeech {
     /// Whether `message` answers one of its requests.
     pub fn takes(&mut self, from: ValidatorId, message: &retrieval::Message) -> bool {
-        let (id, ends) = match message {
-            retrieval::Message::Part(part) => (part.id, part.last),
-            retrieval::Message::Busy(id) => (*id, true),
-            _ => return false,
-        };
-        if ends {
-            self.open.remove(&(from, id));
+        let retrieval::Message::Part(part) = message else { return false };
+        if part.last {
+            self.open.remove(&(from, part.id));
         }
-        id.0 >= FIRST_ID
+        part.id.0 >= FIRST_ID
     }
 
     /// Adds requests to `step`, and says how many.
@@ -97,11 +93,12 @@ impl DownloadLeech {
                 let form = if rng.random_ratio(1, 4) { Form::ChunkOf(peer) } else { Form::Whole };
                 let slots = (retrieved.minus(32).0..retrieved.0).map(Slot).collect();
                 let question = Question::Batches { form, slots, bytes: ANSWER_BYTES as u32 };
-                let request =
-                    Request { id, question, bytes_per_s: u32::MAX, max_wait_ms: u32::MAX };
+                let request = Request { id, question };
                 step.sends.push((peer, retrieval::Message::Request(request).into()));
                 self.open.insert((peer, id), now);
             }
+            step.transfers
+                .push(Transfer::Expect { from: peer, bytes: OPEN_REQUESTS * ANSWER_BYTES });
         }
         self.sent - before
     }

@@ -142,7 +142,6 @@ impl Strategy for FalseReports {
                 let is_answered = |id: &_| cx.is_liar(*id) || !self.is_well_placed(cx, *id);
                 outgoing.to = outgoing.to.iter().filter(is_answered).collect();
             }
-            Message::Dispersal(DispersalMessage::Arrived(_, clock)) => *clock += 150_000,
             message if is_help(message) => outgoing.to = ValidatorSet::default(),
             message => {
                 if !claim_to_be_ahead(message) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::{Certified, Event, Input, Task};
+use tidelog_protocol::retrieval::{Certified, Event, Input, Task, Transfer};
 use tidelog_store::Maintenance;
 
 use super::{Host, Turn, World};
@@ -31,6 +31,13 @@ impl World {
         }
         for (peer, envelope) in step.sends {
             self.send_bulk(host, peer, envelope);
+        }
+        // The simulated network has no capacity to share, so an upload leaves at once.
+        for transfer in step.transfers {
+            if let Transfer::Upload { to, tag, parts, .. } = transfer {
+                parts.into_iter().for_each(|envelope| self.send_bulk(host, to, envelope));
+                self.tell_retriever(host, Input::Uploaded(to, tag));
+            }
         }
         for task in step.tasks {
             let done = self.within(self.hosts[host].sync_time);

@@ -93,6 +93,20 @@ impl World {
         }
     }
 
+    /// Tells the orderers of the throttles, as their meshes would. One that restarts later is not
+    /// told, and must do without.
+    pub fn report_links(&mut self) {
+        let throttle =
+            |host| self.network.throttles.get(&host).map(|(bytes_per_s, _)| *bytes_per_s);
+        let downlinks: Vec<_> = (0..self.shape.n).map(throttle).collect();
+        for host in 0..self.hosts.len() {
+            self.tell_orderer(
+                host,
+                Input::Bandwidth { uplink: 25e6, downlinks: downlinks.clone() },
+            );
+        }
+    }
+
     pub fn lift(&mut self, id: ObstacleId) {
         let Some(obstacle) = self.network.lift(id) else { return };
         for packet in obstacle.held {

@@ -17,9 +17,6 @@ pub mod links {
     pub const PING_WHILE_IDLE: Duration = ms(10_000);
     /// A peer whose pong is this much later than two round trips is not counted on.
     pub const SILENT: Duration = ms(800);
-    /// In seconds. The least delay on a path is remembered for one to two of these, since routes
-    /// and clocks change.
-    pub const LEAST_DELAY_PERIOD_S: u64 = 8;
     /// About what a leader sends each peer for one block, with the certificates that it is asked
     /// for.
     pub const LEADER_BYTES: f64 = 4000.0;
@@ -78,8 +75,10 @@ pub mod offers {
     pub const OFFER_AGAIN: Duration = ms(2000);
     /// How much later than their round trips the votes may be before more peers get an offer.
     pub const HEDGE_AFTER: Duration = ms(200);
-    /// An offer that was queued for this long suggests that the uplink's rate has fallen sharply.
-    pub const COLLAPSE: Duration = ms(250);
+    /// In bytes a second: the uplink's rate until the mesh has given one.
+    pub const FIRST_RATE: f64 = 25e6;
+    /// Offers that take the uplink this long may leave at once.
+    pub const BURST: Duration = ms(4);
     /// An offer besides its chunk and path: header, signature, and the packet around them.
     pub const OVERHEAD_BYTES: usize = 300;
 }
@@ -87,40 +86,14 @@ pub mod offers {
 pub mod peer_selection {
     use super::{Duration, ms};
 
-    /// Above this queueing delay a peer's share falls. It is well below what a link holds before it
-    /// drops, so that optional offers never cost another owner its quorum.
-    pub const QUEUE: Duration = ms(60);
-    /// The slowest peer still gets this fraction of the batches, or its recovery would go
-    /// unnoticed.
-    pub const LEAST_SHARE: f64 = 0.02;
-    /// Each second, a share grows by this much and by this much of itself. So it takes 12 s to grow
-    /// from the least to all.
-    pub const SHARE_GROWTH: (f64, f64) = (0.01, 0.25);
-    /// In seconds. A peer's queueing delay is half forgotten after this long without an offer.
-    pub const HALF_LIFE_S: f64 = 8.0;
-    /// A peer is behind when its answer to an offer is this much later than its round trip.
+    /// Chunks that no quorum needs may take this share of a peer's downlink.
+    pub const CHUNKS_SHARE: f64 = 1.0 / 3.0;
+    /// The log's rate and a peer's slowness are remembered for about this long.
+    pub const MEMORY: Duration = ms(4000);
+    /// A peer whose votes take this much longer than a round trip is asked last.
     pub const OVERDUE: Duration = ms(600);
     /// An offer that is unanswered for this long is taken as lost.
     pub const LOST: Duration = ms(5000);
-    /// A peer with less than this share is slow.
-    pub const SLOW_SHARE: f64 = 0.5;
-    /// A slow peer is ranked as this much farther away, and again for each answer that it owes.
-    pub const SLOW_PENALTY: Duration = ms(200);
-}
-
-pub mod uplink {
-    use super::{Duration, ms};
-
-    const MBPS: f64 = 125_000.0;
-    /// In bytes a second: the estimate before any measurement, and its limits.
-    pub const FIRST_RATE: f64 = 200.0 * MBPS;
-    pub const RATES: (f64, f64) = (2.0 * MBPS, 10_000.0 * MBPS);
-    /// Offers that take the uplink this long may leave at once.
-    pub const BURST: Duration = ms(10);
-    /// A shorter queue is no reason to slow down. Retrieval keeps one of less than half of this.
-    pub const QUEUE: Duration = ms(100);
-    /// Pacing that spreads a batch over less than this costs nothing, so the rate is not raised.
-    pub const HARMLESS: Duration = ms(15);
 }
 
 pub mod views {

@@ -1,8 +1,8 @@
 //! When each wanted batch is searched for (rules R1 and R4).
 //!
-//! A slot is first looked up in this validator's own stores. From then on it is either *pending*, so
-//! that `asking` finds a peer to ask, or it waits: for answers, for its parent in the relay tree, or
-//! for the next round of its search.
+//! A slot is first looked up in this validator's own stores. Then it is *new*, until the downlink
+//! has room for it and its requests leave. If one of them brings too little, the slot is *short*,
+//! and asks others at once. When it has asked everybody it pauses, and begins another round.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -10,103 +10,71 @@ use std::time::Duration;
 
 use tidelog_core::{Header, Slot, Thresholds, ValidatorId};
 
-use super::in_flight::News;
 use super::interface::Action;
-use super::relay::Relay;
+use super::plan::Plan;
 use super::search::{Pause, Search};
+use super::sources::{End, Sources};
 use crate::policy::parameters::retrieval::search::*;
 use crate::timer::Timer;
-use crate::wire::retrieval::Form;
+use crate::wire::retrieval::Question;
 
 pub(super) struct Downloads {
-    pub thresholds: Thresholds,
+    thresholds: Thresholds,
     /// One for each slot that the download buffer is gathering.
     pub searches: BTreeMap<Slot, Search>,
-    pub relay: Relay,
-    /// The slots that may need another request.
-    pub pending: BTreeSet<Slot>,
-    /// The paused slots, by the time at which they become pending.
-    pub sleeping: BTreeSet<(Duration, Slot)>,
-    /// New and recalled slots take turns, so that neither kind starves the other.
-    pub new_slots_next: bool,
+    new: BTreeSet<Slot>,
+    short: BTreeSet<Slot>,
+    /// The paused slots, by the time at which their pause ends.
+    sleeping: BTreeSet<(Duration, Slot)>,
+    /// Recalled slots go first every other time, so that neither kind starves the other.
+    recalled_first: bool,
     /// The slots for the next look-up in the own stores, and how many look-ups are under way.
     to_look_up: BTreeSet<Slot>,
     looking_up: usize,
-    admit_after: Duration,
 }
 
 impl Downloads {
-    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let (searches, new, short, sleeping, to_look_up) = Default::default();
         Self {
             thresholds,
-            searches: BTreeMap::new(),
-            relay: Relay::new(me, thresholds),
-            pending: BTreeSet::new(),
-            sleeping: BTreeSet::new(),
-            new_slots_next: false,
-            to_look_up: BTreeSet::new(),
+            searches,
+            new,
+            short,
+            sleeping,
+            recalled_first: false,
+            to_look_up,
             looking_up: 0,
-            admit_after: Duration::ZERO,
         }
     }
 
-    pub fn may_admit(&self, timer: &mut Timer) -> bool {
-        timer.reached(self.admit_after)
-    }
-
-    /// Starts on a range of newly ordered slots.
-    pub fn admit(&mut self, now: Duration, new: &[(Slot, Header)]) {
-        if !new.is_empty() {
-            let n = self.thresholds.n.min(ADMIT_LARGEST_N) as u32;
-            self.admit_after = now + ADMIT_INTERVAL * n * n;
-        }
-        let bytes = new.iter().map(|(_, header)| header.length as usize).sum();
-        if let Some(until) = self.relay.wait(now, new.len(), bytes) {
-            self.start_paused(new, Pause::Relay, until);
-            self.resume_relayed();
-        } else {
-            self.start(now, new);
-        }
-    }
-
-    /// Starts on slots that wait for no relay.
-    pub fn start(&mut self, now: Duration, new: &[(Slot, Header)]) {
-        self.start_paused(new, Pause::OwnStores, now + LOOK_UP_TIMEOUT);
-        self.to_look_up.extend(new.iter().map(|(slot, _)| slot));
-    }
-
-    fn start_paused(&mut self, new: &[(Slot, Header)], pause: Pause, until: Duration) {
+    pub fn start(&mut self, now: Duration, wanted: &[(Slot, Header)]) {
         // An empty batch needs no download.
-        for &(slot, header) in new.iter().filter(|(_, header)| header.length > 0) {
+        for &(slot, header) in wanted.iter().filter(|(_, header)| header.length > 0) {
             let mut search = Search::new(header);
-            search.pause = Some(pause);
+            search.pause = Some(Pause::OwnStores);
             self.searches.insert(slot, search);
-            self.sleeping.insert((until, slot));
+            self.sleeping.insert((now + LOOK_UP_TIMEOUT, slot));
+            self.to_look_up.insert(slot);
         }
     }
 
     /// Starts again on a batch whose whole bytes were false.
     pub fn restart(&mut self, slot: Slot, header: Header) {
         self.searches.insert(slot, Search::by_chunks(header));
-        self.pending.insert(slot);
+        self.short.insert(slot);
     }
 
-    /// `peer` has `retrieved` slots.
-    pub fn handle_progress(&mut self, now: Duration, peer: ValidatorId, retrieved: Slot) {
-        if self.relay.handle_progress(now, peer, retrieved) {
-            self.resume_relayed();
-        }
-    }
-
-    fn resume_relayed(&mut self) {
-        for &(_, slot) in self.sleeping.iter().filter(|(_, slot)| self.relay.parent_has(*slot)) {
-            if let Some(search) = self.searches.get_mut(&slot)
-                && search.pause.take_if(|pause| *pause == Pause::Relay).is_some()
-            {
-                search.relay();
-                self.pending.insert(slot);
+    /// Ends the search for `slot`, and cancels the requests that served nothing else.
+    pub fn finish(&mut self, now: Duration, slot: Slot, sources: &mut Sources) {
+        let Some(search) = self.searches.remove(&slot) else { return };
+        let is_wanted = |question: &Question| match question {
+            Question::Batches { slots, .. } => {
+                slots.iter().any(|it| self.searches.contains_key(it))
             }
-        }
+            _ => true,
+        };
+        search.open.iter().for_each(|peer| sources.cancel(now, peer, is_wanted));
     }
 
     pub fn looked_up(&mut self, slots: &[Slot]) {
@@ -115,47 +83,91 @@ impl Downloads {
             if let Some(search) = self.searches.get_mut(slot)
                 && search.pause.take_if(|pause| *pause == Pause::OwnStores).is_some()
             {
-                self.pending.insert(*slot);
+                self.new.insert(*slot);
             }
         }
     }
 
-    /// Takes news of a request to `peer` for the batches at `slots`.
-    pub fn report(&mut self, peer: ValidatorId, form: Form, slots: &[Slot], news: News) {
+    /// A request to `peer` for the batches at `slots` has ended.
+    pub fn report(&mut self, peer: ValidatorId, slots: &[Slot], end: End) {
         for slot in slots {
             if let Some(search) = self.searches.get_mut(slot) {
-                match news {
-                    _ if form == Form::Whole => search.give_up_whole(),
-                    News::Late => search.late(self.thresholds, peer),
-                    _ => search.ended(peer, matches!(news, News::Busy)),
-                }
-                self.pending.insert(*slot);
+                search.ended(peer, end);
+                self.short.insert(*slot);
             }
         }
+    }
+
+    /// Sends the requests and look-ups that are due. `retrieved` slots are durable here.
+    pub fn poll(&mut self, retrieved: Slot, sources: &mut Sources, timer: &mut Timer) {
+        self.wake(timer);
+        self.to_look_up.retain(|slot| self.searches.contains_key(slot));
+        if self.looking_up < LOOK_UPS && !self.to_look_up.is_empty() {
+            sources
+                .actions
+                .push(Action::LookUp(mem::take(&mut self.to_look_up).into_iter().collect()));
+            self.looking_up += 1;
+        }
+
+        let needs =
+            |slot: &Slot| self.searches.get(slot).is_some_and(|it| it.needs(self.thresholds) > 0);
+        self.short.retain(needs);
+        let mut room = (!self.new.is_empty()).then(|| sources.room()).flatten();
+        if self.short.is_empty() && room.is_none() {
+            return;
+        }
+        let mut plan = Plan::new(timer.now, self.thresholds, sources);
+        for slot in mem::take(&mut self.short) {
+            if self.ask(slot, &mut plan, sources, timer).is_none() {
+                self.short.insert(slot);
+            }
+        }
+        self.recalled_first ^= room.is_some();
+        let from = if self.recalled_first { Slot(0) } else { retrieved };
+        while let Some(left) = room
+            && let Some(&slot) = self.new.range(from..).next().or(self.new.first())
+            && let Some(bytes) = self.ask(slot, &mut plan, sources, timer)
+        {
+            self.new.remove(&slot);
+            room = left.checked_sub(bytes);
+        }
+        plan.send(timer.now, sources);
+    }
+
+    /// Adds the requests that `slot` needs to the `plan`, and returns their bytes. `None` if it must wait.
+    fn ask(
+        &mut self,
+        slot: Slot,
+        plan: &mut Plan,
+        sources: &Sources,
+        timer: &mut Timer,
+    ) -> Option<usize> {
+        let Some(search) = self.searches.get_mut(&slot) else { return Some(0) };
+        let bytes = plan.add(slot, search, sources)?;
+        if search.needs(self.thresholds) > 0 {
+            let until = timer.now + search.next_round();
+            timer.reached(until);
+            self.sleeping.insert((until, slot));
+        }
+        Some(bytes)
     }
 
     /// Ends the pauses that are over.
-    pub fn wake(&mut self, timer: &mut Timer) {
+    fn wake(&mut self, timer: &mut Timer) {
         while let Some(&(at, slot)) = self.sleeping.first() {
             if let Some(search) = self.searches.get_mut(&slot).filter(|it| it.pause.is_some()) {
                 if !timer.reached(at) {
                     break;
                 }
-                // A chunk that no peer had may have turned up in the own stores.
-                if search.pause.take() != Some(Pause::OwnStores) {
+                if search.pause.take() == Some(Pause::OwnStores) {
+                    self.new.insert(slot);
+                } else {
+                    // A chunk that no peer had may have turned up in the own stores.
                     self.to_look_up.insert(slot);
+                    self.short.insert(slot);
                 }
-                self.pending.insert(slot);
             }
             self.sleeping.pop_first();
-        }
-    }
-
-    pub fn look_up(&mut self, actions: &mut Vec<Action>) {
-        self.to_look_up.retain(|slot| self.searches.contains_key(slot));
-        if self.looking_up < LOOK_UPS && !self.to_look_up.is_empty() {
-            actions.push(Action::LookUp(mem::take(&mut self.to_look_up).into_iter().collect()));
-            self.looking_up += 1;
         }
     }
 }

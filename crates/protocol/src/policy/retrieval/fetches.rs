@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Slot, ValidatorId, ValidatorSet};
 
-use super::in_flight::InFlight;
-use crate::policy::parameters::retrieval::request::MAX_WAIT;
-use crate::policy::parameters::retrieval::search::{BLOCK_WAIT_DOUBLINGS, RETRY};
+use super::sources::Sources;
+use crate::policy::parameters::retrieval::search::RETRY;
 use crate::timer::Timer;
 use crate::wire::retrieval::Question;
 
@@ -27,27 +26,23 @@ impl BlockFetch {
     pub fn poll(
         &mut self,
         (first, last): (BlockNumber, BlockNumber),
-        in_flight: &mut InFlight,
+        sources: &mut Sources,
         timer: &mut Timer,
     ) -> bool {
-        if self.awaited.is_some() || !in_flight.has_room(timer) {
+        if self.awaited.is_some() {
             return true;
         }
-        // An answer may be as large as the largest block, so a late peer is not asked for a second.
-        let is_free = |peer| !self.tried.contains(peer) && !in_flight.awaits_blocks_from(peer);
-        let Some(peer) = in_flight.best(timer.now, is_free) else {
-            let failures = (self.failures + 1).min(BLOCK_WAIT_DOUBLINGS);
-            *self = Self { failures, ..Self::default() };
+        let Some(peer) = sources.best(timer.now, |peer| !self.tried.contains(peer)) else {
+            *self = Self { failures: self.failures.saturating_add(1), ..Self::default() };
             return false;
         };
         self.tried.insert(peer);
         self.awaited = Some((peer, last));
-        let max_wait = MAX_WAIT * (1 << self.failures);
-        in_flight.ask(timer.now, peer, Question::Blocks { first, last }, max_wait);
+        sources.ask(timer.now, peer, Question::Blocks { first, last }, self.failures);
         true
     }
 
-    /// The request to `peer` for the blocks up to `last` is late or over.
+    /// The request to `peer` for the blocks up to `last` has ended.
     pub fn report(&mut self, peer: ValidatorId, last: BlockNumber) {
         self.awaited.take_if(|awaited| *awaited == (peer, last));
     }
@@ -58,6 +53,7 @@ struct LeafFetch {
     tried: ValidatorSet,
     awaited: Option<ValidatorId>,
     ask_after: Duration,
+    failures: u32,
 }
 
 /// The searches for the leaves that are wanted.
@@ -69,7 +65,7 @@ impl LeafFetches {
     pub fn poll<'a>(
         &mut self,
         wanted: impl Iterator<Item = (Slot, Slot, &'a ValidatorSet)>,
-        in_flight: &mut InFlight,
+        sources: &mut Sources,
         timer: &mut Timer,
     ) {
         let (now, mut earlier) = (timer.now, mem::take(&mut self.0));
@@ -80,26 +76,23 @@ impl LeafFetches {
             }
             // Those that signed have the leaf for sure, but others may too by now.
             let untried = |peer| !fetch.tried.contains(peer);
-            let signer = in_flight.best(now, |peer| untried(peer) && signers.contains(peer));
-            fetch.awaited = signer.or_else(|| in_flight.best(now, untried));
+            let signer = sources.best(now, |peer| untried(peer) && signers.contains(peer));
+            fetch.awaited = signer.or_else(|| sources.best(now, untried));
             if let Some(peer) = fetch.awaited {
                 fetch.tried.insert(peer);
-                in_flight.ask(now, peer, Question::Leaf { slot, slots }, MAX_WAIT);
+                sources.ask(now, peer, Question::Leaf { slot, slots }, fetch.failures);
             } else {
                 (fetch.tried, fetch.ask_after) = (ValidatorSet::default(), now + RETRY);
+                fetch.failures = fetch.failures.saturating_add(1);
                 timer.reached(fetch.ask_after);
             }
         }
     }
 
-    /// The request to `peer` for the leaf of `slot` is late or over.
+    /// The request to `peer` for the leaf of `slot` has ended.
     pub fn report(&mut self, peer: ValidatorId, slot: Slot) {
         if let Some(fetch) = self.0.get_mut(&slot) {
             fetch.awaited.take_if(|awaited| *awaited == peer);
         }
-    }
-
-    pub fn finish(&mut self, slot: Slot) {
-        self.0.remove(&slot);
     }
 }

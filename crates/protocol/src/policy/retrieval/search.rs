@@ -1,11 +1,10 @@
 //! The search for one batch: who has been asked, and what to ask for next.
 
-use std::mem;
 use std::time::Duration;
 
 use tidelog_core::{Header, Thresholds, ValidatorId, ValidatorSet};
 
-use crate::policy::parameters::retrieval::request::MAX_WAIT;
+use super::sources::End;
 use crate::policy::parameters::retrieval::search::*;
 use crate::wire::retrieval::Form;
 
@@ -13,7 +12,6 @@ use crate::wire::retrieval::Form;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pause {
     OwnStores,
-    Relay,
     NextRound,
 }
 
@@ -21,8 +19,6 @@ pub(super) enum Pause {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WholeRequest {
     Possible,
-    /// The batch belongs to a range that is relayed.
-    Preferred,
     Awaited,
     Spent,
 }
@@ -32,46 +28,37 @@ pub(super) struct Search {
     pub header: Header,
     /// Whose chunks the download buffer has.
     held: ValidatorSet,
-    /// Who has been asked in this round.
+    /// Who has been asked for a chunk in this round.
     tried: ValidatorSet,
-    /// Who has not answered yet, and those of them that are counted on.
-    open: ValidatorSet,
-    awaited: ValidatorSet,
-    /// How many requests beyond the k needed it sends in this round.
-    spare: usize,
+    /// Who has not answered yet.
+    pub open: ValidatorSet,
+    /// How many of its requests have been late.
+    late: usize,
     whole: WholeRequest,
     is_unclean: bool,
     round: u32,
+    /// How often the timeouts of this round are doubled, and those of the next.
+    pub patience: u32,
+    next_patience: u32,
     pub pause: Option<Pause>,
-    /// Whether somebody was busy in this round, and in how many earlier ones.
-    met_busy: bool,
-    busy_rounds: u32,
 }
 
 impl Search {
     pub fn new(header: Header) -> Self {
-        let (held, tried, open, awaited) = Default::default();
+        let (held, tried, open) = Default::default();
         Self {
             header,
             held,
             tried,
             open,
-            awaited,
-            spare: 0,
+            late: 0,
             whole: WholeRequest::Possible,
             is_unclean: false,
             round: 0,
+            patience: 0,
+            next_patience: 0,
             pause: None,
-            met_busy: false,
-            busy_rounds: 0,
         }
-    }
-
-    /// Whether one more peer should be asked now.
-    pub fn needs_request(&self, thresholds: Thresholds) -> bool {
-        self.pause.is_none()
-            && self.whole != WholeRequest::Awaited
-            && self.held.len() + self.awaited.len() < thresholds.k + self.spare
     }
 
     /// A search for a batch whose whole bytes have turned out false.
@@ -83,35 +70,18 @@ impl Search {
         (self.is_unclean, self.whole) = (true, WholeRequest::Spent);
     }
 
+    /// How many more peers to ask now. Two that were late are replaced by three, or the search for
+    /// the last chunk could wait for f dead peers one after the other.
+    pub fn needs(&self, thresholds: Thresholds) -> usize {
+        if self.pause.is_some() || self.whole == WholeRequest::Awaited {
+            return 0;
+        }
+        (thresholds.k + self.late / 2).saturating_sub(self.held.len() + self.open.len())
+    }
+
+    /// Whether nobody has been asked yet.
     pub fn may_ask_whole(&self) -> bool {
-        matches!(self.whole, WholeRequest::Possible | WholeRequest::Preferred)
-            && !self.is_under_way()
-    }
-
-    /// Whether any peer has been asked.
-    pub fn is_under_way(&self) -> bool {
-        self.round > 0 || !self.tried.is_empty()
-    }
-
-    pub fn relay(&mut self) {
-        self.whole = WholeRequest::Preferred;
-    }
-
-    pub fn is_relayed(&self) -> bool {
-        self.whole == WholeRequest::Preferred
-    }
-
-    pub fn asked_whole(&mut self) {
-        self.whole = WholeRequest::Awaited;
-    }
-
-    pub fn give_up_whole(&mut self) {
-        self.whole = WholeRequest::Spent;
-    }
-
-    /// How many more chunks it needs.
-    pub fn missing(&self, thresholds: Thresholds) -> usize {
-        thresholds.k.saturating_sub(self.held.len())
+        self.whole == WholeRequest::Possible
     }
 
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
@@ -135,6 +105,16 @@ impl Search {
             && !self.open.contains(peer)
     }
 
+    pub fn asked(&mut self, peer: ValidatorId, form: Form) {
+        self.open.insert(peer);
+        if form == Form::Whole {
+            self.whole = WholeRequest::Awaited;
+        } else {
+            self.whole = WholeRequest::Spent;
+            self.tried.insert(peer);
+        }
+    }
+
     /// `peer` has given the chunk of `owner`.
     pub fn got_chunk(&mut self, peer: ValidatorId, owner: ValidatorId) {
         self.held.insert(owner);
@@ -144,40 +124,23 @@ impl Search {
         }
     }
 
-    /// How long a peer may hold up a request. It grows with each round in which somebody was busy.
-    pub fn max_wait(&self) -> Duration {
-        MAX_WAIT * (1 << self.busy_rounds.min(WAIT_DOUBLINGS))
-    }
-
-    pub fn asked(&mut self, peer: ValidatorId, counted_on: bool) {
-        self.tried.insert(peer);
-        self.open.insert(peer);
-        if counted_on {
-            self.awaited.insert(peer);
+    pub fn ended(&mut self, peer: ValidatorId, end: End) {
+        if self.open.contains(peer) {
+            self.open.remove(peer);
+            self.whole = WholeRequest::Spent;
+            if let End::Late(patience) = end {
+                self.late += 1;
+                self.next_patience = self.next_patience.max(patience + 1);
+            }
         }
-    }
-
-    /// Near the end, each peer that is late is replaced by two. Otherwise the search for the last
-    /// chunk could wait for f dead peers one after the other.
-    pub fn late(&mut self, thresholds: Thresholds, peer: ValidatorId) {
-        self.awaited.remove(peer);
-        self.spare += usize::from(2 * self.held.len() > thresholds.k);
-    }
-
-    pub fn ended(&mut self, peer: ValidatorId, busy: bool) {
-        self.awaited.remove(peer);
-        self.open.remove(peer);
-        self.met_busy |= busy;
     }
 
     /// Makes everybody worth asking again, and says how long to wait before doing so.
     pub fn next_round(&mut self) -> Duration {
-        let pause = ROUND_PAUSE * (1 << self.round.min(PAUSE_DOUBLINGS));
-        (self.tried, self.spare) = (ValidatorSet::default(), 0);
-        self.pause = Some(Pause::NextRound);
-
-        self.round = self.round.saturating_add(1);
-        self.busy_rounds = self.busy_rounds.saturating_add(mem::take(&mut self.met_busy).into());
+        let pause =
+            ROUND_PAUSE.0.saturating_mul(2u32.saturating_pow(self.round)).min(ROUND_PAUSE.1);
+        (self.tried, self.pause) = (ValidatorSet::default(), Some(Pause::NextRound));
+        (self.round, self.patience) = (self.round.saturating_add(1), self.next_patience);
         pause
     }
 }

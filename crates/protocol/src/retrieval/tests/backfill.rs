@@ -81,7 +81,7 @@ fn only_the_consistent_chain_below_the_anchor_is_stored_and_without_its_decision
         assert!(matches!(answer(3, blocks), Check::Failed));
     }
     assert!(matches!(answer(2, vec![block(3)]), Check::Unchecked));
-    assert!(matches!(answer(3, [3, 2, 1].map(block).into()), Check::Passed { missing: 0 }));
+    assert!(matches!(answer(3, [3, 2, 1].map(block).into()), Check::Passed));
 
     let stored = [1, 2, 3].map(|it| Arc::new(FullBlock { decision: Bytes::new(), ..block(it) }));
     assert!(matches!(&step.tasks[..], [Task::Backfill(blocks)] if *blocks == stored));

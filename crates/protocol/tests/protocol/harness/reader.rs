@@ -128,7 +128,7 @@ impl Reader {
     }
 
     pub fn send(&mut self, from: u16, message: Message) {
-        let envelope = Envelope { whole: self.peers_have_whole.clone(), ..message.into() };
+        let envelope = Envelope { whole: self.peers_have_whole.clone(), message };
         self.input(Input::Message { from: ValidatorId(from), envelope });
     }
 
@@ -154,7 +154,7 @@ impl Reader {
                         to.0,
                         Message::Part(Part { id: request.id, offset: 0, last: true, bytes }),
                     );
-                } else {
+                } else if envelope.message != Message::Progress {
                     sent.push((to.0, envelope.message));
                 }
             }

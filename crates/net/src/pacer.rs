@@ -1,0 +1,39 @@
+//! [`Pacing`] on the real clock, shared by the connections and by those who send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::pacing::Pacing;
+
+pub(crate) struct Pacer {
+    machine: Mutex<Pacing>,
+    start: Instant,
+    woken: Notify,
+}
+
+impl Pacer {
+    pub fn new(n: usize) -> Arc<Self> {
+        let machine = Mutex::new(Pacing::new(n));
+        Arc::new(Self { machine, start: Instant::now(), woken: Notify::new() })
+    }
+
+    /// Calls the machine, with the time. The lock keeps that from running backwards.
+    pub fn with<T>(&self, call: impl FnOnce(&mut Pacing, Duration) -> T) -> T {
+        let mut machine = self.machine.lock();
+        call(&mut machine, self.start.elapsed())
+    }
+
+    /// Asks for a poll.
+    pub fn wake(&self) {
+        self.woken.notify_one();
+    }
+
+    /// Waits until the `deadline`, or until somebody asks for a poll.
+    pub async fn sleep_until(&self, deadline: Duration) {
+        let _ = timeout_at(self.start + deadline, self.woken.notified()).await;
+    }
+}

@@ -1,0 +1,142 @@
+//! Spending one direction of the link (rule B4).
+//!
+//! Votes and chunks never wait here, but they are charged, and a download waits until they are paid
+//! for. Clients and other programs on the link are not seen at all. They show as a queue, and so as
+//! a lower estimate.
+
+use std::fmt;
+use std::time::Duration;
+
+use tidelog_core::ValidatorId;
+
+use super::capacity::Capacity;
+use super::parameters::*;
+
+pub(super) struct Budget {
+    pub capacity: Capacity,
+    /// The rate that is being spent until the next tick.
+    pub rate: f64,
+    /// When all that was spent so far will have passed the link.
+    paid_until: Duration,
+    /// When downloads have a turn even so.
+    owed_at: Duration,
+    /// What was sent unasked, and what has come through the link.
+    pub unasked: Rate,
+    pub delivered: Rate,
+    /// The download from or to each peer, their sum, and how many of them are under way.
+    downloads: Vec<Rate>,
+    all_downloads: (f64, usize),
+}
+
+impl Budget {
+    pub fn new(n: usize) -> Self {
+        Self {
+            capacity: Capacity::new(),
+            rate: UNTESTED,
+            paid_until: Duration::ZERO,
+            owed_at: Duration::ZERO,
+            unasked: Rate::default(),
+            delivered: Rate::default(),
+            downloads: vec![Rate::default(); n],
+            all_downloads: (0.0, 0),
+        }
+    }
+
+    pub fn tick(&mut self, seconds: f64, queue: Duration) {
+        self.unasked.tick(seconds);
+        let latest = self.delivered.tick(seconds);
+        self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));
+        let under_way = self
+            .downloads
+            .iter()
+            .map(|it| it.per_second)
+            .filter(|rate| *rate > SMALLEST_TURN as f64);
+        self.all_downloads = under_way.fold((0.0, 0), |(sum, count), rate| (sum + rate, count + 1));
+        self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
+        self.rate = self.capacity.usable();
+    }
+
+    /// Charges bytes that did not wait for a turn.
+    pub fn charge(&mut self, now: Duration, bytes: usize) {
+        self.unasked.add(bytes);
+        self.spend(now, bytes);
+        // An older debt has been paid with a queue or with lost packets, which the estimate saw.
+        self.paid_until = self.paid_until.min(now + AVERAGE);
+    }
+
+    /// When downloads have their next turn.
+    pub fn next_turn(&self) -> Duration {
+        self.paid_until.min(self.owed_at)
+    }
+
+    pub fn turn_bytes(&self) -> usize {
+        SMALLEST_TURN.max((self.rate * TURN.as_secs_f64()) as usize)
+    }
+
+    pub fn take_turn(&mut self, now: Duration, bytes: usize) {
+        self.spend(now, bytes);
+        self.owed_at = now + Duration::from_secs_f64(bytes as f64 / (LEAST_SHARE * self.rate));
+    }
+
+    /// About what is left for downloads.
+    pub fn spare(&self) -> f64 {
+        (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.rate)
+    }
+
+    pub fn count_download(&mut self, peer: ValidatorId, bytes: usize) {
+        self.downloads[peer.index()].add(bytes);
+    }
+
+    pub fn rate_of(&self, peer: ValidatorId) -> f64 {
+        self.downloads[peer.index()].per_second
+    }
+
+    /// How fast one peer's download may pass: twice an even share of what is spare, and twice the
+    /// share that it has had. Bytes that a socket has taken cannot be withdrawn, but at this pace they
+    /// do not flood a link that has collapsed.
+    pub fn pace_of(&self, peer: ValidatorId) -> f64 {
+        let (sum, count) = self.all_downloads;
+        let share = 2.0 / count.max(1) as f64 + 2.0 * self.rate_of(peer) / sum.max(1.0);
+        self.spare() * share.min(1.25)
+    }
+
+    fn spend(&mut self, now: Duration, bytes: usize) {
+        // Timers are a little late, and that time should not be lost.
+        let start = self.paid_until.max(now.saturating_sub(2 * TURN));
+        self.paid_until = start + Duration::from_secs_f64(bytes as f64 / self.rate);
+    }
+}
+
+impl fmt::Display for Budget {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rates = [self.capacity.rate, self.delivered.per_second, self.unasked.per_second];
+        let ([capacity, delivered, unasked], queue) =
+            (rates.map(|it| it / 125e3), self.capacity.queue);
+        write!(
+            out,
+            "{delivered:.1} of {capacity:.1} Mbps, {unasked:.1} unasked, queue {} ms",
+            queue.as_millis()
+        )
+    }
+}
+
+/// A moving average of bytes a second.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rate {
+    pub per_second: f64,
+    bytes: usize,
+}
+
+impl Rate {
+    pub fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    /// Returns the rate since the last tick.
+    pub fn tick(&mut self, seconds: f64) -> f64 {
+        let kept = (-seconds / AVERAGE.as_secs_f64()).exp();
+        let latest = std::mem::take(&mut self.bytes) as f64 / seconds;
+        self.per_second = kept * self.per_second + (1.0 - kept) * latest;
+        latest
+    }
+}

@@ -1,0 +1,88 @@
+//! Credit for the peers from which answers are expected (rule B5).
+//!
+//! A peer sends a download only as far as it has credit, so the receiver paces all its sources
+//! together. They get credit in turns. One that does not use its credit gets no more, and leaves the
+//! downlink to the others. That also bounds what is under way when a link collapses.
+
+use std::collections::VecDeque;
+
+use tidelog_core::ValidatorId;
+
+use super::parameters::CREDIT_ROUND_TRIPS;
+
+/// Counts of the bytes of downloads on one connection.
+#[derive(Clone, Default)]
+struct Source {
+    received: u64,
+    granted: u64,
+    /// Where `received` will be once all that was asked for has come.
+    expected: u64,
+    /// What it sends in a round trip, at its recent rate.
+    under_way: f64,
+}
+
+impl Source {
+    /// How much more it may be granted, if that is worth a packet.
+    fn room(&self, turn: usize) -> Option<u64> {
+        let window = 2 * turn as u64 + (CREDIT_ROUND_TRIPS * self.under_way) as u64;
+        let grant = self.expected.saturating_sub(self.granted).min(turn as u64);
+        (grant > 0 && self.granted + grant <= self.received + window).then_some(grant)
+    }
+}
+
+pub(super) struct Grants {
+    sources: Vec<Source>,
+    /// The sources that need more credit, in the order of their turns.
+    line: VecDeque<ValidatorId>,
+}
+
+impl Grants {
+    pub fn new(n: usize) -> Self {
+        Self { sources: vec![Source::default(); n], line: VecDeque::new() }
+    }
+
+    pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
+        let source = &mut self.sources[from.index()];
+        let was_in_line = source.expected > source.granted;
+        source.expected = source.received + bytes as u64;
+        source.granted = source.granted.clamp(source.received, source.expected);
+        match (was_in_line, source.expected > source.granted) {
+            (false, true) => self.line.push_back(from),
+            (true, false) => self.line.retain(|id| *id != from),
+            _ => {}
+        }
+    }
+
+    pub fn on_received(&mut self, from: ValidatorId, bytes: usize) {
+        self.sources[from.index()].received += bytes as u64;
+    }
+
+    pub fn reset(&mut self, from: ValidatorId) {
+        self.sources[from.index()] = Source::default();
+        self.line.retain(|id| *id != from);
+    }
+
+    pub fn set_under_way(&mut self, from: ValidatorId, bytes: f64) {
+        self.sources[from.index()].under_way = bytes;
+    }
+
+    pub fn credit(&self, from: ValidatorId) -> u32 {
+        self.sources[from.index()].granted as u32
+    }
+
+    /// The place in the line of the source whose turn is next, and what it would be granted.
+    pub fn next(&self, turn: usize) -> Option<(usize, u64)> {
+        let mut places = self.line.iter().enumerate();
+        places.find_map(|(place, id)| Some((place, self.sources[id.index()].room(turn)?)))
+    }
+
+    pub fn take_turn(&mut self, (place, grant): (usize, u64)) -> ValidatorId {
+        let from = self.line.remove(place).expect("the place is in the line");
+        let source = &mut self.sources[from.index()];
+        source.granted += grant;
+        if source.expected > source.granted {
+            self.line.push_back(from);
+        }
+        from
+    }
+}

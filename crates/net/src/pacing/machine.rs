@@ -1,0 +1,293 @@
+//! The state machine. The mesh tells it of all that crosses the link, and does what it answers.
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::ValidatorId;
+
+use super::budget::Budget;
+use super::grants::Grants;
+use super::parameters::*;
+use super::queue::{self, Delay, Loss};
+use super::stamp::Stamp;
+use super::uploads::{Upload, Uploads};
+
+/// The pacing of one validator's link.
+pub struct Pacing {
+    f: usize,
+    paths: Vec<Path>,
+    up: Budget,
+    down: Budget,
+    uploads: Uploads,
+    grants: Grants,
+    ticked_at: Duration,
+    /// Since when and until when it exchanges regular stamps with everybody.
+    busy_since: Duration,
+    busy_until: Duration,
+}
+
+/// What is known of the way to one peer and back.
+#[derive(Clone, Default)]
+struct Path {
+    out: Delay,
+    back: Delay,
+    loss: Loss,
+    heavy_loss_back: Option<bool>,
+    /// What the next stamp reports.
+    echo_us: Option<u32>,
+    received: usize,
+    /// What the peer has been sent and has not reported, so that it cannot report more.
+    unreported: usize,
+    stamped_at: Duration,
+    /// The peer's own word on its link.
+    downlink: Option<f64>,
+    pace: f64,
+    busy_until: Duration,
+}
+
+/// What the mesh is to do.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    /// Write this part of an upload to the bulk connection.
+    Send(ValidatorId, Bytes),
+    /// Report that the upload with this tag has no more parts waiting.
+    Uploaded(ValidatorId, u64),
+    /// Write a stamp to the control connection now.
+    Stamp(ValidatorId),
+    /// Ask the kernel what it has sent to a peer, and call [`Pacing::on_packets`].
+    Count(ValidatorId),
+    /// Have the kernel send to a peer no faster than so many bytes a second.
+    Limit {
+        /// The peer.
+        to: ValidatorId,
+        /// On the connection for chunks.
+        chunks: f64,
+        /// On that for downloads.
+        bulk: f64,
+    },
+}
+
+/// The present estimates, in bytes a second.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Bandwidth {
+    /// What the own uplink carries.
+    pub uplink: f64,
+    /// What the own downlink carries.
+    pub downlink: f64,
+    /// The queues on the uplink and on the downlink.
+    pub queues: [Duration; 2],
+    /// What each peer says that its downlink carries.
+    pub downlinks: Vec<Option<f64>>,
+}
+
+impl Pacing {
+    /// For one of `n` validators.
+    pub fn new(n: usize) -> Self {
+        Self {
+            f: (n - 1) / 3,
+            paths: vec![Path::default(); n],
+            up: Budget::new(n),
+            down: Budget::new(n),
+            uploads: Uploads::new(n),
+            grants: Grants::new(n),
+            ticked_at: Duration::ZERO,
+            busy_since: Duration::ZERO,
+            busy_until: Duration::ZERO,
+        }
+    }
+
+    /// The control connection is new, and the peer may have a new clock.
+    pub fn reset_path(&mut self, peer: ValidatorId) {
+        self.paths[peer.index()] = Path::default();
+    }
+
+    /// The bulk connection is new or gone, and with it all uploads and credit.
+    pub fn reset_bulk(&mut self, peer: ValidatorId) {
+        self.uploads.reset(peer);
+        self.grants.reset(peer);
+    }
+
+    /// A message that is no part of an upload has been written.
+    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize) {
+        self.paths[to.index()].unreported += bytes + MESSAGE_OVERHEAD;
+        self.up.charge(now, bytes + MESSAGE_OVERHEAD);
+    }
+
+    /// So many bytes of such a message have been read. They are its last if it `is_complete`.
+    pub fn on_received(
+        &mut self,
+        now: Duration,
+        from: ValidatorId,
+        bytes: usize,
+        is_complete: bool,
+    ) {
+        let bytes = bytes + if is_complete { MESSAGE_OVERHEAD } else { 0 };
+        self.paths[from.index()].received += bytes;
+        self.down.delivered.add(bytes);
+        self.down.charge(now, bytes);
+    }
+
+    /// A part of a peer's upload has been read. Its credit has paid for it.
+    pub fn on_part(&mut self, now: Duration, from: ValidatorId, bytes: usize) {
+        self.paths[from.index()].received += bytes;
+        self.down.delivered.add(bytes);
+        self.down.count_download(from, bytes);
+        self.grants.on_received(from, bytes);
+        let acknowledgements = (bytes as f64 * ACKNOWLEDGEMENTS) as usize;
+        self.up.charge(now, acknowledgements);
+        self.up.delivered.add(acknowledgements);
+    }
+
+    /// The stamp for a write to the control connection that happens now.
+    pub fn stamp(&mut self, now: Duration, to: ValidatorId) -> Stamp {
+        let path = &mut self.paths[to.index()];
+        path.stamped_at = now;
+        Stamp {
+            sent_us: now.as_micros() as u32,
+            echo_us: path.echo_us.take(),
+            heavy_loss: path.loss.is_heavy(),
+            received: u32::try_from(mem::take(&mut path.received)).unwrap_or(u32::MAX),
+            credit: self.grants.credit(to),
+            downlink_kb: (self.down.capacity.rate / 1e3) as u32,
+            pace_kb: (self.down.pace_of(to) / 1e3) as u32,
+            is_busy: now < self.busy_until,
+        }
+    }
+
+    /// Learns from a peer's stamp, and says whether there is a reason to [`poll`](Self::poll).
+    pub fn on_stamp(&mut self, now: Duration, from: ValidatorId, stamp: Stamp) -> bool {
+        let path = &mut self.paths[from.index()];
+        let delay = (now.as_micros() as u32).wrapping_sub(stamp.sent_us);
+        path.back.add(now, delay);
+        path.heavy_loss_back = stamp.heavy_loss;
+        let least = path.echo_us.filter(|least| (least.wrapping_sub(delay) as i32) < 0);
+        path.echo_us = least.or(Some(delay));
+        if let Some(echo) = stamp.echo_us {
+            path.out.add(now, echo);
+        }
+        let delivered = path.unreported.min(stamp.received as usize);
+        path.unreported -= delivered;
+        self.up.delivered.add(delivered);
+        path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
+        path.pace = f64::from(stamp.pace_kb) * 1e3;
+        path.busy_until = if stamp.is_busy { now + BUSY } else { now };
+        self.uploads.set_credit(from, stamp.credit)
+    }
+
+    /// The kernel has sent so many more packets of data to a peer, of which it had `lost` some before.
+    pub fn on_packets(&mut self, to: ValidatorId, sent: u32, lost: u32) {
+        self.paths[to.index()].loss.add(sent, lost);
+    }
+
+    /// Queues an answer. The caller bounds how many wait for one peer.
+    pub fn upload(&mut self, to: ValidatorId, upload: Upload) {
+        self.uploads.add(to, upload);
+    }
+
+    /// Drops what is left of the upload with this `tag`.
+    pub fn withdraw(&mut self, to: ValidatorId, tag: u64) {
+        self.uploads.withdraw(to, |it| it == tag);
+    }
+
+    /// From now on, so many more `bytes` of uploads are wanted from this peer.
+    pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
+        self.grants.expect(from, bytes);
+    }
+
+    /// Gives out the turns that are due, and returns when to poll again. Uploads go only to peers
+    /// whose socket `has_room`.
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        has_room: impl Fn(ValidatorId) -> bool,
+        actions: &mut Vec<Action>,
+    ) -> Duration {
+        if now >= self.ticked_at + TICK {
+            self.tick(now, actions);
+        }
+        let mut deadline = self.ticked_at + TICK;
+        while let Some(place) = self.uploads.next(&has_room) {
+            if now < self.up.next_turn() {
+                deadline = deadline.min(self.up.next_turn());
+                break;
+            }
+            let (to, bytes) = self.uploads.take_turn(place, self.up.turn_bytes(), actions);
+            self.paths[to.index()].unreported += bytes;
+            self.up.count_download(to, bytes);
+            self.up.take_turn(now, bytes);
+        }
+        while let Some(turn) = self.grants.next(self.down.turn_bytes()) {
+            if now < self.down.next_turn() {
+                deadline = deadline.min(self.down.next_turn());
+                break;
+            }
+            actions.push(Action::Stamp(self.grants.take_turn(turn)));
+            self.down.take_turn(now, turn.1 as usize);
+        }
+        deadline
+    }
+
+    fn tick(&mut self, now: Duration, actions: &mut Vec<Action>) {
+        let seconds = (now - mem::replace(&mut self.ticked_at, now)).min(AVERAGE).as_secs_f64();
+        let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.paths.len() as u32);
+        // Peers owe it regular stamps only once they have heard that it is busy.
+        let is_measured = now < self.busy_until && now > self.busy_since + DRAIN + interval;
+        let due = now.saturating_sub(interval + TICK);
+        let queue = |delay: fn(&Path) -> &Delay| {
+            is_measured.then(|| queue::common(self.paths.iter().map(delay), due, self.f)).flatten()
+        };
+        let (up, down) = (queue(|it| &it.out), queue(|it| &it.back));
+        self.paths.iter_mut().for_each(|path| path.loss.tick(seconds));
+        let overflow =
+            |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
+        self.up.tick(seconds, overflow(|it| it.loss.is_heavy()).max(up.unwrap_or_default()));
+        self.down.tick(seconds, overflow(|it| it.heavy_loss_back).max(down.unwrap_or_default()));
+        // On a lopsided link, a download's acknowledgements could fill the uplink.
+        self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
+        for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
+            // A peer can claim any round trip, but none that is real is longer.
+            let round_trip = path.out.round_trip(&path.back).unwrap_or_default().min(DRAIN);
+            self.grants
+                .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
+        }
+
+        tracing::trace!(up = %self.up, down = %self.down);
+
+        let is_busy = |it: &Budget| it.delivered.per_second > CAPACITIES.0 / 2.0;
+        if is_busy(&self.up) || is_busy(&self.down) {
+            if now >= self.busy_until {
+                self.busy_since = now;
+            }
+            self.busy_until = now + BUSY;
+        }
+        for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
+            if now < self.busy_until.max(path.busy_until) && now >= path.stamped_at + interval {
+                actions.push(Action::Stamp(id));
+            }
+            if path.unreported > SMALLEST_TURN / 4 {
+                actions.push(Action::Count(id));
+            }
+            if let Some(downlink) = path.downlink {
+                let chunks = downlink.min(self.up.capacity.rate).max(CAPACITIES.0);
+                let bulk = path.pace.min(self.up.pace_of(id)).max(SLOWEST_SOCKET);
+                actions.push(Action::Limit { to: id, chunks, bulk });
+            }
+        }
+    }
+
+    /// In bytes a second: what the downlink has left for downloads.
+    pub fn download_budget(&self) -> f64 {
+        self.down.spare()
+    }
+
+    /// The present estimates.
+    pub fn bandwidth(&self) -> Bandwidth {
+        Bandwidth {
+            uplink: self.up.capacity.rate,
+            downlink: self.down.capacity.rate,
+            queues: [self.up.capacity.queue, self.down.capacity.queue],
+            downlinks: self.paths.iter().map(|path| path.downlink).collect(),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! Sharing one link between votes, chunks and downloads (rules B1 to B5 of `docs/protocol.md`).
+//!
+//! A member's link is one queue in each direction, which knows nothing of priorities. A vote is
+//! quick only if that queue is short, so the validator must send, and let others send to it, a
+//! little less than the link carries. [`Pacing`] is the state machine that does so. It knows no
+//! socket or clock, and it affects only speed.
+//!
+//! | file | does |
+//! | --- | --- |
+//! | `stamp` | the few bytes that ride on control messages, from which all else is learned |
+//! | `queue` | turns their one-way delays into the queue on one direction of the own link |
+//! | `capacity` | the one feedback loop: what that direction carries |
+//! | `budget` | spends it: first on all that is sent unasked, and the rest on downloads |
+//! | `uploads` | whose download gets the uplink's next turn |
+//! | `grants` | who gets credit to use the downlink next |
+//! | `machine` | joins them |
+//! | `parameters` | the table of all their constants |
+
+mod budget;
+mod capacity;
+mod grants;
+mod machine;
+mod parameters;
+mod queue;
+mod stamp;
+mod uploads;
+
+pub use machine::{Action, Bandwidth, Pacing};
+pub use stamp::Stamp;
+pub use uploads::Upload;

@@ -1,0 +1,56 @@
+//! Every constant of pacing. Rates are in bytes a second.
+
+use std::time::Duration;
+
+const MBPS: f64 = 125_000.0;
+
+/// How often the estimates are revised.
+pub const TICK: Duration = Duration::from_millis(50);
+/// Rates are averaged over about this long.
+pub const AVERAGE: Duration = Duration::from_millis(250);
+/// What packet headers and TLS add to a message.
+pub const MESSAGE_OVERHEAD: usize = 64;
+/// While a link is busy, each peer exchanges stamps with it this often: the first figure, or the
+/// second for each validator if that is longer.
+pub const STAMP_INTERVAL: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(2));
+/// A link counts as busy for this long after it has carried more than half the least estimate.
+pub const BUSY: Duration = Duration::from_secs(5);
+
+/// Seconds a second by which a path's least delay is forgotten, since clocks drift and routes change.
+pub const FORGETTING: f64 = 0.003;
+/// A longer queue means that the link is full. It is less than even a shallow link holds.
+pub const FULL: Duration = Duration::from_millis(8);
+/// So does a greater share of lost packets.
+pub const LOSS: f64 = 0.05;
+/// A queue is to be gone in about this long, so a longer one has a stronger effect.
+pub const DRAIN: Duration = Duration::from_millis(400);
+/// The estimate of a full link is this share of what it delivered.
+pub const BACK_OFF: f64 = 0.95;
+/// A queue that stays as it is lowers the estimate to no less than this share of what the link has
+/// delivered meanwhile, and no queue leaves less than this share of the estimate to be spent.
+pub const FLOOR: f64 = 0.6;
+/// Without a queue the estimate grows by the first share a second. After `CAUTION` seconds of that it
+/// grows by the second, but only while the link delivers the share `USED_UP` of it.
+pub const GROWTH: (f64, f64) = (0.1, 1.0);
+pub const CAUTION: f64 = 1.0;
+pub const USED_UP: f64 = 0.8;
+/// The estimate at the start, and of a link that nothing has tested for long.
+pub const UNTESTED: f64 = 200.0 * MBPS;
+/// The limits of the estimate.
+pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
+
+/// Downloads get this share of a link however hard the rest presses, so that they never stop.
+pub const LEAST_SHARE: f64 = 0.02;
+/// No socket is slowed further, since requests travel with the downloads.
+pub const SLOWEST_SOCKET: f64 = 0.1 * MBPS;
+/// One peer's turn on the link lasts this long.
+pub const TURN: Duration = Duration::from_millis(2);
+/// A turn has at least this many bytes, since each costs a packet.
+pub const SMALLEST_TURN: usize = 8 << 10;
+/// Readers that do not keep up get one in this many turns when others are waiting.
+pub const LAGGARDS_TURN: u32 = 8;
+/// A peer may hold credit for this many round trips at the rate at which it has been sending.
+pub const CREDIT_ROUND_TRIPS: f64 = 2.5;
+/// TCP acknowledges a download with about this share of its bytes, on the uplink.
+pub const ACKNOWLEDGEMENTS: f64 = 1.0 / 32.0;

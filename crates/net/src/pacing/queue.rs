@@ -1,0 +1,88 @@
+//! The queue on one direction of the own link, from one-way delays (rule B2).
+//!
+//! A stamp's delay, less the least that its path has shown, is the time that it spent in queues or
+//! waiting for a lost packet. The own link is on every path, and a peer's link on one. So the own
+//! queue is what nearly all paths have in common: the (f + 1)-th shortest. Liars can move that
+//! neither below nor above what some honest peer saw.
+//!
+//! Random loss delays a few stamps, and leaves that figure alone. But a queue can be so shallow that
+//! it overflows before it shows, and drops large packets while stamps slip through. So it also counts
+//! as a queue if most paths lose far more of their data than a wide-area network does.
+
+use std::time::Duration;
+
+use super::parameters::{CAUTION, FORGETTING, FULL, LOSS};
+
+/// The one-way delays of one path in one direction.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Delay(Option<Known>);
+
+#[derive(Clone, Copy)]
+struct Known {
+    /// In microseconds, with the offset between the clocks, so it wraps.
+    least: u32,
+    excess: Duration,
+    at: Duration,
+}
+
+/// The packets of data that were lately sent on one path, and those of them that were sent again.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Loss {
+    sent: f64,
+    lost: f64,
+}
+
+impl Loss {
+    pub fn add(&mut self, sent: u32, lost: u32) {
+        (self.sent, self.lost) = (self.sent + f64::from(sent), self.lost + f64::from(lost));
+    }
+
+    pub fn tick(&mut self, seconds: f64) {
+        let kept = (-seconds / CAUTION).exp();
+        (self.sent, self.lost) = (kept * self.sent, kept * self.lost);
+    }
+
+    /// Whether it loses too many, if it carries enough to tell. One alone is never too many.
+    pub fn is_heavy(&self) -> Option<bool> {
+        (self.sent * LOSS > 0.5).then_some(self.lost > 1.0 + LOSS * self.sent)
+    }
+}
+
+/// The queue that heavy loss stands for. It takes more than `f` paths, and most of those in use.
+pub(super) fn overflow(paths: impl Iterator<Item = Option<bool>>, f: usize) -> Duration {
+    let count = |(heavy, all), is_heavy| (heavy + usize::from(is_heavy), all + 1);
+    let (heavy, all) = paths.flatten().fold((0, 0), count);
+    if heavy > f && 2 * heavy > all { 8 * FULL } else { Duration::ZERO }
+}
+
+impl Delay {
+    pub fn add(&mut self, now: Duration, delay_us: u32) {
+        let least = self.0.map_or(delay_us, |known| {
+            known.least.wrapping_add((now - known.at).mul_f64(FORGETTING).as_micros() as u32)
+        });
+        let (least, excess) = match u64::try_from(delay_us.wrapping_sub(least) as i32) {
+            Ok(excess) => (least, Duration::from_micros(excess)),
+            Err(_) => (delay_us, Duration::ZERO),
+        };
+        self.0 = Some(Known { least, excess, at: now });
+    }
+
+    /// The round trip without queues, given the other direction. The clocks' offsets cancel.
+    pub fn round_trip(&self, back: &Self) -> Option<Duration> {
+        let micros = self.0?.least.wrapping_add(back.0?.least) as i32;
+        Some(Duration::from_micros(micros.max(0) as u64))
+    }
+}
+
+/// The queue that all but `f` of the paths have, if more than that many are known. Each should have
+/// had a sample since `due`, and a missing one is late by at least the time since then.
+pub(super) fn common<'a>(
+    delays: impl Iterator<Item = &'a Delay>,
+    due: Duration,
+    f: usize,
+) -> Option<Duration> {
+    let known = delays.filter_map(|delay| delay.0);
+    let queue = |it: Known| it.excess.max(due.saturating_sub(it.at));
+    let mut queues: Vec<_> = known.map(queue).collect();
+    (queues.len() > f).then(|| *queues.select_nth_unstable(f).1)
+}

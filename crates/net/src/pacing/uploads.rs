@@ -1,0 +1,120 @@
+//! The answers that wait for the uplink, and whose turn it is (rule B5).
+//!
+//! They wait here and not in a socket, so that they can still be withdrawn. Peers with credit take
+//! turns, those that keep up with the log before the others.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidelog_core::ValidatorId;
+
+use super::machine::Action;
+use super::parameters::LAGGARDS_TURN;
+
+/// One answer to a peer.
+pub struct Upload {
+    /// The caller's name for it.
+    pub tag: u64,
+    /// Whether the peer keeps up with the log.
+    pub is_urgent: bool,
+    /// Its messages. Each should be small, since it is sent as one.
+    pub parts: VecDeque<Bytes>,
+}
+
+#[derive(Default)]
+struct Peer {
+    waiting: VecDeque<Upload>,
+    /// What it has been sent on this connection, and how far it allows that to go. Both wrap.
+    sent: u32,
+    credit: u32,
+}
+
+impl Peer {
+    fn has_credit(&self) -> bool {
+        self.credit.wrapping_sub(self.sent) as i32 > 0
+    }
+}
+
+pub(super) struct Uploads {
+    peers: Vec<Peer>,
+    /// The peers for which something waits, in the order of their turns.
+    line: VecDeque<ValidatorId>,
+    turns: u32,
+}
+
+impl Uploads {
+    pub fn new(n: usize) -> Self {
+        Self { peers: (0..n).map(|_| Peer::default()).collect(), line: VecDeque::new(), turns: 0 }
+    }
+
+    pub fn add(&mut self, to: ValidatorId, upload: Upload) {
+        let peer = &mut self.peers[to.index()];
+        if peer.waiting.is_empty() {
+            self.line.push_back(to);
+        }
+        peer.waiting.push_back(upload);
+    }
+
+    pub fn withdraw(&mut self, to: ValidatorId, is_meant: impl Fn(u64) -> bool) {
+        let peer = &mut self.peers[to.index()];
+        peer.waiting.retain(|upload| !is_meant(upload.tag));
+        if peer.waiting.is_empty() {
+            self.line.retain(|id| *id != to);
+        }
+    }
+
+    /// The credit stays, since the first for a new connection may come before the connection does.
+    pub fn reset(&mut self, to: ValidatorId) {
+        self.withdraw(to, |_| true);
+        self.peers[to.index()].sent = 0;
+    }
+
+    /// Says whether something waits for this credit.
+    pub fn set_credit(&mut self, to: ValidatorId, credit: u32) -> bool {
+        let peer = &mut self.peers[to.index()];
+        peer.credit = credit;
+        peer.has_credit() && !peer.waiting.is_empty()
+    }
+
+    /// The place in the line of the peer whose turn is next, among those whose socket `has_room`.
+    pub fn next(&self, has_room: impl Fn(ValidatorId) -> bool) -> Option<usize> {
+        let wants_urgent = !self.turns.is_multiple_of(LAGGARDS_TURN);
+        let places = self.line.iter().enumerate();
+        let mut ready =
+            places.filter(|(_, id)| self.peers[id.index()].has_credit() && has_room(**id));
+        let first = ready.next()?;
+        let is_wanted = |(_, id): &(usize, &ValidatorId)| {
+            self.peers[id.index()].waiting[0].is_urgent == wants_urgent
+        };
+        Some(std::iter::once(first).chain(ready).find(is_wanted).unwrap_or(first).0)
+    }
+
+    /// Sends about `bytes` to the peer at that place, and returns who that is and how many they were.
+    pub fn take_turn(
+        &mut self,
+        place: usize,
+        bytes: usize,
+        actions: &mut Vec<Action>,
+    ) -> (ValidatorId, usize) {
+        let to = self.line.remove(place).expect("the place is in the line");
+        let (peer, mut sent) = (&mut self.peers[to.index()], 0);
+        while sent < bytes
+            && peer.has_credit()
+            && let Some(upload) = peer.waiting.front_mut()
+        {
+            if let Some(part) = upload.parts.pop_front() {
+                sent += part.len();
+                peer.sent = peer.sent.wrapping_add(part.len() as u32);
+                actions.push(Action::Send(to, part));
+            }
+            if let Some(done) = peer.waiting.pop_front_if(|upload| upload.parts.is_empty()) {
+                actions.push(Action::Uploaded(to, done.tag));
+            }
+        }
+        if !peer.waiting.is_empty() {
+            self.line.push_back(to);
+        }
+        self.turns = self.turns.wrapping_add(1);
+        (to, sent)
+    }
+}

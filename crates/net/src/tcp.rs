@@ -1,0 +1,160 @@
+//! A TCP socket, with the options that make an untuned Linux fit for lossy, shared links.
+//!
+//! Other systems have none of them, and work as well as their defaults allow.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const PACKET_BYTES: u64 = 1400;
+
+/// Its connection reads and writes it, while pacing sets its rate through a [`Throttle`].
+pub(crate) struct Tcp(Arc<Mutex<TcpStream>>);
+
+/// Sets how fast the kernel sends on a socket and asks what it has sent, while the socket is open.
+#[derive(Default)]
+pub(crate) struct Throttle {
+    socket: Weak<Mutex<TcpStream>>,
+    bytes_per_s: f64,
+    packets: (u32, u32),
+}
+
+impl Tcp {
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_notsent_lowat(linux::UNSENT_BYTES)?;
+        Ok(Self(Arc::new(Mutex::new(stream))))
+    }
+
+    /// Prepares it for a peer's messages, on a link to which so many bytes have been `written`.
+    pub fn adopt(&self, written: u64) -> Throttle {
+        let stream = self.0.lock();
+        // After an ordinary close the kernel keeps what is unsent for minutes, where no budget
+        // counts it, and a peer that reconnects without ever reading could pile that up.
+        let _ = SockRef::from(&*stream).set_linger(Some(Duration::ZERO));
+        #[cfg(target_os = "linux")]
+        linux::choose_bbr(&stream);
+        Throttle {
+            socket: Arc::downgrade(&self.0),
+            bytes_per_s: f64::INFINITY,
+            packets: ((written / PACKET_BYTES) as u32, 0),
+        }
+    }
+}
+
+impl Throttle {
+    /// About how many packets were sent since the last call, given all the bytes `written` to its
+    /// link so far, and how many of them not for the first time.
+    pub fn new_packets(&mut self, written: u64) -> (u32, u32) {
+        let (before, mut again) = (self.packets, self.packets.1);
+        #[cfg(target_os = "linux")]
+        if let Some(socket) = self.socket.upgrade() {
+            again = linux::retransmissions(&socket.lock()).unwrap_or(again);
+        }
+        self.packets = ((written / PACKET_BYTES) as u32, again);
+        let again = again.wrapping_sub(before.1);
+        (self.packets.0.wrapping_sub(before.0).saturating_add(again), again)
+    }
+
+    /// This also holds back what the kernel has taken already, and what it sends again after a loss.
+    pub fn set(&mut self, bytes_per_s: f64) {
+        let is_worth_a_call = !(0.8..1.25).contains(&(bytes_per_s / self.bytes_per_s));
+        if let Some(_socket) = self.socket.upgrade().filter(|_| is_worth_a_call) {
+            self.bytes_per_s = bytes_per_s;
+            #[cfg(target_os = "linux")]
+            linux::limit_rate(&_socket.lock(), bytes_per_s);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::sync::Once;
+
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+
+    use super::{SockRef, TcpStream};
+
+    /// Unsent bytes that the kernel may hold. The rest waits in the send queue, where it is counted
+    /// and where later messages can still join it.
+    pub const UNSENT_BYTES: u32 = 128 << 10;
+
+    sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
+
+    /// The start of the kernel's `struct tcp_info`, which ends with `tcpi_total_retrans`. Asking for
+    /// no more than that works on every version.
+    type InfoWords = [u32; 26];
+
+    sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
+
+    pub fn retransmissions(stream: &TcpStream) -> Option<u32> {
+        nix::sys::socket::getsockopt(stream, Info).ok()?.last().copied()
+    }
+
+    pub fn limit_rate(stream: &TcpStream, bytes_per_s: f64) {
+        let _ = nix::sys::socket::setsockopt(stream, MaxPacingRate, &(bytes_per_s as u32));
+    }
+
+    /// The default takes each lost packet for congestion, and then carries 2 Mbps between continents
+    /// that lose one in two hundred. This is done once connected, since a route can override a
+    /// choice that was made before.
+    pub fn choose_bbr(stream: &TcpStream) {
+        static WARNED: Once = Once::new();
+        if let Err(error) = SockRef::from(stream).set_tcp_congestion(b"bbr") {
+            WARNED.call_once(|| {
+                tracing::warn!(
+                    "cannot choose BBR, so a link that loses packets will be slow: {error}; run \
+                     `modprobe tcp_bbr` and restart"
+                );
+            });
+        }
+    }
+}
+
+impl AsyncRead for Tcp {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Tcp {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,29 @@
+//! Which readers are served first when the uplink is scarce (rule R9).
+//!
+//! One that keeps up with the log gains most from each byte, and then serves whole batches to the
+//! rest. A liar can pass for one, but then only takes its turn among them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_core::Slot;
+
+use crate::policy::parameters::retrieval::sources::KEEPING_UP;
+use crate::wire::retrieval::Question;
+
+/// When the recent blocks came, each with its first slot. Never empty after the first.
+#[derive(Default)]
+pub(super) struct RecentBlocks(VecDeque<(Duration, Slot)>);
+
+impl RecentBlocks {
+    pub fn add(&mut self, now: Duration, first_slot: Slot) {
+        while self.0.pop_front_if(|(at, _)| *at + KEEPING_UP < now).is_some() {}
+        self.0.push_back((now, first_slot));
+    }
+
+    /// Blocks and leaves are small, and whoever asks for them can do nothing else meanwhile.
+    pub fn is_urgent(&self, question: &Question) -> bool {
+        let Question::Batches { slots, .. } = question else { return true };
+        slots.first() >= self.0.front().map(|(_, first_slot)| first_slot)
+    }
+}

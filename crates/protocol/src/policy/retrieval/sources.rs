@@ -1,0 +1,317 @@
+//! The peers as sources: what each has been asked for, and how soon it would answer (rule R4).
+//!
+//! A source is expected to go on at the rate that it has lately shown, and each question goes to the
+//! one that would finish it first. So a reader keeps to the sources that serve it well, and turns to
+//! farther ones as the near ones fill up. Nothing that a peer says of its own speed is used.
+//!
+//! A source that falls below half its share of the pace is *late*. All its requests are cancelled,
+//! and it becomes *suspect*: it is asked only for what nobody else can give. After a rest it is sent a
+//! duplicate of another's request, and if it answers that in time it is trusted again.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidelog_core::{Slot, Thresholds, ValidatorId};
+
+use super::interface::{Action, Reply};
+use crate::policy::parameters::retrieval::sources::*;
+use crate::wire::retrieval::{OPEN_REQUESTS, PART_BYTES, Question, Request, RequestId};
+
+/// How a request ended.
+pub(super) struct Report {
+    pub id: RequestId,
+    pub peer: ValidatorId,
+    pub question: Question,
+    pub end: End,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum End {
+    Answered,
+    /// It had this patience.
+    Late(u32),
+    /// Its connection broke, or its answer was malformed.
+    Lost,
+}
+
+struct Open {
+    id: RequestId,
+    question: Question,
+    received: usize,
+    asked_at: Duration,
+    /// How often its timeout is doubled.
+    patience: u32,
+}
+
+#[derive(Default)]
+struct Source {
+    /// A source answers in order, so the time for each runs from when the first became the first.
+    open: VecDeque<Open>,
+    first_since: Duration,
+    /// When it was asked, if nothing else was open then and nothing has come since.
+    asked_idle: Option<Duration>,
+    /// In seconds: about the least time that it takes to begin an answer.
+    distance: Option<f64>,
+    /// The bytes that it has lately sent, and the seconds that it took for them.
+    sent: f64,
+    took: f64,
+    is_suspect: bool,
+    rest: Duration,
+    rest_until: Duration,
+    /// What it says that it has whole.
+    whole: Range<Slot>,
+}
+
+impl Source {
+    fn owed(&self) -> usize {
+        self.open.iter().map(|open| open.question.bytes().saturating_sub(open.received)).sum()
+    }
+
+    fn fail(&mut self, now: Duration) {
+        let is_repeated = now < self.rest_until + REST.1;
+        self.rest = if is_repeated { 2 * self.rest } else { REST.0 }.clamp(REST.0, REST.1);
+        (self.is_suspect, self.rest_until) = (true, now + self.rest);
+    }
+}
+
+/// What to expect of one source.
+#[derive(Clone, Copy)]
+pub(super) struct Forecast {
+    pub peer: ValidatorId,
+    /// In seconds: when it will have answered all that it has been asked.
+    busy_for: f64,
+    rate: f64,
+    is_suspect: bool,
+    /// Whether it is a suspect that has rested.
+    pub is_due_for_trial: bool,
+    /// How many more requests it may be sent.
+    pub room: usize,
+}
+
+impl Forecast {
+    /// In how many seconds it would have sent `bytes` more. One without room ranks after
+    /// those with, and a suspect after all others.
+    pub fn time_for(&self, bytes: usize) -> f64 {
+        let rank = 2 * u8::from(self.is_suspect) + u8::from(self.room == 0);
+        self.busy_for + bytes as f64 / self.rate + 1e6 * f64::from(rank)
+    }
+
+    pub fn add(&mut self, bytes: usize) {
+        self.busy_for += bytes as f64 / self.rate;
+    }
+}
+
+pub(super) struct Sources {
+    me: ValidatorId,
+    thresholds: Thresholds,
+    sources: Vec<Source>,
+    next_id: RequestId,
+    /// In bytes a second: what the downlink has for downloads.
+    pub budget: f64,
+    /// In bytes a second: what all sources together have sent in about the last second.
+    rate: f64,
+    averaged_at: Duration,
+    pub reports: VecDeque<Report>,
+    /// What the policy wants done, in order.
+    pub actions: Vec<Action>,
+}
+
+impl Sources {
+    pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
+        Self {
+            me,
+            thresholds,
+            sources: thresholds.validators().map(|_| Source::default()).collect(),
+            next_id: RequestId(0),
+            budget: f64::INFINITY,
+            rate: 0.0,
+            averaged_at: Duration::ZERO,
+            reports: VecDeque::new(),
+            actions: Vec::new(),
+        }
+    }
+
+    /// The rate to plan with: the budget, unless the sources have not come near it.
+    fn pace(&self) -> f64 {
+        self.budget.min(FIRST_PACE + 2.0 * self.rate)
+    }
+
+    /// How many bytes to ask for now. It waits until a quarter is free, so that requests are large.
+    pub fn room(&self) -> Option<usize> {
+        let (most, owed) =
+            (self.pace() * AHEAD, self.sources.iter().map(Source::owed).sum::<usize>());
+        (owed as f64 <= 0.75 * most).then(|| most as usize - owed)
+    }
+
+    /// All peers, beginning after this validator, so that not everybody
+    /// starts with the same.
+    pub fn forecasts(&self, now: Duration) -> Vec<Forecast> {
+        let share = self.pace() / self.thresholds.n as f64;
+        let all = self.thresholds.validators();
+        let peers = all.cycle().skip(self.me.index() + 1).take(self.thresholds.n - 1);
+        let forecast = |peer: ValidatorId| {
+            let source = &self.sources[peer.index()];
+            let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
+            Forecast {
+                peer,
+                busy_for: source.distance.unwrap_or(0.0) + source.owed() as f64 / rate,
+                rate,
+                is_suspect: source.is_suspect,
+                is_due_for_trial: source.is_suspect
+                    && now >= source.rest_until
+                    && source.open.is_empty(),
+                room: OPEN_REQUESTS - source.open.len(),
+            }
+        };
+        peers.map(forecast).collect()
+    }
+
+    /// Of the peers that are `eligible`, the one that would answer a small question first.
+    pub fn best(
+        &self,
+        now: Duration,
+        eligible: impl Fn(ValidatorId) -> bool,
+    ) -> Option<ValidatorId> {
+        let forecasts =
+            self.forecasts(now).into_iter().filter(|it| it.room > 0 && eligible(it.peer));
+        forecasts.min_by(|a, b| a.time_for(0).total_cmp(&b.time_for(0))).map(|it| it.peer)
+    }
+
+    pub fn has_whole(&self, peer: ValidatorId, slot: Slot) -> bool {
+        self.sources[peer.index()].whole.contains(&slot)
+    }
+
+    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
+        self.sources[peer.index()].whole = whole;
+    }
+
+    pub fn ask(&mut self, now: Duration, peer: ValidatorId, question: Question, patience: u32) {
+        let (id, source) = (self.next_id, &mut self.sources[peer.index()]);
+        self.next_id.0 += 1;
+        if source.open.is_empty() {
+            (source.first_since, source.asked_idle) = (now, Some(now));
+        }
+        source.open.push_back(Open {
+            id,
+            question: question.clone(),
+            received: 0,
+            asked_at: now,
+            patience,
+        });
+        self.actions.push(Action::Request(peer, Request { id, question }));
+    }
+
+    /// Cancels the requests to `peer` that are no longer `wanted`.
+    pub fn cancel(&mut self, now: Duration, peer: ValidatorId, wanted: impl Fn(&Question) -> bool) {
+        let open = self.sources[peer.index()].open.iter();
+        for id in open.filter(|it| !wanted(&it.question)).map(|it| it.id).collect::<Vec<_>>() {
+            self.close(now, peer, id);
+            self.actions.push(Action::Cancel(peer, id));
+        }
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, peer: ValidatorId, id: RequestId, reply: Reply) {
+        let source = &mut self.sources[peer.index()];
+        let Some(open) = source.open.iter_mut().find(|open| open.id == id) else { return };
+        let (Reply::Part(bytes) | Reply::Last(bytes)) = reply else {
+            self.lied(now, peer);
+            self.actions.push(Action::Cancel(peer, id));
+            return self.end(now, peer, id, End::Lost);
+        };
+        open.received += bytes;
+        source.sent += bytes as f64;
+        self.rate += bytes as f64;
+        if let Some(asked) = source.asked_idle.take() {
+            let took = (now - asked).as_secs_f64();
+            source.distance =
+                Some(source.distance.map_or(took, |it| took.min((7.0 * it + took) / 8.0)));
+        }
+        if matches!(reply, Reply::Last(_)) {
+            source.is_suspect &= now < source.rest_until;
+            self.end(now, peer, id, End::Answered);
+        }
+    }
+
+    /// All that was under way with `peer` is lost.
+    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
+        self.give_up(now, peer, |_| Some(End::Lost));
+    }
+
+    pub fn lied(&mut self, now: Duration, peer: ValidatorId) {
+        let source = &mut self.sources[peer.index()];
+        (source.is_suspect, source.rest, source.rest_until) = (true, REST.1, now + REST.1);
+    }
+
+    /// Brings the rates up to date.
+    pub fn average(&mut self, now: Duration) {
+        if now == self.averaged_at {
+            return;
+        }
+        let passed = (now - mem::replace(&mut self.averaged_at, now)).as_secs_f64();
+        self.rate *= (-passed).exp();
+        let kept = (-passed / MEMORY.0).exp();
+        for source in &mut self.sources {
+            (source.sent, source.took) = (kept * source.sent, kept * source.took);
+            // The time that a request is on its way says nothing about the rate.
+            let distance = source.asked_idle.and(source.distance).unwrap_or(0.0);
+            if !source.open.is_empty() {
+                source.took +=
+                    passed.min((now - source.first_since).as_secs_f64() - distance).max(0.0);
+            }
+        }
+    }
+
+    /// Gives up on the sources that are late.
+    pub fn advance(&mut self, now: Duration) {
+        self.average(now);
+        for (_, peer, patience) in self.deadlines().filter(|it| it.0 <= now).collect::<Vec<_>>() {
+            tracing::debug!(%peer, owed = self.sources[peer.index()].owed(), "a source is late");
+            self.give_up(now, peer, |it| {
+                (it.patience <= patience).then_some(End::Late(it.patience))
+            });
+        }
+    }
+
+    /// When each source will be late if no more comes from it, and for requests of what patience.
+    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, ValidatorId, u32)> {
+        let asked = self.sources.iter().filter(|source| !source.open.is_empty()).count();
+        let slowest = self.pace() / (2 * asked) as f64;
+        self.thresholds.validators().zip(&self.sources).filter_map(move |(peer, source)| {
+            let progress = source.open.front()?.received + PART_BYTES;
+            let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
+            let deadline = |it: &Open| {
+                it.asked_at.max(source.first_since) + timeout * (1 << it.patience.min(10))
+            };
+            source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
+        })
+    }
+
+    /// Ends the requests to `peer` for which there is an `end`.
+    fn give_up(&mut self, now: Duration, peer: ValidatorId, end: impl Fn(&Open) -> Option<End>) {
+        let source = &mut self.sources[peer.index()];
+        let ended: Vec<_> = source.open.iter().filter_map(|it| Some((it.id, end(it)?))).collect();
+        if !ended.is_empty() {
+            source.fail(now);
+        }
+        for (id, end) in ended {
+            self.actions.push(Action::Cancel(peer, id));
+            self.end(now, peer, id, end);
+        }
+    }
+
+    fn end(&mut self, now: Duration, peer: ValidatorId, id: RequestId, end: End) {
+        let question = self.close(now, peer, id);
+        self.reports.extend(question.map(|question| Report { id, peer, question, end }));
+    }
+
+    fn close(&mut self, now: Duration, peer: ValidatorId, id: RequestId) -> Option<Question> {
+        let source = &mut self.sources[peer.index()];
+        let place = source.open.iter().position(|open| open.id == id)?;
+        if place == 0 {
+            (source.first_since, source.asked_idle) = (now, None);
+        }
+        source.open.remove(place).map(|open| open.question)
+    }
+}
