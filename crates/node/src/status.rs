@@ -158,6 +158,7 @@ impl StatusBoard {
         let peers = peers.count();
         let silence = notes.quorum_heard.elapsed();
         let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
+        let bandwidth = self.mesh.bandwidth();
         let mut status = Status {
             validator: self.me.0.into(),
             vote_only: self.vote_only,
@@ -165,6 +166,7 @@ impl StatusBoard {
             received_bytes: traffic.bytes_received,
             up_bits_per_s: notes.up_bits_per_s,
             down_bits_per_s: notes.down_bits_per_s,
+            link_bytes_per_s: bandwidth.uplink.min(bandwidth.downlink) as u64,
             peers: peers as u32,
             quorum: self.thresholds.q as u32,
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
@@ -234,7 +236,6 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
     status.lane_height = summary.height.0;
     status.queued_bytes = summary.queued_bytes as u64;
     status.queue_limit_bytes = summary.queue_limit_bytes as u64;
-    status.link_bytes_per_s = summary.link_bytes_per_s as u64;
     status.accused.extend(summary.accused.iter().map(|id| u32::from(id.0)));
     status.set_state(match summary.state {
         VotingState::Checking => State::Starting,

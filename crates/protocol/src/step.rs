@@ -253,8 +253,6 @@ pub struct Summary {
     pub queued_bytes: usize,
     /// How many may be, before submissions are refused (rule D5).
     pub queue_limit_bytes: usize,
-    /// The estimate of what its link can carry.
-    pub link_bytes_per_s: usize,
     /// The chunk bytes that it holds for batches that are not yet ordered.
     pub unordered_chunk_bytes: usize,
     /// How long it has had something to order without a new block. Zero when idle.

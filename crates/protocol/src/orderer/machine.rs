@@ -323,7 +323,6 @@ impl Ordering for Orderer {
             height: head.tips[env.me.index()].height,
             queued_bytes: self.owner.pending.bytes(),
             queue_limit_bytes: self.policy.queue_bytes(env),
-            link_bytes_per_s: self.policy.link_bytes_per_s(),
             unordered_chunk_bytes: self.lanes.chunk_bytes(&self.cx),
             stalled: env.now.saturating_sub(self.unstalled_at),
             accused: self.lanes.accused(),

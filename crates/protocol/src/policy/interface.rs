@@ -100,11 +100,6 @@ impl Policy {
         self.batch_limit.queue_bytes(env, &self.offers.uplink)
     }
 
-    /// The estimate of what the own link can carry.
-    pub fn link_bytes_per_s(&self) -> usize {
-        self.offers.uplink.amount_in(Duration::from_secs(1))
-    }
-
     /// How long a submission may wait for a batch, while `queued` bytes do.
     pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
         let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
