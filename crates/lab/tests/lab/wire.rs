@@ -21,6 +21,7 @@ struct Socket {
     offered: u64,
     sent: u64,
     received: u64,
+    max_pacing_rate: Option<u64>,
     is_frozen: bool,
     has_hung_up: bool,
     is_closed: bool,
@@ -65,6 +66,10 @@ impl Sockets for Fakes {
             socket.received += 1;
         }
         Ok(parts.iter().map(|part| part.len()).sum())
+    }
+
+    fn max_pacing_rate(&mut self, end: EndId) -> Option<u64> {
+        self.socket(end).max_pacing_rate
     }
 
     fn close(&mut self, end: EndId) {
@@ -213,6 +218,21 @@ fn one_connection_fills_a_long_fast_link_and_follows_a_throttle() {
 }
 
 #[test]
+fn what_was_lost_in_a_collapse_is_sent_again_no_faster_than_its_socket_allows() {
+    let event = "event = [{ at = 4, nodes = '5', do = 'throttle', mbps = 10 }]";
+    let mut world = World::new(&[FAR_APART, "link = [{ mbps = 200 }]", event]);
+    let stream = world.flood(0, 5);
+    world.run_until(4);
+    world.fakes.socket(stream.from.0).max_pacing_rate = Some(250_000);
+    world.run_until(5);
+    world.wires[0].take_traffic(0);
+    world.run_until(7);
+    assert_near(world.wires[0].take_traffic(0).up.bytes as f64 * PAYLOAD, 500_000.0, 0.01);
+    world.fakes.socket(stream.from.0).max_pacing_rate = None;
+    assert_near(world.mbps(&[stream], 20, 30), 10.0 * PAYLOAD, 0.05);
+}
+
+#[test]
 fn distance_and_added_delay_apply_to_each_way() {
     let event = "event = [{ at = 2, nodes = '0', do = 'delay', ms = 30 }]";
     let mut world = World::new(&[FAR_APART, "link = [{ mbps = 200 }]", event]);
@@ -240,6 +260,18 @@ fn a_vote_waits_behind_a_download_but_no_longer_than_the_queue_holds() {
     let (votes, _) = (world.dial(0, 1), world.flood(0, 2));
     world.run_until(3);
     assert_near(world.one_way_ms(votes), 100.0, 0.05);
+}
+
+#[test]
+fn a_vote_does_not_wait_for_a_turn_of_each_of_many_uploads() {
+    let mut world = World::new(&["link = [{ nodes = '0', up_mbps = 10, queue_ms = 50 }]"]);
+    let votes = world.dial(0, 1);
+    (0..200).for_each(|_| _ = world.flood(0, 2));
+    world.run_until(3);
+    assert_near(world.one_way_ms(votes), 50.0, 0.1);
+    world.offer(votes, 5000);
+    world.run_until(4);
+    assert_near(world.one_way_ms(votes), 50.0, 0.1);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! the load's work out of its way, and spreads the sockets of 128 validators, two for each of
 //! 24,000 connections, over several limits on descriptors.
 
+mod diagnostics;
 mod listener;
 mod sockets;
 mod trunk;
@@ -89,7 +90,7 @@ impl Shaper {
             index: plan.index,
             epoch: Instant::now(),
             listeners,
-            sockets: Loopback::new(poll.registry().try_clone()?, plan.ports),
+            sockets: Loopback::new(poll.registry().try_clone()?, plan.ports)?,
             trunks: trunk::connect_all(&plan, poll.registry())?,
             wire: Wire::new(sites, plan.index, plan.homes.clone()),
             homes: plan.homes,

@@ -9,6 +9,7 @@ use nix::errno::Errno;
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
 
+use super::diagnostics::Diagnostics;
 use crate::links::wire::{EndId, Sockets};
 use crate::links::{Dialer, Ports, Route};
 
@@ -38,11 +39,13 @@ pub struct Loopback {
     registry: Registry,
     ports: Ports,
     streams: FxHashMap<EndId, TcpStream>,
+    diagnostics: Diagnostics,
 }
 
 impl Loopback {
-    pub fn new(registry: Registry, ports: Ports) -> Self {
-        Self { registry, ports, streams: FxHashMap::default() }
+    pub fn new(registry: Registry, ports: Ports) -> io::Result<Self> {
+        let diagnostics = Diagnostics::open()?;
+        Ok(Self { registry, ports, streams: FxHashMap::default(), diagnostics })
     }
 
     pub fn adopt(&mut self, end: EndId, mut stream: TcpStream) -> io::Result<()> {
@@ -80,6 +83,11 @@ impl Sockets for Loopback {
 
     fn write(&mut self, end: EndId, parts: &[IoSlice]) -> io::Result<usize> {
         self.stream(end)?.write_vectored(parts)
+    }
+
+    fn max_pacing_rate(&mut self, end: EndId) -> Option<u64> {
+        let stream = self.streams.get(&end)?;
+        self.diagnostics.max_pacing_rate(stream.peer_addr().ok()?, stream.local_addr().ok()?)
     }
 
     fn close(&mut self, end: EndId) {

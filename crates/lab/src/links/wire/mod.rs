@@ -9,11 +9,12 @@
 //! - A site's uplink and downlink are each one queue, shared by all its connections, and blind
 //!   to what they carry. Headers and acknowledgements take their share.
 //! - A socket is read only while its sender has room in its window and the uplink has room in
-//!   its queue. Connections that wait for the uplink take turns.
+//!   its queue. Connections that wait for the uplink take turns, those with small messages first.
 //! - A full downlink drops what arrives. The sender notices when a later segment has arrived, or
 //!   else after a timeout. It shrinks its window and sends it again, and all that followed on that
 //!   connection waits for it.
 //! - Data that is lost on the way is sent again in the same manner. Acknowledgements are not lost.
+//! - Nothing is sent, or sent again, faster than the socket's owner allows.
 //! - Across a cut nothing is read, so a connection stalls as TCP would, until the cut heals or its
 //!   owner gives up.
 //!
@@ -22,6 +23,7 @@
 //! bounded by the windows of its connections.
 
 mod end;
+mod pace;
 mod packet;
 mod receiving;
 mod sender;
@@ -56,6 +58,8 @@ pub trait Sockets {
     fn read(&mut self, end: EndId, buffer: &mut [u8]) -> io::Result<usize>;
     /// As [`io::Write::write_vectored`].
     fn write(&mut self, end: EndId, parts: &[IoSlice]) -> io::Result<usize>;
+    /// The bytes a second to which the socket's owner has limited what it sends, if it has.
+    fn max_pacing_rate(&mut self, end: EndId) -> Option<u64>;
     /// Closes it for good.
     fn close(&mut self, end: EndId);
 }
@@ -87,8 +91,29 @@ pub struct Wire {
 struct SiteLink {
     up: Queue,
     down: Queue,
-    /// The ends that found the uplink full.
-    waiting: VecDeque<EndId>,
+    waiting: Waiting,
+}
+
+/// The ends that found an uplink full. A real queue has no turns, and a small packet fits into it
+/// where a full one does not. So small messages do not wait for a turn of every backlog.
+#[derive(Default)]
+struct Waiting {
+    sparse: VecDeque<EndId>,
+    backlogged: VecDeque<EndId>,
+}
+
+impl Waiting {
+    fn push(&mut self, id: EndId, is_sparse: bool) {
+        if is_sparse { &mut self.sparse } else { &mut self.backlogged }.push_back(id);
+    }
+
+    fn pop(&mut self) -> Option<EndId> {
+        self.sparse.pop_front().or_else(|| self.backlogged.pop_front())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.sparse.is_empty() && self.backlogged.is_empty()
+    }
 }
 
 impl Wire {
@@ -182,7 +207,7 @@ impl Wire {
     pub fn turn(&mut self, now: Duration, until: Duration, sockets: &mut impl Sockets) -> Duration {
         for site in 0..self.links.len() {
             while self.links[site].up.has_room(now)
-                && let Some(id) = self.links[site].waiting.pop_front()
+                && let Some(id) = self.links[site].waiting.pop()
             {
                 self.read(now, id, true, sockets);
             }
@@ -197,6 +222,7 @@ impl Wire {
                 Stop::Downlink => self.enter_downlink(time, id, body),
                 Stop::End => self.deliver(time, id, body, sockets),
                 Stop::Timeout => self.time_out(time, id),
+                Stop::Pace => self.resume(id),
                 Stop::Gap => self.send(time, id, body),
             }
         }

@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::end::State;
 use super::packet::{Body, EndId, HEADER_BYTES, PAYLOAD_BYTES, Packet, Segment};
+use super::timers::Stop;
 use super::{READ_BYTES, Sockets, Wire};
 use crate::links::Site;
 use crate::links::queue::Queue;
@@ -44,6 +45,7 @@ impl Wire {
         while let Some(end) = self.ends.get_mut(&id) {
             end.listed_for_reading = false;
             if !end.wants_to_send() {
+                end.pace.is_behind = false;
                 return;
             }
             let (near, far) = (end.near, end.far);
@@ -72,15 +74,23 @@ impl Wire {
             if !end.sender.has_lost() {
                 allowance = allowance.min(end.sender.receiver_room());
             }
+            end.pace.is_behind |= allowance == 0 || end.sender.has_lost();
             if allowance == 0 {
                 return;
+            }
+            match end.pace.allowance(now, || sockets.max_pacing_rate(id)) {
+                Ok(bytes) => allowance = allowance.min(bytes),
+                Err(time) => {
+                    end.listed_for_reading = true;
+                    return self.timers.set(time, Stop::Pace, id, Body::Lost);
+                }
             }
             if let Some(link) = near.map(|site| &mut self.links[site]) {
                 if !std::mem::take(&mut its_turn)
                     && (!link.waiting.is_empty() || !link.up.has_room(now))
                 {
-                    end.listed_for_reading = true;
-                    return link.waiting.push_back(id);
+                    (end.listed_for_reading, end.pace.is_behind) = (true, true);
+                    return link.waiting.push(id, end.is_sparse());
                 }
                 let room = link.up.room(now) / PAYLOAD_BYTES * PAYLOAD_BYTES;
                 let share = if link.waiting.is_empty() { room } else { 0 };
@@ -92,6 +102,13 @@ impl Wire {
                 Some(segment) => self.send_data(now, id, segment),
                 None => self.read_socket(now, id, allowance, segment_bytes, sockets),
             }
+        }
+    }
+
+    pub(super) fn resume(&mut self, id: EndId) {
+        if let Some(end) = self.ends.get_mut(&id) {
+            end.listed_for_reading = false;
+            end.list_for_reading(id, &mut self.to_read);
         }
     }
 
@@ -110,6 +127,7 @@ impl Wire {
             Ok(count) => count,
         };
         end.has_input = end.hung_up || count >= allowance.min(SMALL_READ_BYTES);
+        end.note_read(count);
         let mut start = 0;
         while start < count {
             let Some(end) = self.ends.get_mut(&id) else { return };
@@ -123,7 +141,8 @@ impl Wire {
 
     /// Sends a segment that is no longer than [`same_fate`] allows.
     fn send_data(&mut self, now: Duration, id: EndId, segment: Segment) {
-        let Some(end) = self.ends.get(&id) else { return };
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        end.pace.on_sent(now, segment.bytes.len());
         let exposed = if end.near.is_some() { segment.packets() } else { 0 };
         let mut body = Body::Data(segment);
         match self.until_loss.checked_sub(exposed) {

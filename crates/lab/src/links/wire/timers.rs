@@ -17,6 +17,8 @@ pub enum Stop {
     Gap,
     /// The sender gives up waiting for an answer.
     Timeout,
+    /// The sender's pace lets it go on.
+    Pace,
 }
 
 #[derive(Default)]
