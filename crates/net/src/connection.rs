@@ -141,8 +141,9 @@ impl Connection<'_> {
             // Allocated for each write, so that an idle connection holds no buffer.
             let mut gathered = Vec::with_capacity((4 + Stamp::BYTES + total).min(WRITE_BYTES));
             if channel == Channel::Control {
-                let stamp = pacer.with(|it, now| it.stamp(now, peer)).encode();
-                gather_frame(&mut writer, &mut gathered, Kind::Stamp, &stamp).await?;
+                let mut stamp = pacer.with(|it, now| it.stamp(now, peer));
+                pacer.rewrite_stamps.get().inspect(|rewrite| rewrite(&mut stamp));
+                gather_frame(&mut writer, &mut gathered, Kind::Stamp, &stamp.encode()).await?;
             }
             for (kind, body) in frames {
                 if kind == Kind::Message && !body.is_empty() {

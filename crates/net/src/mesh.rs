@@ -17,7 +17,7 @@ use crate::inbox::Queues;
 use crate::link::Link;
 use crate::listener::Listener;
 use crate::pacer::Pacer;
-use crate::pacing::{Action, Bandwidth, Upload};
+use crate::pacing::{Action, Bandwidth, Stamp, Upload};
 use crate::tls::Tls;
 use crate::token::TokenKeys;
 use crate::{
@@ -138,6 +138,11 @@ impl Mesh {
         {
             known.send_replace(address.into());
         }
+    }
+
+    /// A hook for tests of how peers bear false stamps. Only the first call counts.
+    pub fn rewrite_stamps(&self, rewrite: impl Fn(&mut Stamp) + Send + Sync + 'static) {
+        _ = self.0.pacer.rewrite_stamps.set(Box::new(rewrite));
     }
 
     /// How many peers had another quota than this validator when they last connected.

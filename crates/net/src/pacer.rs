@@ -1,24 +1,28 @@
 //! [`Pacing`] on the real clock, shared by the connections and by those who send.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
-use crate::pacing::Pacing;
+use crate::pacing::{Pacing, Stamp};
+
+type Rewrite = Box<dyn Fn(&mut Stamp) + Send + Sync>;
 
 pub(crate) struct Pacer {
     machine: Mutex<Pacing>,
     start: Instant,
     woken: Notify,
+    pub rewrite_stamps: OnceLock<Rewrite>,
 }
 
 impl Pacer {
     pub fn new(n: usize) -> Arc<Self> {
         let machine = Mutex::new(Pacing::new(n));
-        Arc::new(Self { machine, start: Instant::now(), woken: Notify::new() })
+        let (start, woken) = (Instant::now(), Notify::new());
+        Arc::new(Self { machine, start, woken, rewrite_stamps: OnceLock::new() })
     }
 
     /// Calls the machine, with the time. The lock keeps that from running backwards.

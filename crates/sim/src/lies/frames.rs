@@ -1,4 +1,4 @@
-//! The part of `flood` that lies below the protocol: frames that are too large or mean nothing.
+//! The lies below the protocol: frames that are too large or mean nothing, and false stamps.
 
 use std::thread;
 use std::time::Duration;
@@ -14,6 +14,26 @@ use super::{Lie, Misbehaviour};
 const EVERY: Duration = Duration::from_millis(100);
 /// Over the limit of the Bulk channel, and still small enough for the liar's own queue.
 const OVERSIZED_BYTES: usize = 1 << 20;
+
+/// `false-reports` tells every peer that the path between them is congested both ways, and that
+/// nothing arrives. `leech` says that it can take any amount at any rate.
+pub(super) fn falsify_stamps(mesh: &Mesh, misbehaviour: Misbehaviour) {
+    mesh.rewrite_stamps(move |stamp| {
+        if misbehaviour.is_on(&Lie::FalseReports) {
+            // A constant would pass for distance, so the queue builds for two seconds at a time.
+            let queue_us = stamp.sent_us % 2_000_000 / 4;
+            stamp.sent_us = stamp.sent_us.wrapping_sub(queue_us);
+            stamp.echo_us = stamp.echo_us.map(|echo| echo.wrapping_add(queue_us));
+            (stamp.heavy_loss, stamp.received, stamp.is_busy) = (Some(true), 0, true);
+            // So wide a link makes it the best voter, and the best source of downloads.
+            stamp.downlink_kb = u32::MAX;
+        }
+        if misbehaviour.is_on(&Lie::Leech) {
+            stamp.credit = stamp.credit.wrapping_add(1 << 28);
+            (stamp.pace_kb, stamp.downlink_kb) = (u32::MAX, u32::MAX);
+        }
+    });
+}
 
 /// Starts a thread that floods whenever the lie is on, for as long as the process lives.
 pub(super) fn flood(mesh: Mesh, setup: &Setup, misbehaviour: Misbehaviour) {

@@ -1,5 +1,5 @@
 //! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its parts of `flood`,
-//! `replay` and `leech`.
+//! `replay`, `leech` and `false-reports`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -228,6 +228,9 @@ impl Retrieving for LyingHolder {
                 let asked = self.leech.ask(now, &mut self.rng, victims, retrieved, &mut step);
                 self.misbehaviour.count(&Lie::Leech, asked);
             }
+        }
+        if self.misbehaviour.is_on(&Lie::FalseReports) {
+            step.sends.iter_mut().for_each(|(_, it)| it.whole = Slot(0)..Slot(u64::MAX));
         }
         step
     }

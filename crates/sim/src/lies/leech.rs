@@ -91,7 +91,7 @@ impl DownloadLeech {
                 self.sent += 1;
                 // Coding a chunk again costs the peer most work, and a whole batch most bytes.
                 let form = if rng.random_ratio(1, 4) { Form::ChunkOf(peer) } else { Form::Whole };
-                let slots = (retrieved.minus(32).0..retrieved.0).map(Slot).collect();
+                let slots = (retrieved.minus(16).0..retrieved.0).map(Slot).collect();
                 let question = Question::Batches { form, slots, bytes: ANSWER_BYTES as u32 };
                 let request = Request { id, question };
                 step.sends.push((peer, retrieval::Message::Request(request).into()));

@@ -14,8 +14,8 @@
 //! | `replay` | true proofs in the wrong place or with too few signers, made-up recent blocks | made-up blocks, misplaced chunks and acks | |
 //! | `hide-decision` | shows decisions late and to few, claims to be ahead | | |
 //! | `slow-leader` | bids for the lead, orders stale certificates | | |
-//! | `false-reports` | gives no vote, misreports links and progress | | |
-//! | `leech` | requests for blocks | requests for batches | |
+//! | `false-reports` | gives no vote, misreports links and progress | claims to have every batch whole | stamps that report congestion |
+//! | `leech` | requests for blocks | requests for the newest batches | stamps that grant any rate |
 //! | `junk` | valid batches at its full quota | | |
 //! | `squat` | gathers votes, and keeps the certificates back | | |
 //! | `reveal` | shows those certificates | | |
@@ -186,7 +186,10 @@ impl Misbehaviour {
             disk: Some(Box::new(|honest| {
                 Arc::new(FillableDisk { disk: honest, misbehaviour: disk })
             })),
-            mesh: Some(Box::new(|wires, setup| frames::flood(wires, setup, mesh))),
+            mesh: Some(Box::new(|wires, setup| {
+                frames::falsify_stamps(&wires, mesh.clone());
+                frames::flood(wires, setup, mesh);
+            })),
         }
     }
 
