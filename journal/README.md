@@ -27,6 +27,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [against-the-baseline](against-the-baseline.md) | Run in turn on one machine: nine times the throughput with slow links, and a third of the latency, for more processor. |
 | [baseline-0.2](baseline-0.2.md) | With gateways behind real links, all seven scenarios fail as a review said. Most of the time is lost to failover. |
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
+| [leaders-that-lie](leaders-that-lie.md) | One timeout on waiting certificates, complaints before view changes, and a rotation behind a leader that stays. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [pacing-retrieval](pacing-retrieval.md) | Two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |

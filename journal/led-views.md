@@ -1,5 +1,7 @@
 # Led views against asynchronous views alone
 
+[leaders-that-lie](leaders-that-lie.md) has since replaced how leaders are chosen and timed.
+
 **The problem.** With asynchronous views alone, the baseline saved in 2.5 s at the median on a good day,
 where the target is 1 s. An asynchronous view takes four round trips for the slowest of q runners, and
 loses its coin one time in three. At n = 128 it also costs each validator about 0.3 s of processor time.
