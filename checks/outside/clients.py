@@ -229,12 +229,15 @@ def _slots(cluster: Cluster, first: int, page: dict, proven: bool) -> dict[int, 
     with untrusted():
         for entry in page["entries"]:
             batch = batches[entry["slot"]]
-            if not first <= entry["slot"] < page["next"] or entry["index"] != len(batch):
+            if not first <= entry["slot"] < page["next"] or entry["index"] < len(batch):
                 raise Unproven("the entries are not whole batches of the slots asked for")
+            # A liar's batch can have empty indices. They keep their places, so that none can shift.
+            batch += [b""] * (entry["index"] - len(batch))
             batch.append(b64decode(entry["data"]))
         if proven:
             slots, batches = Slots(cluster), {}
             for slot, proof in zip(range(first, page["next"]), page["proofs"], strict=True):
                 if entries := slots.entries(slot, proof):
-                    batches[slot] = [entry.data for entry in entries]
+                    data = {entry.index: entry.data for entry in entries}
+                    batches[slot] = [data.get(index, b"") for index in range(max(data) + 1)]
     return {slot: [id_of(data) for data in batch] for slot, batch in batches.items()}

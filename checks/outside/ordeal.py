@@ -260,6 +260,7 @@ class Ordeal(Expectations):
         """Up to f validators tell each lie alone, and all while others crash or lose disks."""
         lies = ["Equivocate", "Withhold", "BadChunks", "Stall", "Flood", "CheatClients"]
         lies += [{"Censor": {"victims": [0]}}]
+        lies += [{"Miscode": {"batches_per_s": 10, "batch_bytes": 20_000}}]
         lies += [{"BadEncoding": {"batches_per_s": 10, "batch_bytes": 20_000}}, "Replay"]
         liars = self.all[-self.f :]
         # These come first, since a liar that has been caught is ignored for a while.

@@ -107,7 +107,9 @@ pub async fn read(
                 bytes += proof.encoded_len();
                 proofs.push(proof.try_into().map_err(|_| Rejection::away())?);
             }
-            for (index, transaction) in (0..).zip(content.transactions) {
+            // A liar's batch can have empty indices, which hold no transaction (rule P1).
+            let indices = (0..).zip(content.transactions);
+            for (index, transaction) in indices.filter(|(_, bytes)| !bytes.is_empty()) {
                 bytes += transaction.len();
                 let data = STANDARD.encode(transaction);
                 answer.entries.push(Entry { slot: content.slot, index, data });

@@ -2,8 +2,9 @@
 
 use tidelog_client::{Error, Read};
 use tidelog_core::ValidatorId;
+use tokio::time::timeout;
 
-use crate::cluster::{Cluster, eventually, payments, positions, read, save};
+use crate::cluster::{Cluster, LONG, eventually, payments, positions, read, save};
 
 #[tokio::test]
 async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
@@ -19,7 +20,7 @@ async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
     assert_eq!((status.retrieved, status.lag_ms, status.unrestored_slots), (0, 0, 0));
 
     for wish in [Read::default(), Read { follow: true, ..Read::default() }] {
-        let refused = read(&cluster.pinned(0), wish).await;
+        let refused = timeout(LONG, read(&cluster.pinned(0), wish)).await.unwrap();
         assert!(matches!(refused, Err(Error::VoteOnly { .. })), "{refused:?}");
     }
     let refused = cluster.pinned(0).receipt(saved[0]).await;
