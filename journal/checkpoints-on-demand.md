@@ -24,3 +24,5 @@ compact receipts at a slow validator, and tells a laggard of an invalid batch wh
 
 **A weak test.** The first test of C2 asked for the first slot, and still passed when each validator
 signed its own newest prefix: at the start they had not yet drifted apart. It now asks after they have.
+
+Reads have since stopped waiting for checkpoints: see [reads-by-order-acks](reads-by-order-acks.md).
