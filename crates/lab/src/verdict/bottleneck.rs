@@ -43,7 +43,7 @@ const SIGNS: [Sign; 4] = [
     },
 ];
 
-/// One sentence for each sign that showed, about the machine on which it showed longest.
+/// One sentence for each sign that showed, with the figures of the machine where it showed longest.
 pub fn find(run: &Run) -> Vec<String> {
     let window = run.whole_load();
     let describe = |sign: &Sign| {
@@ -52,11 +52,16 @@ pub fn find(run: &Run) -> Vec<String> {
         let worst = run.records().iter().max_by_key(|record| seconds(record))?;
         let peak = series(worst).max()?;
         let Sign { above, unit, meaning, .. } = sign;
-        let place = match run.records() {
-            [_] => String::new(),
-            _ => format!(" on machine {}", worst.machine),
+        let shows = |record| seconds(record) * ONE_IN > window.until;
+        let showing = run.records().iter().filter(|record| shows(record)).count();
+        let place = match (showing, run.records().len()) {
+            (_, 1) => String::new(),
+            (1, _) => format!(" on machine {}", worst.machine),
+            (_, all) => {
+                format!(" on {showing} of {all} machines, most on machine {}", worst.machine)
+            }
         };
-        (seconds(worst) * ONE_IN > window.until).then(|| {
+        shows(worst).then(|| {
             format!(
                 "{meaning}{place}: over {above}{unit} in {} of {} seconds, at worst {peak}{unit}",
                 seconds(worst),

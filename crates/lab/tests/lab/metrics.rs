@@ -233,6 +233,20 @@ fn a_saturated_machine_is_named_and_fails_nothing() {
 }
 
 #[test]
+fn a_sign_on_several_machines_is_not_blamed_on_one() {
+    let mut run = MadeUp::with("");
+    run.records[0].outside.machine.links_late_ms = vec![90, 200];
+    run.records[1].outside.machine.links_late_ms = vec![80];
+    assert_eq!(
+        run.verdict().bottlenecks,
+        [
+            "the lab's links delivered late on 2 of 2 machines, most on machine 0: over 50 ms in 2 of \
+          10 seconds, at worst 200 ms"
+        ]
+    );
+}
+
+#[test]
 fn packets_that_the_lab_lost_and_the_round_trips_of_real_links_are_named() {
     let mut run = MadeUp::with("");
     run.records[0].outside.machine.links_lost_packets = vec![0, 3];
