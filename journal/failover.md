@@ -64,9 +64,11 @@ receipts. With that budget, guests waited for compact receipts, and their spares
 | `lost-home-16`, whole | 70,074 | 1.8 at the hubs, and 5.9 at most | 0.44% | all, after the return | 15.1 s, 30% repeated |
 | `third-slow-shallow-16` | 59,103 | 4.6 | 0 | 93% | 18,902 tx/s, 33% |
 | `third-slow-deep-16` | 59,228 | 3.7 | 0 | 99% | 35,985 tx/s, 18% |
+| `lossy-16` | 49,950 | 1.2 | 0 | all | 3.3 s, 0.9% |
 | `crowd-16` | 60,204 | 1.5 | 0 | all | 12,171 tx/s, 74% |
 | `third-slow-16`, free clients | 58,612 | 2.4 | | 79% | |
 | `swinging-16`, free clients | 99,695 | 2.3 | 0 | 96% | see below |
+| `byzantine-16`, free clients, a little later | 20,387 | 3.1 | | 84% | |
 
 **Overload.** 48 gateways at their members offer 60,000 tx/s, skewed, to links that cannot carry it.
 
