@@ -147,7 +147,9 @@ impl Connection<'_> {
             }
             for (kind, body) in frames {
                 if kind == Kind::Message && !body.is_empty() {
-                    pacer.with(|it, now| it.on_sent(now, peer, body.len()));
+                    pacer.with(|it, now| {
+                        it.on_sent(now, peer, body.len(), channel == Channel::Chunks)
+                    });
                 }
                 let bulletin = body.is_empty().then(|| self.link.bulletins.unsent.lock().take());
                 match bulletin.flatten() {

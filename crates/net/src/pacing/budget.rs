@@ -50,7 +50,7 @@ impl Budget {
             .downloads
             .iter()
             .map(|it| it.per_second)
-            .filter(|rate| *rate > SMALLEST_TURN as f64);
+            .filter(|rate| *rate > SLOWEST_SOCKET / 4.0);
         self.all_downloads = under_way.fold((0.0, 0), |(sum, count), rate| (sum + rate, count + 1));
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
         self.rate = self.capacity.usable();
@@ -83,6 +83,11 @@ impl Budget {
         (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.rate)
     }
 
+    /// Whether downloads that were paid for long ago are still taking more than is spare.
+    pub fn is_overrun(&self) -> bool {
+        self.capacity.queue > FULL && self.all_downloads.0 > 1.25 * self.spare()
+    }
+
     pub fn count_download(&mut self, peer: ValidatorId, bytes: usize) {
         self.downloads[peer.index()].add(bytes);
     }
@@ -91,9 +96,8 @@ impl Budget {
         self.downloads[peer.index()].per_second
     }
 
-    /// How fast one peer's download may pass: twice an even share of what is spare, and twice the
-    /// share that it has had. Bytes that a socket has taken cannot be withdrawn, but at this pace they
-    /// do not flood a link that has collapsed.
+    /// How fast one peer's download can be expected to pass at most: twice an even share of what is
+    /// spare, and twice the share that it has had.
     pub fn pace_of(&self, peer: ValidatorId) -> f64 {
         let (sum, count) = self.all_downloads;
         let share = 2.0 / count.max(1) as f64 + 2.0 * self.rate_of(peer) / sum.max(1.0);

@@ -66,8 +66,10 @@ impl Grants {
         self.sources[from.index()].under_way = bytes;
     }
 
-    pub fn credit(&self, from: ValidatorId) -> u32 {
-        self.sources[from.index()].granted as u32
+    /// What has been received and granted, as a stamp tells them.
+    pub fn counts(&self, from: ValidatorId) -> (u32, u32) {
+        let source = &self.sources[from.index()];
+        (source.received as u32, source.granted as u32)
     }
 
     /// The place in the line of the source whose turn is next, and what it would be granted.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::ValidatorId;
 
-use super::budget::Budget;
+use super::budget::{Budget, Rate};
 use super::grants::Grants;
 use super::parameters::*;
 use super::queue::{self, Delay, Loss};
@@ -19,6 +19,8 @@ pub struct Pacing {
     paths: Vec<Path>,
     up: Budget,
     down: Budget,
+    /// What it sends besides chunks and downloads.
+    votes: Rate,
     uploads: Uploads,
     grants: Grants,
     ticked_at: Duration,
@@ -43,6 +45,8 @@ struct Path {
     /// The peer's own word on its link.
     downlink: Option<f64>,
     pace: f64,
+    /// Whether its bulk socket holds far more than the pace explains.
+    is_backlogged: bool,
     busy_until: Duration,
 }
 
@@ -71,7 +75,7 @@ pub enum Action {
 /// The present estimates, in bytes a second.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Bandwidth {
-    /// What the own uplink carries.
+    /// What the own uplink has left after votes.
     pub uplink: f64,
     /// What the own downlink carries.
     pub downlink: f64,
@@ -89,6 +93,7 @@ impl Pacing {
             paths: vec![Path::default(); n],
             up: Budget::new(n),
             down: Budget::new(n),
+            votes: Rate::default(),
             uploads: Uploads::new(n),
             grants: Grants::new(n),
             ticked_at: Duration::ZERO,
@@ -109,8 +114,9 @@ impl Pacing {
     }
 
     /// A message that is no part of an upload has been written.
-    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize) {
+    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, is_chunk: bool) {
         self.paths[to.index()].unreported += bytes + MESSAGE_OVERHEAD;
+        self.votes.add(if is_chunk { 0 } else { bytes + MESSAGE_OVERHEAD });
         self.up.charge(now, bytes + MESSAGE_OVERHEAD);
     }
 
@@ -130,7 +136,6 @@ impl Pacing {
 
     /// A part of a peer's upload has been read. Its credit has paid for it.
     pub fn on_part(&mut self, now: Duration, from: ValidatorId, bytes: usize) {
-        self.paths[from.index()].received += bytes;
         self.down.delivered.add(bytes);
         self.down.count_download(from, bytes);
         self.grants.on_received(from, bytes);
@@ -143,13 +148,15 @@ impl Pacing {
     pub fn stamp(&mut self, now: Duration, to: ValidatorId) -> Stamp {
         let path = &mut self.paths[to.index()];
         path.stamped_at = now;
+        let (downloaded, credit) = self.grants.counts(to);
         Stamp {
             sent_us: now.as_micros() as u32,
             echo_us: path.echo_us.take(),
             heavy_loss: path.loss.is_heavy(),
             received: u32::try_from(mem::take(&mut path.received)).unwrap_or(u32::MAX),
-            credit: self.grants.credit(to),
-            downlink_kb: (self.down.capacity.rate / 1e3) as u32,
+            downloaded,
+            credit,
+            downlink_kb: (self.down.capacity.usable() / 1e3) as u32,
             pace_kb: (self.down.pace_of(to) / 1e3) as u32,
             is_busy: now < self.busy_until,
         }
@@ -168,7 +175,7 @@ impl Pacing {
         }
         let delivered = path.unreported.min(stamp.received as usize);
         path.unreported -= delivered;
-        self.up.delivered.add(delivered);
+        self.up.delivered.add(delivered + self.uploads.set_arrived(from, stamp.downloaded));
         path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
         path.pace = f64::from(stamp.pace_kb) * 1e3;
         path.busy_until = if stamp.is_busy { now + BUSY } else { now };
@@ -207,17 +214,20 @@ impl Pacing {
             self.tick(now, actions);
         }
         let mut deadline = self.ticked_at + TICK;
-        while let Some(place) = self.uploads.next(&has_room) {
+        while let Some(place) =
+            self.uploads.next(|to| !self.paths[to.index()].is_backlogged && has_room(to))
+        {
             if now < self.up.next_turn() {
                 deadline = deadline.min(self.up.next_turn());
                 break;
             }
             let (to, bytes) = self.uploads.take_turn(place, self.up.turn_bytes(), actions);
-            self.paths[to.index()].unreported += bytes;
             self.up.count_download(to, bytes);
             self.up.take_turn(now, bytes);
         }
-        while let Some(turn) = self.grants.next(self.down.turn_bytes()) {
+        while !self.down.is_overrun()
+            && let Some(turn) = self.grants.next(self.down.turn_bytes())
+        {
             if now < self.down.next_turn() {
                 deadline = deadline.min(self.down.next_turn());
                 break;
@@ -243,6 +253,7 @@ impl Pacing {
             |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
         self.up.tick(seconds, overflow(|it| it.loss.is_heavy()).max(up.unwrap_or_default()));
         self.down.tick(seconds, overflow(|it| it.heavy_loss_back).max(down.unwrap_or_default()));
+        self.votes.tick(seconds);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
         for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
@@ -261,16 +272,21 @@ impl Pacing {
             }
             self.busy_until = now + BUSY;
         }
-        for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
+        for (id, path) in (0..).map(ValidatorId).zip(&mut self.paths) {
             if now < self.busy_until.max(path.busy_until) && now >= path.stamped_at + interval {
                 actions.push(Action::Stamp(id));
             }
-            if path.unreported > SMALLEST_TURN / 4 {
+            let under_way = self.uploads.under_way(id);
+            if path.unreported + under_way > SMALLEST_TURN / 4 {
                 actions.push(Action::Count(id));
             }
             if let Some(downlink) = path.downlink {
                 let chunks = downlink.min(self.up.capacity.rate).max(CAPACITIES.0);
-                let bulk = path.pace.min(self.up.pace_of(id)).max(SLOWEST_SOCKET);
+                // What a socket has taken cannot be withdrawn, but it can be made to trickle.
+                let pace = path.pace.min(self.up.pace_of(id));
+                path.is_backlogged =
+                    under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
+                let bulk = if path.is_backlogged { SLOWEST_SOCKET.max(pace / 8.0) } else { chunks };
                 actions.push(Action::Limit { to: id, chunks, bulk });
             }
         }
@@ -284,7 +300,8 @@ impl Pacing {
     /// The present estimates.
     pub fn bandwidth(&self) -> Bandwidth {
         Bandwidth {
-            uplink: self.up.capacity.rate,
+            uplink: (self.up.capacity.rate - self.votes.per_second)
+                .max(self.up.capacity.rate / 2.0),
             downlink: self.down.capacity.rate,
             queues: [self.up.capacity.queue, self.down.capacity.queue],
             downlinks: self.paths.iter().map(|path| path.downlink).collect(),

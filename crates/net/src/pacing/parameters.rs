@@ -19,8 +19,8 @@ pub const BUSY: Duration = Duration::from_secs(5);
 
 /// Seconds a second by which a path's least delay is forgotten, since clocks drift and routes change.
 pub const FORGETTING: f64 = 0.003;
-/// A longer queue means that the link is full. It is less than even a shallow link holds.
-pub const FULL: Duration = Duration::from_millis(8);
+/// A longer queue means that the link is full. Jitter and busy processors explain a shorter one.
+pub const FULL: Duration = Duration::from_millis(15);
 /// So does a greater share of lost packets.
 pub const LOSS: f64 = 0.05;
 /// A queue is to be gone in about this long, so a longer one has a stronger effect.
@@ -42,8 +42,9 @@ pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
 
 /// Downloads get this share of a link however hard the rest presses, so that they never stop.
 pub const LEAST_SHARE: f64 = 0.02;
-/// No socket is slowed further, since requests travel with the downloads.
-pub const SLOWEST_SOCKET: f64 = 0.1 * MBPS;
+/// In seconds. A socket that holds more than this of its pace is slowed down, but not below the rate.
+pub const BACKLOG: f64 = 0.6;
+pub const SLOWEST_SOCKET: f64 = 2000.0;
 /// One peer's turn on the link lasts this long.
 pub const TURN: Duration = Duration::from_millis(2);
 /// A turn has at least this many bytes, since each costs a packet.

@@ -52,7 +52,7 @@ impl Loss {
 pub(super) fn overflow(paths: impl Iterator<Item = Option<bool>>, f: usize) -> Duration {
     let count = |(heavy, all), is_heavy| (heavy + usize::from(is_heavy), all + 1);
     let (heavy, all) = paths.flatten().fold((0, 0), count);
-    if heavy > f && 2 * heavy > all { 8 * FULL } else { Duration::ZERO }
+    if heavy > f && 2 * heavy > all { 4 * FULL } else { Duration::ZERO }
 }
 
 impl Delay {

@@ -11,13 +11,15 @@ pub struct Stamp {
     pub echo_us: Option<u32>,
     /// Whether the sender's data on this path meets heavy loss, if there is enough of it to tell.
     pub heavy_loss: Option<bool>,
-    /// The bytes that came the other way since then, on all three connections.
+    /// The bytes that came the other way since then, on all three connections, apart from downloads.
     pub received: u32,
-    /// The receiver may send downloads until it has sent so many bytes of them, which wraps.
+    /// The bytes of downloads that have come so far, which wraps.
+    pub downloaded: u32,
+    /// How far the receiver may let that count go.
     pub credit: u32,
     /// The sender's estimate of its own downlink, in kilobytes a second.
     pub downlink_kb: u32,
-    /// How fast the receiver's downloads may come, in kilobytes a second.
+    /// How fast downloads from the receiver are expected at most, in kilobytes a second.
     pub pace_kb: u32,
     /// Whether the sender's link is busy, so that it wants regular stamps.
     pub is_busy: bool,
@@ -25,13 +27,20 @@ pub struct Stamp {
 
 impl Stamp {
     /// Its length on the wire.
-    pub const BYTES: usize = 25;
+    pub const BYTES: usize = 29;
 
-    /// Six integers, big-endian, and a byte of flags.
+    /// Seven integers, big-endian, and a byte of flags.
     pub fn encode(&self) -> [u8; Self::BYTES] {
         let echo = self.echo_us.unwrap_or(0);
-        let words =
-            [self.sent_us, echo, self.received, self.credit, self.downlink_kb, self.pace_kb];
+        let words = [
+            self.sent_us,
+            echo,
+            self.received,
+            self.credit,
+            self.downlink_kb,
+            self.pace_kb,
+            self.downloaded,
+        ];
         let mut bytes = [0; Self::BYTES];
         bytes[..Self::BYTES - 1].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
         bytes[Self::BYTES - 1] = u8::from(self.echo_us.is_some())
@@ -52,6 +61,7 @@ impl Stamp {
             downlink_kb: word(4),
             pace_kb: word(5),
             heavy_loss: (flags & 4 != 0).then_some(flags & 8 != 0),
+            downloaded: word(6),
             is_busy: flags & 2 != 0,
         }
     }

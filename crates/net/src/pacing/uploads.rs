@@ -24,8 +24,10 @@ pub struct Upload {
 #[derive(Default)]
 struct Peer {
     waiting: VecDeque<Upload>,
-    /// What it has been sent on this connection, and how far it allows that to go. Both wrap.
+    /// What it has been sent on this connection, what of that has arrived, and how far it allows that
+    /// to go. All wrap.
     sent: u32,
+    arrived: u32,
     credit: u32,
 }
 
@@ -66,7 +68,24 @@ impl Uploads {
     /// The credit stays, since the first for a new connection may come before the connection does.
     pub fn reset(&mut self, to: ValidatorId) {
         self.withdraw(to, |_| true);
-        self.peers[to.index()].sent = 0;
+        let peer = &mut self.peers[to.index()];
+        (peer.sent, peer.arrived) = (0, 0);
+    }
+
+    /// The bytes that the socket has taken, and that have not been reported to have arrived.
+    pub fn under_way(&self, to: ValidatorId) -> usize {
+        let peer = &self.peers[to.index()];
+        peer.sent.wrapping_sub(peer.arrived) as usize
+    }
+
+    /// Returns how many more have arrived. A count from an earlier connection is ignored.
+    pub fn set_arrived(&mut self, to: ValidatorId, arrived: u32) -> usize {
+        let more = arrived.wrapping_sub(self.peers[to.index()].arrived) as usize;
+        if more > self.under_way(to) {
+            return 0;
+        }
+        self.peers[to.index()].arrived = arrived;
+        more
     }
 
     /// Says whether something waits for this credit.

@@ -172,7 +172,7 @@ fn a_stuck_disk_stops_the_download_when_the_buffer_is_full() {
     let mut cluster = Cluster::new(4);
     (0..4).for_each(|index| cluster[index].stuck_appends = Some(Vec::new()));
     (2..4).for_each(|index| cluster[index].manner = Manner::Away);
-    cluster.grow(40, 1_000_000).run_for(seconds(10));
+    cluster.grow(100, 1_000_000).run_for(seconds(10));
 
     // Half of each batch is the own chunk.
     let downloaded = 2 * cluster.network.down[0].carried;

@@ -21,8 +21,9 @@ use super::judge::{Entry, Failure, Gathered, Material};
 use super::step::{Event, Step, Storage, Task};
 use crate::timer::Timer;
 
-/// The budget for new slots: a gigabit link for the time that the farthest peer and the disk take.
-pub const BUFFER_BYTES: usize = 96 << 20;
+/// The budget for new slots: what a fast link brings while one slot waits for a late source and
+/// then for its replacement.
+pub const BUFFER_BYTES: usize = 256 << 20;
 /// The budget for recalled slots. One recall takes at most half.
 const RECALL_BYTES: usize = 32 << 20;
 /// What a slot is charged beyond its bytes, which bounds their number too.
@@ -87,15 +88,16 @@ impl DownloadBuffer {
         self.retrieved
     }
 
-    /// Whether it would take new slots. It waits until a quarter is free, to keep ranges long.
-    pub fn has_room_before(&self, ordered: Slot) -> bool {
-        self.admitted < ordered && self.new_bytes <= BUFFER_BYTES / 4 * 3
-    }
-
-    /// Takes in new slots before `ordered`, as far as there are room and blocks.
-    pub fn admit(&mut self, ordered: Slot, storage: &dyn Storage) -> Vec<(Slot, Header)> {
+    /// Takes in new slots before `ordered`, as far as there are room and blocks. It stops after about
+    /// as many bytes as are `wanted`.
+    pub fn admit(
+        &mut self,
+        ordered: Slot,
+        wanted: usize,
+        storage: &dyn Storage,
+    ) -> Vec<(Slot, Header)> {
         let room = BUFFER_BYTES.saturating_sub(self.new_bytes);
-        let (new, used) = self.enter(self.admitted..ordered, room, storage);
+        let (new, used) = self.enter(self.admitted..ordered, (wanted, room), storage);
         self.admitted = self.admitted.plus(new.len() as u64);
         self.new_bytes += used;
         debug_assert!(self.new_bytes <= BUFFER_BYTES, "new slots exceed their budget");
@@ -105,7 +107,8 @@ impl DownloadBuffer {
     /// Takes in the start of `slots` again, unless that is under way or there is no room.
     pub fn recall(&mut self, slots: Range<Slot>, storage: &dyn Storage) -> Vec<(Slot, Header)> {
         let room = if self.recalled_bytes <= RECALL_BYTES / 2 { RECALL_BYTES / 2 } else { 0 };
-        let (new, used) = self.enter(slots.start..slots.end.min(self.retrieved), room, storage);
+        let (new, used) =
+            self.enter(slots.start..slots.end.min(self.retrieved), (room, room), storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
@@ -115,11 +118,11 @@ impl DownloadBuffer {
     fn enter(
         &mut self,
         slots: Range<Slot>,
-        room: usize,
+        (wanted, room): (usize, usize),
         storage: &dyn Storage,
     ) -> (Vec<(Slot, Header)>, usize) {
         let (mut new, mut slot, mut used) = (Vec::new(), slots.start, 0);
-        while slot < slots.end && !self.slots.contains_key(&slot) {
+        while slot < slots.end && used < wanted && !self.slots.contains_key(&slot) {
             if !self.block.as_ref().is_some_and(|block| block.block.contains(slot)) {
                 self.block = storage.block_of(slot);
             }

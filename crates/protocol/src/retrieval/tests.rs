@@ -104,12 +104,12 @@ fn retrieve(buffer: &mut DownloadBuffer, slot: Slot) {
 fn a_verdict_from_before_the_log_was_cut_back_does_not_strand_its_slot() {
     let (storage, step) = (OneBlock::new(), &mut Step::default());
     let mut buffer = DownloadBuffer::new(Slot(1), Duration::ZERO);
-    buffer.admit(Slot(3), &storage);
+    buffer.admit(Slot(3), usize::MAX, &storage);
     buffer.gather(Slot(1), Material::Invalid);
     let stale = judge(&mut buffer);
 
     buffer.appended(Duration::ZERO, Slot(0), step);
-    buffer.admit(Slot(3), &storage);
+    buffer.admit(Slot(3), usize::MAX, &storage);
     retrieve(&mut buffer, Slot(0));
     buffer.gather(Slot(1), Material::Invalid);
     buffer.judged(stale, step);

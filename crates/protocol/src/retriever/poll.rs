@@ -118,10 +118,8 @@ impl Retriever {
 
     fn poll_downloads(&mut self, storage: &dyn Storage, timer: &mut Timer) {
         let ordered = self.backlog.ordered().min(storage.download_end());
-        if self.buffer.has_room_before(ordered) {
-            let batches = self.buffer.admit(ordered, storage);
-            self.policy.want(timer.now, &batches);
-        }
+        let batches = self.buffer.admit(ordered, self.policy.bytes_to_admit(), storage);
+        self.policy.want(timer.now, &batches);
         self.policy.fetch_batches(self.buffer.retrieved(), timer);
         self.act();
         self.buffer.poll(timer, &mut self.step);

@@ -23,6 +23,8 @@ pub(super) struct Downloads {
     /// One for each slot that the download buffer is gathering.
     pub searches: BTreeMap<Slot, Search>,
     new: BTreeSet<Slot>,
+    /// The length of the batches that nobody has been asked for, as of the last poll.
+    pub unasked_bytes: usize,
     short: BTreeSet<Slot>,
     /// The paused slots, by the time at which their pause ends.
     sleeping: BTreeSet<(Duration, Slot)>,
@@ -42,6 +44,7 @@ impl Downloads {
             new,
             short,
             sleeping,
+            unasked_bytes: 0,
             recalled_first: false,
             to_look_up,
             looking_up: 0,
@@ -101,6 +104,9 @@ impl Downloads {
     /// Sends the requests and look-ups that are due. `retrieved` slots are durable here.
     pub fn poll(&mut self, retrieved: Slot, sources: &mut Sources, timer: &mut Timer) {
         self.wake(timer);
+        self.send_requests(retrieved, sources, timer);
+        let unasked = self.searches.values().rev().take_while(|it| it.may_ask_whole());
+        self.unasked_bytes = unasked.map(|it| it.header.length as usize).sum();
         self.to_look_up.retain(|slot| self.searches.contains_key(slot));
         if self.looking_up < LOOK_UPS && !self.to_look_up.is_empty() {
             sources
@@ -108,7 +114,9 @@ impl Downloads {
                 .push(Action::LookUp(mem::take(&mut self.to_look_up).into_iter().collect()));
             self.looking_up += 1;
         }
+    }
 
+    fn send_requests(&mut self, retrieved: Slot, sources: &mut Sources, timer: &mut Timer) {
         let needs =
             |slot: &Slot| self.searches.get(slot).is_some_and(|it| it.needs(self.thresholds) > 0);
         self.short.retain(needs);

@@ -78,6 +78,13 @@ impl RetrievalPolicy {
 
 /// What is wanted.
 impl RetrievalPolicy {
+    /// How many bytes of new slots to take on now. Their own chunks are read at once, and would only
+    /// fill the memory if they came long before their turn.
+    pub fn bytes_to_admit(&self) -> usize {
+        let ahead = self.sources.ahead();
+        if self.downloads.unasked_bytes < ahead { ahead } else { 0 }
+    }
+
     /// These batches are wanted, whether newly ordered or recalled.
     pub fn want(&mut self, now: Duration, batches: &[(Slot, Header)]) {
         self.downloads.start(now, batches);

@@ -138,11 +138,15 @@ impl Sources {
         self.budget.min(FIRST_PACE + 2.0 * self.rate)
     }
 
+    /// How many bytes may have been asked for and not have come.
+    pub fn ahead(&self) -> usize {
+        (self.pace() * AHEAD) as usize
+    }
+
     /// How many bytes to ask for now. It waits until a quarter is free, so that requests are large.
     pub fn room(&self) -> Option<usize> {
-        let (most, owed) =
-            (self.pace() * AHEAD, self.sources.iter().map(Source::owed).sum::<usize>());
-        (owed as f64 <= 0.75 * most).then(|| most as usize - owed)
+        let (most, owed) = (self.ahead(), self.sources.iter().map(Source::owed).sum::<usize>());
+        (owed <= most / 4 * 3).then(|| most - owed)
     }
 
     /// All peers, beginning after this validator, so that not everybody

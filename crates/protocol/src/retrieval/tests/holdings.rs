@@ -17,7 +17,7 @@ const PEER: ValidatorId = ValidatorId(2);
 /// Answers a request for slot 0, whose batch has one byte.
 fn answer(form: Form, holdings: Vec<Holding>) -> (Check, DownloadBuffer) {
     let mut buffer = DownloadBuffer::new(Slot(0), Duration::ZERO);
-    buffer.admit(Slot(3), &OneBlock::new());
+    buffer.admit(Slot(3), usize::MAX, &OneBlock::new());
     let (mut checker, answer) = (Holdings::new(ME, thresholds()), Answer::Holdings(holdings));
     (checker.take_answer(&mut buffer, (PEER, form), &[Slot(0)], answer), buffer)
 }
