@@ -27,6 +27,16 @@ In the lab, all of `leaders-16` passed at bda8fd3, with a p50 of 1.08 s and a p9
 no view failed in 35 s. At n = 128 in the simulator, with 42 liars of the three kinds in `liars-128` (but no leeches) that
 later die, the p50 was 1.69 s and the p99 3.45 s.
 
+With the links shared as in 1aec2a4, and liars that also forge the mesh's stamps, one run each passed:
+
+| scenario | p50, p99 | readable, p99 |
+| --- | --- | --- |
+| `leaders-16` | 1.37, 2.48 | 3.01 |
+| `false-reports-16` | 1.21, 2.22 | 4.90, of 5 allowed |
+| `junk-16`, 35 s | 0.71, 0.94 | 2.27 |
+
+A run of `false-reports-16` cut to 35 s missed the last bound, with 5.86 s. Serving downloads took 75 Mbps of the mean uplink there.
+
 **The design** is V1 to V4 of [the specification](../docs/protocol.md#leader-views), which also has the bound.
 
 ## A leader that stays, or rotation
@@ -57,10 +67,9 @@ constants remain, besides the length of a term. That is not the third that we ai
 | proofs are asked of f + 1, besides the back-off for whole decisions | `hide-decision`: p50, p99 | 1.13, 2.78 | 1.71, 5.09 |
 | the timeout follows asynchronous views | every sync takes up to 0.4 s: p50, asynchronous blocks | 2.97, 11 | 3.52, 37 |
 | no better leader is sought for 5 s after a failure | `hide-decision`, 150 s: blocks that needed a later view | 38 | 80 |
-| bans grow | `censor`, 150 s: p99 | 3.46 | 3.80 |
+| bans grow | the same, 500 s | 81 | 155 |
 
-The last is a weak case: bans are for attacks that last longer than these runs. The loops were measured on the way
-to bda8fd3, as were the terms, so the figures differ a little from the first table.
+The loops and the terms were measured on the way to bda8fd3, so the figures differ a little from the first table.
 
 ## Wrong guesses
 
