@@ -58,3 +58,36 @@ The first `third-slow-16` on kernel links saved nothing at all after the drop, a
 protocol on real TCP. It was the lab: not even a SYN crossed the throttled links. Lowering a token bucket's rate
 also lowers its burst, and a queued packet of 64 KB that no longer fits the burst never leaves. Senders now hand
 over at most four frames at a time, and no burst is smaller than that.
+
+## Pacing limits and small messages
+
+Once validators limited their sockets with `SO_MAX_PACING_RATE`, the model jammed after a collapse where the kernel did
+not, since it sent lost bytes again at CUBIC's pace. A shaper now asks the kernel for the limit of each connection that
+has fallen behind (446a1f6). With `examples/collapse.rs`, ten downloads limited to 5 Mbps in all loaded a downlink with
+9 Mbps before, and load it with 5.3 now, as on the kernel.
+
+The same example showed that turns at a full uplink are unlike a queue. Beside 200 uploads, messages that need 50 ms for
+the way and 50 for the queue took:
+
+| uplink | p50 | p99 |
+| --- | --- | --- |
+| the kernel's, six runs | 100 ms | 280 to 604 ms |
+| all connections take turns | 3 s | 5 s |
+| it drops, as the downlink does | 2 s | 5 s |
+| first those whose last read was small | 3 s | 6 s |
+| first those whose reads are mostly small (chosen) | 101 ms | 111 ms |
+
+Judging by the last read fails because one wait is enough to fill a packet, and then the connection never catches up.
+The choice matches the median, and is kinder in the tail, since the kernel loses some small packets too.
+
+**It closed only part of the gap.** `real/third-slow-shallow-16`, shortened to a drop of 25 s, with the same validators,
+one run each on a shared machine whose cores were saturated during the first:
+
+| | model before | model after | kernel |
+| --- | --- | --- | --- |
+| saved during the drop, tx/s | 58,157 | 58,621 | 59,430 |
+| saved, p99 | 7.0 s | 5.6 s | 3.5 s |
+| the same for the fast members, from 8 s after the drop | 7.2 s | 4.9 s | 2.0 s |
+
+Two known differences could explain the rest, and neither was tested. Validators count their sockets' retransmissions to
+notice a shallow queue, and loopback has none. And the model is CUBIC, where they choose BBR.
