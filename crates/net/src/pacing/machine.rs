@@ -184,7 +184,12 @@ impl Pacing {
 
     /// The kernel has sent so many more packets of data to a peer, of which it had `lost` some before.
     pub fn on_packets(&mut self, to: ValidatorId, sent: u32, lost: u32) {
-        self.paths[to.index()].loss.add(sent, lost);
+        // A socket that was slowed down takes many seconds to repeat what it lost before. Counted as
+        // new loss, that would keep the estimate low, and so keep the socket slow.
+        let path = &mut self.paths[to.index()];
+        if !path.is_backlogged {
+            path.loss.add(sent, lost);
+        }
     }
 
     /// Queues an answer. The caller bounds how many wait for one peer.
