@@ -1,5 +1,6 @@
 //! Starting the mesh, and sending through it.
 
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -165,10 +166,12 @@ impl Mesh {
     /// allow. An [`Event::Uploaded`] follows, unless it is withdrawn or the connection ends. The
     /// caller bounds how many wait.
     pub fn upload(&self, peer: ValidatorId, upload: Upload) {
-        if self.is_connected(peer, Channel::Bulk) {
-            self.0.pacer.with(|pacing, _| pacing.upload(peer, upload));
-            self.0.pacer.wake();
-        }
+        self.0.pacer.with(|pacing, _| {
+            if self.is_connected(peer, Channel::Bulk) {
+                pacing.upload(peer, upload);
+            }
+        });
+        self.0.pacer.wake();
     }
 
     /// Drops what has not yet been sent of the upload with this `tag`.
@@ -251,10 +254,20 @@ async fn pace(pacer: Arc<Pacer>, links: Vec<PerChannel<Arc<Link>>>) {
     };
     let mut actions = Vec::new();
     loop {
-        let deadline = pacer.with(|pacing, now| pacing.poll(now, has_room, &mut actions));
+        let deadline = pacer.with(|pacing, now| {
+            let deadline = pacing.poll(now, has_room, &mut actions);
+            // Under the lock, no new connection can begin between counting a part and queuing it.
+            // The two ends would then count differently for as long as that connection lasts.
+            for action in &mut actions {
+                if let Action::Send(to, part) = action {
+                    link(*to, Channel::Bulk).queue.push_now(Kind::Part, mem::take(part));
+                }
+            }
+            deadline
+        });
         for action in actions.drain(..) {
             match action {
-                Action::Send(to, part) => link(to, Channel::Bulk).queue.push_now(Kind::Part, part),
+                Action::Send(..) => {} // Queued above.
                 Action::Uploaded(peer, tag) => {
                     link(peer, Channel::Bulk).inbox.push(Event::Uploaded { peer, tag }, None);
                 }
