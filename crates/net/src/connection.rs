@@ -228,3 +228,46 @@ async fn read_exactly(
     }
     Ok(bytes.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidelog_core::ValidatorId;
+
+    use super::*;
+    use crate::Limits;
+    use crate::pacer::Pacer;
+
+    /// How a connection ends that brings one frame and is then closed.
+    async fn end_after(channel: Channel, kind: Kind, length: usize) -> End {
+        let limits = Limits {
+            message_bytes: 1000,
+            queued_bytes: 1000,
+            unprocessed_bytes: 1000,
+            bytes_per_second: 1000,
+            messages_per_second: 1000,
+        };
+        let link = Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4));
+        let body = vec![0; length];
+        let frame = [&kind.prefix(&body).unwrap()[..], &body].concat();
+        let Err(end) = Connection { link: &link, paused: false.into() }.read(&frame[..]).await;
+        end
+    }
+
+    #[tokio::test]
+    async fn a_misplaced_frame_ends_the_connection() {
+        for channel in Channel::ALL {
+            for (kind, place) in [(Kind::Stamp, Channel::Control), (Kind::Part, Channel::Bulk)] {
+                match end_after(channel, kind, Stamp::BYTES).await {
+                    End::Io(_) if channel == place => {}
+                    End::Misplaced if channel != place => {}
+                    end => panic!("{kind:?} on {channel:?}: {end}"),
+                }
+            }
+        }
+        let stamp_of = async |length| end_after(Channel::Control, Kind::Stamp, length).await;
+        assert!(matches!(stamp_of(Stamp::BYTES - 1).await, End::Misplaced));
+        assert!(matches!(stamp_of(Stamp::BYTES + 1).await, End::Oversized(_)));
+    }
+}

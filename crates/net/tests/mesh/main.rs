@@ -4,3 +4,4 @@ mod budgets;
 mod delivery;
 mod intruders;
 mod pair;
+mod uploads;

@@ -1,0 +1,128 @@
+//! The last f validators put what they like in their stamps.
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_net::pacing::{Action, Pacing, Stamp};
+
+use crate::cluster::Direction::{Down, Up};
+use crate::cluster::*;
+use crate::network::MBPS;
+
+const LIES: [(&str, Lie); 19] = [
+    ("no queue anywhere", |it, _| {
+        let sent_us = it.sent_us.wrapping_mul(2);
+        Some(Stamp { sent_us, echo_us: Some(0), heavy_loss: Some(false), is_busy: false, ..it })
+    }),
+    ("a queue everywhere", |it, _| {
+        Some(Stamp { sent_us: 0, echo_us: Some(it.sent_us), heavy_loss: Some(true), ..it })
+    }),
+    ("chunks reported in lumps", |it, _| {
+        let is_time = (it.sent_us / 1_000_000).is_multiple_of(5);
+        Some(Stamp { received: if is_time { u32::MAX } else { 0 }, ..it })
+    }),
+    ("silence", |_, _| None),
+    ("a frozen clock", |it, _| Some(Stamp { sent_us: 0, ..it })),
+    ("a racing clock", |it, _| Some(Stamp { sent_us: it.sent_us.wrapping_mul(2), ..it })),
+    ("ever longer echoes", |it, _| Some(Stamp { echo_us: Some(it.sent_us), ..it })),
+    ("echoes without a queue", |it, _| Some(Stamp { echo_us: Some(0), ..it })),
+    ("heavy loss", |it, _| Some(Stamp { heavy_loss: Some(true), ..it })),
+    ("no loss", |it, _| Some(Stamp { heavy_loss: Some(false), ..it })),
+    ("nothing received", |it, _| Some(Stamp { received: 0, ..it })),
+    ("nothing downloaded", |it, _| Some(Stamp { downloaded: 0, ..it })),
+    ("too much received", |it, _| Some(Stamp { received: u32::MAX, downloaded: it.credit, ..it })),
+    ("endless credit", |it, _| Some(Stamp { credit: it.credit.wrapping_add(1 << 30), ..it })),
+    ("no downlink", |it, _| Some(Stamp { downlink_kb: 0, pace_kb: 0, ..it })),
+    ("a vast downlink", |it, _| Some(Stamp { downlink_kb: u32::MAX, pace_kb: u32::MAX, ..it })),
+    ("endless credit, and no downloads", |it, _| {
+        Some(Stamp { credit: 1 << 30, downloaded: 0, pace_kb: u32::MAX, ..it })
+    }),
+    ("downloads reported in lumps", |it, _| {
+        let credit = it.credit.wrapping_add(1 << 30);
+        Some(Stamp { downloaded: it.downloaded & !0xf_ffff, credit, pace_kb: u32::MAX, ..it })
+    }),
+    ("noise", |_, rng| Some(Stamp::decode(&rng.random()))),
+];
+
+/// The share of the link that the honest peers' downloads get, and the median queue in
+/// milliseconds, before and after the link falls to a fifth.
+fn beside_liars(direction: Direction, lie: Option<Lie>) -> [(f64, u128); 2] {
+    let mut cluster = Cluster::through(7, direction, 50.0);
+    cluster.load = Some(Load { direction, share: 0.2, is_seen: true });
+    (5..7).for_each(|liar| cluster[liar].lie = lie);
+    [(50.0, 5), (10.0, 6)].map(|(mbps, settling)| {
+        cluster.link(direction).mbps = mbps;
+        cluster.watch(direction, settling);
+        let seen = cluster.watch(direction, 5);
+        (seen.shares[1..5].iter().sum(), seen.median_queue_ms)
+    })
+}
+
+fn no_lie_does_much_harm(direction: Direction) {
+    let fair = beside_liars(direction, None).map(|(share, _)| share);
+    assert!(fair.iter().all(|share| *share > 0.4), "{fair:?}");
+    for (name, lie) in LIES {
+        for (fair, (share, queue_ms)) in fair.into_iter().zip(beside_liars(direction, Some(lie))) {
+            assert!(share > fair * 2.0 / 3.0, "{name} left {share:.2} in place of {fair:.2}");
+            assert!(queue_ms < 60, "{name} hid a queue of {queue_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn lying_sources_neither_slow_the_others_nor_hide_a_queue() {
+    no_lie_does_much_harm(Down);
+}
+
+#[test]
+fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
+    no_lie_does_much_harm(Up);
+}
+
+fn any_count(rng: &mut ChaCha8Rng) -> u32 {
+    let edges = [0, 1, i32::MAX as u32, 1 << 31, u32::MAX, rng.random(), rng.random::<u32>() >> 12];
+    *edges.choose(rng).unwrap()
+}
+
+/// Here even all peers may lie, and at any pace.
+#[test]
+fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
+    for seed in 0..40 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let n = *[2, 4, 7].choose(rng).unwrap();
+        let (mut pacing, mut now, mut actions) = (Pacing::new(n), ms(0), Vec::new());
+        for _ in 0..20_000 {
+            let (peer, bytes) = (id(rng.random_range(1..n)), rng.random_range(0..1 << 20));
+            now += ms(if rng.random_ratio(1, 2000) { 5_000_000 } else { rng.random_range(0..8) });
+            match rng.random_range(0..100) {
+                0 => pacing.reset_path(peer),
+                1 => pacing.reset_bulk(peer),
+                2..5 => pacing.withdraw(peer, rng.random_range(0..3)),
+                5..10 => pacing.upload(peer, answer(rng.random_range(0..3), rng.random())),
+                10..20 => pacing.expect(peer, bytes * rng.random_range(0..2)),
+                20..30 => pacing.on_part(now, peer, bytes),
+                30..35 => pacing.on_received(now, peer, bytes, rng.random()),
+                35..40 => pacing.on_sent(now, peer, bytes, rng.random()),
+                40..45 => pacing.on_packets(peer, any_count(rng), any_count(rng)),
+                45..50 => _ = pacing.stamp(now, peer),
+                _ => {
+                    let mut bytes: [u8; Stamp::BYTES] = rng.random();
+                    let (words, _) = bytes.as_chunks_mut();
+                    words.fill_with(|| any_count(rng).to_be_bytes());
+                    pacing.on_stamp(now, peer, Stamp::decode(&bytes));
+                }
+            }
+            let deadline = pacing.poll(now, |_| true, &mut actions);
+            assert!(now < deadline && deadline < now + ms(1000), "seed {seed}");
+            let estimates = pacing.bandwidth();
+            let mut rates = vec![estimates.uplink, estimates.downlink, pacing.download_budget()];
+            for action in actions.drain(..) {
+                if let Action::Limit { chunks, bulk, .. } = action {
+                    assert!(chunks >= MBPS, "seed {seed}: chunks at {chunks}");
+                    rates.push(bulk);
+                }
+            }
+            assert!(rates.iter().all(|it| (1e3..1e12).contains(it)), "seed {seed}: {rates:?}");
+        }
+    }
+}

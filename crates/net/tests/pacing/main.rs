@@ -1,0 +1,8 @@
+//! Several validators' pacing on a model of links and connections, in virtual time.
+
+mod capacity;
+mod cluster;
+mod liars;
+mod network;
+mod sharing;
+mod turns;

@@ -1,0 +1,114 @@
+//! Credit and uploads between two machines that hear each other at once (rule B5).
+
+use std::time::Duration;
+
+use tidelog_net::pacing::{Action, Pacing};
+
+use crate::cluster::{PART_BYTES, answer, id, ms};
+
+const READER: usize = 0;
+const SOURCE: usize = 1;
+
+struct Pair {
+    reader: Pacing,
+    source: Pacing,
+    now: Duration,
+    /// The tags of the uploads that have ended.
+    uploaded: Vec<u64>,
+}
+
+impl Pair {
+    fn new() -> Self {
+        Self { reader: Pacing::new(2), source: Pacing::new(2), now: ms(0), uploaded: Vec::new() }
+    }
+
+    /// Returns the bytes that were sent meanwhile.
+    fn run(&mut self, milliseconds: u64) -> usize {
+        let (Self { reader, source, now, uploaded }, mut sent) = (self, 0);
+        for _ in 0..milliseconds {
+            *now += ms(1);
+            let mut actions = Vec::new();
+            reader.poll(*now, |_| true, &mut actions);
+            source.on_stamp(*now, id(READER), reader.stamp(*now, id(SOURCE)));
+            reader.on_stamp(*now, id(SOURCE), source.stamp(*now, id(READER)));
+            source.poll(*now, |_| true, &mut actions);
+            for action in actions {
+                match action {
+                    Action::Send(_, part) => {
+                        reader.on_part(*now, id(SOURCE), part.len());
+                        sent += part.len();
+                    }
+                    Action::Uploaded(_, tag) => uploaded.push(tag),
+                    _ => {}
+                }
+            }
+        }
+        sent
+    }
+
+    fn ask_for_parts(&mut self, parts: usize) -> usize {
+        self.reader.expect(id(SOURCE), parts * PART_BYTES);
+        self.run(1000) / PART_BYTES
+    }
+}
+
+#[test]
+fn an_upload_goes_as_far_as_its_credit() {
+    let mut pair = Pair::new();
+    pair.source.upload(id(READER), answer(7, true));
+    assert_eq!([0, 1, 20].map(|parts| pair.ask_for_parts(parts)), [0, 1, 20]);
+    assert_eq!(pair.uploaded, []);
+    assert_eq!(pair.ask_for_parts(100), 11);
+    assert_eq!(pair.uploaded, [7]);
+}
+
+#[test]
+fn a_withdrawn_upload_stops_and_the_next_one_takes_its_place() {
+    let mut pair = Pair::new();
+    [1, 2].into_iter().for_each(|tag| pair.source.upload(id(READER), answer(tag, true)));
+    pair.ask_for_parts(5);
+    pair.source.withdraw(id(READER), 1);
+    assert_eq!(pair.ask_for_parts(100), 32);
+    assert_eq!(pair.uploaded, [2]);
+}
+
+#[test]
+fn credit_that_is_no_longer_wanted_is_taken_back() {
+    let mut pair = Pair::new();
+    pair.ask_for_parts(4);
+    pair.ask_for_parts(0);
+    pair.source.upload(id(READER), answer(1, true));
+    assert_eq!(pair.run(1000), 0);
+}
+
+#[test]
+fn a_download_goes_on_whichever_end_sees_the_new_connection_first() {
+    for is_reader_first in [true, false] {
+        let mut pair = Pair::new();
+        pair.source.upload(id(READER), answer(1, true));
+        pair.ask_for_parts(20);
+        if is_reader_first {
+            pair.reader.reset_bulk(id(SOURCE));
+            pair.ask_for_parts(32);
+            pair.source.reset_bulk(id(READER));
+        } else {
+            pair.source.reset_bulk(id(READER));
+            pair.run(1000);
+            pair.reader.reset_bulk(id(SOURCE));
+            pair.ask_for_parts(32);
+        }
+        pair.source.upload(id(READER), answer(2, true));
+        assert_eq!(pair.run(1000), 32 * PART_BYTES);
+        assert_eq!(pair.uploaded, [2]);
+    }
+}
+
+#[test]
+fn a_download_goes_on_when_its_counts_wrap() {
+    let (mut pair, mut total) = (Pair::new(), 0);
+    while total < 5_u64 << 30 {
+        (0..64).for_each(|tag| pair.source.upload(id(READER), answer(tag, true)));
+        assert_eq!(pair.ask_for_parts(64 * 32), 64 * 32, "after {total} bytes");
+        total += (64 * 32 * PART_BYTES) as u64;
+    }
+}
