@@ -174,8 +174,8 @@ impl RetrievalPolicy {
             let Report { id, peer, question, end } = self.sources.reports.pop_front()?;
             match &question {
                 Question::Batches { slots, .. } => self.downloads.report(peer, slots, end),
-                Question::Blocks { last, .. } => self.blocks.report(peer, *last),
-                Question::Leaf { slot, .. } => self.leaves.report(peer, *slot),
+                Question::Blocks { last, .. } => self.blocks.report(peer, *last, end),
+                Question::Leaf { slot, .. } => self.leaves.report(peer, *slot, end),
                 Question::BlockHash(_) => {}
             }
             if end == End::Answered {

@@ -6,10 +6,30 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Slot, ValidatorId, ValidatorSet};
 
-use super::sources::Sources;
+use super::sources::{End, Sources};
 use crate::policy::parameters::retrieval::search::RETRY;
 use crate::timer::Timer;
 use crate::wire::retrieval::Question;
+
+/// How often timeouts are doubled in this round, and in the next. Only a late answer raises that. If
+/// quick rounds of empty answers did, one silent peer could afterwards hold a search up for minutes.
+#[derive(Clone, Copy, Default)]
+struct Patience {
+    now: u32,
+    next: u32,
+}
+
+impl Patience {
+    fn report(&mut self, end: End) {
+        if let End::Late(patience) = end {
+            self.next = self.next.max(patience.saturating_add(1));
+        }
+    }
+
+    fn for_next_round(self) -> Self {
+        Self { now: self.next, ..self }
+    }
+}
 
 /// The search for the next blocks of a gap.
 #[derive(Default)]
@@ -17,8 +37,7 @@ pub(super) struct BlockFetch {
     tried: ValidatorSet,
     /// The peer that is being asked, and the newest block that it is asked for.
     awaited: Option<(ValidatorId, BlockNumber)>,
-    /// How often in a row everybody was asked in vain.
-    failures: u32,
+    patience: Patience,
 }
 
 impl BlockFetch {
@@ -33,18 +52,19 @@ impl BlockFetch {
             return true;
         }
         let Some(peer) = sources.best(timer.now, |peer| !self.tried.contains(peer)) else {
-            *self = Self { failures: self.failures.saturating_add(1), ..Self::default() };
+            *self = Self { patience: self.patience.for_next_round(), ..Self::default() };
             return false;
         };
         self.tried.insert(peer);
         self.awaited = Some((peer, last));
-        sources.ask(timer.now, peer, Question::Blocks { first, last }, self.failures);
+        sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
         true
     }
 
     /// The request to `peer` for the blocks up to `last` has ended.
-    pub fn report(&mut self, peer: ValidatorId, last: BlockNumber) {
+    pub fn report(&mut self, peer: ValidatorId, last: BlockNumber, end: End) {
         self.awaited.take_if(|awaited| *awaited == (peer, last));
+        self.patience.report(end);
     }
 }
 
@@ -53,7 +73,7 @@ struct LeafFetch {
     tried: ValidatorSet,
     awaited: Option<ValidatorId>,
     ask_after: Duration,
-    failures: u32,
+    patience: Patience,
 }
 
 /// The searches for the leaves that are wanted.
@@ -80,19 +100,69 @@ impl LeafFetches {
             fetch.awaited = signer.or_else(|| sources.best(now, untried));
             if let Some(peer) = fetch.awaited {
                 fetch.tried.insert(peer);
-                sources.ask(now, peer, Question::Leaf { slot, slots }, fetch.failures);
+                sources.ask(now, peer, Question::Leaf { slot, slots }, fetch.patience.now);
             } else {
                 (fetch.tried, fetch.ask_after) = (ValidatorSet::default(), now + RETRY);
-                fetch.failures = fetch.failures.saturating_add(1);
+                fetch.patience = fetch.patience.for_next_round();
                 timer.reached(fetch.ask_after);
             }
         }
     }
 
     /// The request to `peer` for the leaf of `slot` has ended.
-    pub fn report(&mut self, peer: ValidatorId, slot: Slot) {
+    pub fn report(&mut self, peer: ValidatorId, slot: Slot, end: End) {
         if let Some(fetch) = self.0.get_mut(&slot) {
             fetch.awaited.take_if(|awaited| *awaited == peer);
+            fetch.patience.report(end);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::Thresholds;
+
+    use super::super::{Action, Reply, RetrievalPolicy};
+    use super::*;
+
+    /// How long the first request may take after ten rounds, in which peers answer emptily or not at all.
+    fn timeout_after_ten_rounds(
+        do_answer: bool,
+        fetch: impl Fn(&mut RetrievalPolicy, &mut Timer),
+    ) -> Duration {
+        let mut policy = RetrievalPolicy::new(ValidatorId(0), Thresholds::of(4));
+        let (mut now, mut asked) = (Duration::ZERO, 0);
+        loop {
+            let mut timer = Timer { now, next: None };
+            policy.advance(now);
+            while policy.next_answer().is_some() {}
+            fetch(&mut policy, &mut timer);
+            policy.set_timer(&mut timer);
+            now = timer.next.unwrap_or(now);
+            for action in policy.take_actions() {
+                let Action::Request(peer, request) = action else { continue };
+                asked += 1;
+                if asked > 30 {
+                    return now - timer.now;
+                } else if do_answer {
+                    now = timer.now;
+                    policy.handle_reply(now, peer, request.id, Reply::Last(1));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_late_answers_lengthen_the_timeout() {
+        let blocks = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
+            policy.fetch_blocks((BlockNumber(1), BlockNumber(2)), timer);
+        };
+        let leaf = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
+            policy.fetch_leaves([(Slot(0), Slot(1), &ValidatorSet::default())].into_iter(), timer);
+        };
+        for fetch in [blocks, leaf] {
+            assert!(timeout_after_ten_rounds(true, fetch) < Duration::from_secs(2));
+            assert!(timeout_after_ten_rounds(false, fetch) > Duration::from_secs(100));
         }
     }
 }
