@@ -220,14 +220,6 @@ impl Mesh {
         self.link(peer, channel).map_or(0, |link| link.queue.bytes())
     }
 
-    /// Drops the connection to `peer` on `channel`, and with it all that either end has queued. The
-    /// next one is made as after any other loss.
-    pub fn hang_up(&self, peer: ValidatorId, channel: Channel) {
-        if let Some(link) = self.link(peer, channel) {
-            link.queue.abandon();
-        }
-    }
-
     /// The traffic on `channel` with all peers together.
     pub fn traffic(&self, channel: Channel) -> Traffic {
         let links = self.0.links.iter();

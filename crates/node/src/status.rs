@@ -154,6 +154,7 @@ impl StatusBoard {
 
     pub fn status(&self) -> Status {
         let (notes, traffic) = (self.notes.lock().clone(), self.traffic());
+        let link = self.mesh.bandwidth();
         let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
         let peers = peers.count();
         let silence = notes.quorum_heard.elapsed();
@@ -167,6 +168,9 @@ impl StatusBoard {
             up_bits_per_s: notes.up_bits_per_s,
             down_bits_per_s: notes.down_bits_per_s,
             link_bytes_per_s: bandwidth.uplink.min(bandwidth.downlink) as u64,
+            uplink_bits_per_s: (8.0 * link.uplink) as u64,
+            downlink_bits_per_s: (8.0 * link.downlink) as u64,
+            link_queue_ms: link.queue.as_millis() as u64,
             peers: peers as u32,
             quorum: self.thresholds.q as u32,
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),

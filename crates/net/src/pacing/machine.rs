@@ -79,8 +79,8 @@ pub struct Bandwidth {
     pub uplink: f64,
     /// What the own downlink carries.
     pub downlink: f64,
-    /// The queues on the uplink and on the downlink.
-    pub queues: [Duration; 2],
+    /// The longer of the queues on the two.
+    pub queue: Duration,
     /// What each peer says that its downlink carries.
     pub downlinks: Vec<Option<f64>>,
 }
@@ -308,7 +308,7 @@ impl Pacing {
             uplink: (self.up.capacity.rate - self.votes.per_second)
                 .max(self.up.capacity.rate / 2.0),
             downlink: self.down.capacity.rate,
-            queues: [self.up.capacity.queue, self.down.capacity.queue],
+            queue: self.up.capacity.queue.max(self.down.capacity.queue),
             downlinks: self.paths.iter().map(|path| path.downlink).collect(),
         }
     }

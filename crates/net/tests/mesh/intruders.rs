@@ -128,7 +128,7 @@ async fn a_connection_that_is_given_up_leaves_nothing_in_the_kernel() {
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("it did not connect"),
         _ = listener.ordering.recv() => {}
     }
-    listener.mesh.hang_up(DIALER, Channel::Control);
+    listener.mesh.send(DIALER, Channel::Control, vec![0; GENEROUS.queued_bytes].into());
     let end = far.read_to_end(&mut Vec::new()).await.map_err(|error| error.kind());
     assert_eq!(end, Err(std::io::ErrorKind::ConnectionReset), "only a reset drops what is unsent");
 }

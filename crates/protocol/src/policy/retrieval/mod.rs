@@ -1,4 +1,4 @@
-//! Retrieval's policy: whom to ask for what, and when (rules R1 and R4). How fast the answers come
+//! Retrieval's policy: whom to ask for what, and when (rules R1, R4 and R5). How fast the answers come
 //! is up to the mesh, which shares the link among all that uses it.
 //!
 //! [`RetrievalPolicy`] is told what is wanted and how requests fared, and replies with [`Action`]s.

@@ -286,7 +286,7 @@ impl Sources {
             let progress = source.open.front()?.received + PART_BYTES;
             let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
             let deadline = |it: &Open| {
-                it.asked_at.max(source.first_since) + timeout * (1 << it.patience.min(10))
+                it.asked_at.max(source.first_since) + timeout * (1 << it.patience.min(20))
             };
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
         })
