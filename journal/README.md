@@ -31,8 +31,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
 | [leaders-that-lie](leaders-that-lie.md) | One timeout on waiting certificates, complaints before view changes, and a rotation behind a leader that stays. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
-| [pacing-retrieval](pacing-retrieval.md) | Two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
-| [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones, relayed, for a crowd's small ones. |
+| [sharing-a-link](sharing-a-link.md) | The mesh keeps one estimate for each direction, and downloads get what votes and chunks leave, by credit. |
+| [pacing-retrieval](pacing-retrieval.md) | In 0.1: two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
+| [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones for a crowd's small ones. |
 | [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, yet 128 validators still need all of 32 cores, and disks in memory. |
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [page-receipts](page-receipts.md) | A few pages and the fingerprints of the rest replace the batch, so a crowd on thin links is saved at the speed of ordering. |

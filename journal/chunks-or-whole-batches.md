@@ -1,5 +1,7 @@
 # Retrieval by chunks against whole batches
 
+*The relay tree of 0.1 has been replaced: see [sharing a link](sharing-a-link.md).*
+
 **The problem.** Chunks are there the moment a batch is ordered, spread the load over all uplinks, and
 save the k-th that a voter has already. But each carries a Merkle path, and is one more read from a
 disk. A whole batch is one answer with no path, but at first only its owner has it.

@@ -1,5 +1,7 @@
 # Fixed against adaptive dispersal
 
+*The uplink's controller and the peers' shares of 0.1 have been replaced: see [sharing a link](sharing-a-link.md).*
+
 **The problem.** When f + 1 links fall to 10 Mbps, every quorum needs one of them. All the chunks of
 `third-slow-16` are 20 Mbps, so a slow validator cannot take every batch, and each batch must find *one*
 slow validator that has room. The baseline offered every chunk to everybody at once, and saved 7,079 of

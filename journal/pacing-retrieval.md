@@ -1,5 +1,7 @@
 # Fixed against adaptive pacing of retrieval
 
+*This design of 0.1 has been replaced: see [sharing a link](sharing-a-link.md).*
+
 **The problem.** Downloads share a first-in-first-out link with votes, at both ends. The first version
 kept 8 MiB asked for, whatever the link. That is 1.3 s of a 50 Mbps link and 6.7 s of one of 10.
 

@@ -125,7 +125,7 @@ impl SendQueue {
         state.bytes = state.bytes.saturating_sub(weight(message));
     }
 
-    /// Returns once a message has not fitted, or the queue was abandoned on purpose.
+    /// Returns once a message has not fitted, or the queue was abandoned.
     pub async fn abandoned(&self) {
         while self.is_open() {
             self.abandoned.notified().await;

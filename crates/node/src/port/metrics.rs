@@ -139,8 +139,16 @@ impl Collector for Snapshot {
             ("lag_seconds", "Age of the oldest batch not retrieved.", seconds(status.lag_ms)),
             ("vote_only", "1 if it does not download the log.", status.vote_only.into()),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),
-            ("uplink_bytes_per_second", "Its estimate of its uplink.", status.uplink_bits_per_s as f64 / 8.0),
-            ("downlink_bytes_per_second", "Its estimate of its downlink.", status.downlink_bits_per_s as f64 / 8.0),
+            (
+                "uplink_bytes_per_second",
+                "Its estimate of its uplink.",
+                status.uplink_bits_per_s as f64 / 8.0,
+            ),
+            (
+                "downlink_bytes_per_second",
+                "Its estimate of its downlink.",
+                status.downlink_bits_per_s as f64 / 8.0,
+            ),
             ("link_queue_seconds", "The queue on its link.", seconds(status.link_queue_ms)),
             ("peers", "Peers that it is connected to.", status.peers.into()),
             ("quorum", "Validators that it takes to order.", status.quorum.into()),
