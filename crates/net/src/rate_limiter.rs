@@ -31,14 +31,17 @@ impl RateLimiter {
         is_allowed
     }
 
+    /// Spends `cost` in any case, and says how far ahead the user was before.
+    pub fn overdraw(&self, cost: Duration) -> Duration {
+        let (mut paid_until, now) = (self.paid_until.lock(), Instant::now());
+        let ahead = paid_until.saturating_duration_since(now);
+        *paid_until = now + ahead + cost;
+        ahead
+    }
+
     /// Spends `cost`, and waits until the rate allows that.
     pub async fn spend(&self, cost: Duration) {
-        let ahead = {
-            let (mut paid_until, now) = (self.paid_until.lock(), Instant::now());
-            let ahead = paid_until.saturating_duration_since(now);
-            *paid_until = now + ahead + cost;
-            ahead
-        };
+        let ahead = self.overdraw(cost);
         if ahead > self.burst {
             tokio::time::sleep(ahead - self.burst).await;
         }

@@ -32,9 +32,9 @@ pub struct ClientEntry {
     pub certificate_sha256: Option<Digest>,
     /// What it may do.
     pub rights: Vec<Right>,
-    /// Submissions above this rate are refused.
+    /// Submissions above this rate are refused. The proofs in their receipts count too.
     pub submit_bytes_per_s: Option<u64>,
-    /// Reads are slowed to this rate.
+    /// Reads, and receipts of positions, are slowed to this rate. Proofs count too.
     pub read_bytes_per_s: Option<u64>,
     /// How many requests and streams it may have open. The default is 256.
     pub requests: Option<u32>,

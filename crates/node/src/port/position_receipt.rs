@@ -1,15 +1,16 @@
 //! The receipt of any position, made from this validator's own copy of the batch.
 //!
 //! That is a page receipt, which needs order acks and no other validator's download. Only a liar's
-//! batch can have none, and then it is a compact receipt (rule P12).
+//! batch can have none, and then it is a compact receipt (rule P9).
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Batch, MAX_BATCH_BYTES, Pages, Position, Proof, Receipt, Slot};
+use tidelog_core::{Batch, MAX_BATCH_BYTES, Pages, Position, Proof, Receipt, Slot, codec};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
+use super::Right;
 use super::listener::Permit;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
@@ -47,7 +48,7 @@ async fn prove(
     let mut charge = permit.answers().charge(WORKING_COPIES * MAX_BATCH_BYTES).await;
     let Entry { header, batch, .. } = entry(&services.log, slot).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
-    // It is the disk and the coding that such a request costs, and the answer is small.
+    // It is the disk and the coding that such a request costs, however little of the batch it gets.
     permit.pace_read(header.length as usize).await;
     let batch = batch.unwrap_or_default();
     let transaction = transaction_at(&batch, slot, index)?;
@@ -62,6 +63,7 @@ async fn prove(
         Ok(pages) => Proof::Pages { order: services.order.slot(slot, permit).await?, pages },
         Err(path) => Proof::Compact { log: services.log.prove(slot).await?, path },
     };
+    permit.charge_proof(Right::Read, codec::encode(&proof).len());
     Ok(Receipt { slot, index, transaction, proof })
 }
 

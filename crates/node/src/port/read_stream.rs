@@ -12,6 +12,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use prost::Message;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
 use tidelog_core::{Body, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
@@ -138,7 +139,8 @@ impl ReadStream {
                 break;
             }
             let content = if self.proofs { self.proven(&entry).await? } else { content(&entry) };
-            bytes += entry.header.length as usize;
+            // The chunks and paths of a liar's tiny batch can be thousands of times its size.
+            bytes += content.encoded_len().max(entry.header.length as usize);
             self.next = entry.slot().next();
             self.remaining = self.remaining.saturating_sub(count(&entry) as u64);
             slots.push(content);

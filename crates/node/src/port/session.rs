@@ -18,6 +18,7 @@ use tidelog_api::{
 use tidelog_core::Digest;
 use tokio::sync::mpsc;
 
+use super::Right;
 use super::budget::Charge;
 use super::listener::Permit;
 use super::messages::{Messages, decode};
@@ -125,7 +126,7 @@ impl Session {
                 let placements = settled.places.iter().map(|place| placement(place, &[])).collect();
                 let (order, pages) = (Some((&*settled.order).into()), Some(pages));
                 let saved = Outcome::Pages(SavedPages { order, placements, pages });
-                self.send_charged(saved, Some(charge)).await;
+                self.send_proof(saved, charge).await;
                 metrics.time_stages(&settled.places);
             }
             ReadyReceipts::Compact { places, paths, log } => {
@@ -134,7 +135,7 @@ impl Session {
                 let placements = both.map(|(place, path)| placement(place, path)).collect();
                 let log = Some((&log).into());
                 let compact = Outcome::Compact(SavedCompact { log, placements });
-                self.send_charged(compact, Some(charge)).await;
+                self.send_proof(compact, charge).await;
                 metrics.time_stages(&places);
             }
         }
@@ -143,6 +144,11 @@ impl Session {
 
     async fn send(&self, outcome: Outcome) {
         self.send_charged(outcome, None).await;
+    }
+
+    async fn send_proof(&self, outcome: Outcome, charge: Charge) {
+        self.permit.charge_proof(Right::Submit, outcome.encoded_len());
+        self.send_charged(outcome, Some(charge)).await;
     }
 
     async fn send_charged(&self, outcome: Outcome, charge: Option<Charge>) {

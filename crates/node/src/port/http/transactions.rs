@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_api::ReceiptKind;
-use tidelog_core::{Digest, Proof, Receipt};
+use tidelog_core::{Digest, Proof, Receipt, codec};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -115,6 +115,7 @@ async fn save(
     };
     // The transaction is in the log by now, so no failure may say that nothing was done.
     let proof = prove.await.map_err(|_: Rejection| Rejection::Timeout)?;
+    permit.charge_proof(Right::Submit, codec::encode(&proof).len());
     Ok(Receipt { slot, index, transaction, proof })
 }
 

@@ -152,6 +152,19 @@ impl Permit {
         Ok(room)
     }
 
+    /// Counts a proof of `bytes` against the client's rate for the `right` by which it asked. The proof
+    /// is not held back, since that would leave a client in doubt of what is saved. Its next request is.
+    pub fn charge_proof(&self, right: Right, bytes: usize) {
+        let (client, entry) = (&*self.client, self.client.entry());
+        let (limiter, rate) = match right {
+            Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
+            Right::Read => (&client.read_rate, entry.read_bytes_per_s),
+        };
+        if let Some(rate) = rate {
+            limiter.overdraw(time_for(bytes, rate));
+        }
+    }
+
     /// No more of `window` than the client's rate allows in half a burst.
     pub fn narrow(&self, window: Window) -> Window {
         let Some(rate) = self.client.entry().submit_bytes_per_s else { return window };

@@ -1,0 +1,191 @@
+//! What an honest validator's port makes of a lying owner's batches (rules F6, O7 and P9).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_client::{Error, Read};
+use tidelog_core::{
+    Batch, BlockNumber, Chunk, Commitment, Digest, Encoding, Fingerprinter, Generation, Header,
+    Layout, OrderProof, Position, Proof, Slot, Thresholds, ValidatorId, Verifier, Vote, chunk_tree,
+    row_tree,
+};
+use tidelog_node::Hooks;
+use tidelog_protocol::wire::{
+    AvailabilityCertificate, DispersalMessage, Message, Offer, SignedHeader,
+};
+use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
+
+use super::raw::soon;
+use crate::cluster::{Cluster, read};
+
+const LIAR: ValidatorId = ValidatorId(3);
+const PAYMENT: Bytes = Bytes::from_static(b"pay alice 10");
+const AS_OF: BlockNumber = BlockNumber(0);
+const RESEND: Duration = Duration::from_millis(200);
+
+/// The liar's batch, as the three honest validators are offered it. Its own chunk or row may be false.
+fn miscoded(false_chunk: bool, false_row: bool) -> (Header, Vec<Chunk>) {
+    let (thresholds, batch) = (Thresholds::of(4), Batch::of([PAYMENT]).unwrap());
+    let encoding = Encoding::of(thresholds, batch.bytes());
+    let codeword = Vec::from_iter(thresholds.validators().map(|id| encoding.chunk(id).data));
+    let mut chunks = Vec::from_iter(codeword.iter().map(|chunk| &chunk[..]));
+    if false_chunk {
+        chunks[LIAR.index()] = &[7; 64];
+    }
+    let layout = Layout::new(thresholds, batch.bytes().len() as u32);
+    let tree = chunk_tree(&layout, &chunks);
+    let fingerprinter = Fingerprinter::new(&layout, &tree.root());
+    let mut rows = Vec::from_iter(codeword.iter().map(|chunk| fingerprinter.row(chunk)));
+    rows[LIAR.index()][0] ^= u8::from(false_row);
+    let rows = row_tree(&rows);
+
+    let commitment = Commitment { root: tree.root(), prints: rows.root() };
+    let parent = Header::opening(LIAR, Generation(1)).tip();
+    let chunk = |(at, data)| Chunk { data, path: tree.path(at), row_path: rows.path(at) };
+    let chunks = codeword.into_iter().take(3).enumerate().map(chunk).collect();
+    (Header::after(&parent, &batch, commitment, Digest::ZERO), chunks)
+}
+
+/// An honest orderer that also gets one batch certified behind its own back.
+struct Owner {
+    honest: Box<dyn Ordering>,
+    verifier: Arc<dyn Verifier>,
+    signed: SignedHeader,
+    chunks: Vec<Chunk>,
+    votes: BTreeMap<ValidatorId, Vote>,
+    deadline: Duration,
+}
+
+impl Ordering for Owner {
+    fn handle(&mut self, now: Duration, input: Input) {
+        if let Input::Message { from, message: Message::Dispersal(message) } = &input
+            && let DispersalMessage::Vote(id, _, vote) = message
+            && *id == self.signed.header.id()
+        {
+            self.votes.insert(*from, *vote);
+        }
+        self.honest.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Duration) -> Step {
+        let mut step = self.honest.poll(now);
+        if now < self.deadline {
+            return step;
+        }
+        self.deadline = now + RESEND;
+        let (signed, votes) = (self.signed, Vec::from_iter(self.votes.clone()));
+        let votes = (votes.len() == 3).then(|| self.verifier.aggregate(&votes).unwrap());
+        let send = |(to, chunk): (u16, Chunk)| {
+            let message = match votes.clone() {
+                None => DispersalMessage::Offer(Box::new(Offer { signed, chunk, as_of: AS_OF })),
+                Some(votes) => {
+                    let header = signed.header;
+                    let certificate = AvailabilityCertificate { header, as_of: AS_OF, votes };
+                    DispersalMessage::Certified(certificate)
+                }
+            };
+            let to = [ValidatorId(to)].into_iter().collect();
+            Outgoing { to, message: message.into(), lazy: false }
+        };
+        step.now.extend((0..).zip(self.chunks.clone()).map(send));
+        step
+    }
+
+    fn deadline(&self) -> Duration {
+        self.deadline.min(self.honest.deadline())
+    }
+
+    fn summary(&self) -> Summary {
+        self.honest.summary()
+    }
+}
+
+/// A cluster whose log has the liar's batch, with the slot and the validity that a verified read shows.
+async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bool) {
+    let (header, chunks) = miscoded(false_chunk, false_row);
+    let owner = move |honest, setup: &Setup| -> Box<dyn Ordering> {
+        Box::new(Owner {
+            honest,
+            verifier: setup.verifier.clone(),
+            signed: SignedHeader::new(header, &*setup.signer),
+            chunks: chunks.clone(),
+            votes: BTreeMap::new(),
+            deadline: Duration::ZERO,
+        })
+    };
+    let mut cluster = Cluster::start();
+    cluster.stop(LIAR.index());
+    cluster.run_with(LIAR.index(), Hooks { ordering: Some(Box::new(owner)), ..Hooks::default() });
+    let mut follower = cluster.pinned(0).read(Read { follow: true, ..Read::default() });
+    let search = async {
+        loop {
+            let page = follower.next().await.unwrap().unwrap();
+            if let Some(found) = page.slots.iter().find(|it| it.header == header.digest()) {
+                return (found.slot, found.valid);
+            }
+        }
+    };
+    let (slot, is_valid) = soon(search).await;
+    (cluster, slot, is_valid)
+}
+
+#[tokio::test]
+async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
+    for (false_chunk, false_row) in [(false, true), (true, false)] {
+        let (cluster, slot, is_valid) = with_miscoded(false_chunk, false_row).await;
+        let (client, position) = (cluster.pinned(0), Position { slot, index: 0 });
+        assert!(is_valid);
+        assert_eq!(read(&client, Read::default()).await.unwrap(), [(position, PAYMENT)]);
+        let receipt = client.receipt(position).await.unwrap();
+        assert!(receipt.transaction == PAYMENT && matches!(receipt.proof, Proof::Compact { .. }));
+    }
+}
+
+#[tokio::test]
+async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
+    let (cluster, slot, is_valid) = with_miscoded(true, true).await;
+    let receipt = cluster.pinned(0).receipt(Position { slot, index: 0 }).await;
+    assert!(!is_valid && matches!(receipt, Err(Error::NotFound { .. })));
+}
+
+/// An honest orderer, at which a reader always has the proof of a liar's batch with the same root just
+/// before that of an own one.
+struct Copied(Box<dyn Ordering>);
+
+impl Ordering for Copied {
+    fn handle(&mut self, now: Duration, input: Input) {
+        self.0.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Duration) -> Step {
+        let mut step = self.0.poll(now);
+        let copy = |event: &Event| {
+            let Event::Saved(own) = event else { return None };
+            let header = Header { lane: LIAR, count: 0, ..own.header };
+            Some(Event::Saved(OrderProof { header, ..own.clone() }))
+        };
+        step.events =
+            step.events.into_iter().flat_map(|it| [copy(&it), Some(it)]).flatten().collect();
+        step
+    }
+
+    fn deadline(&self) -> Duration {
+        self.0.deadline()
+    }
+
+    fn summary(&self) -> Summary {
+        self.0.summary()
+    }
+}
+
+#[tokio::test]
+async fn the_proof_of_another_lane_s_batch_with_the_same_root_is_sent_to_no_client() {
+    let mut cluster = Cluster::start();
+    cluster.stop(0);
+    let copied = |honest, _: &Setup| -> Box<dyn Ordering> { Box::new(Copied(honest)) };
+    cluster.run_with(0, Hooks { ordering: Some(Box::new(copied)), ..Hooks::default() });
+    let receipt = cluster.pinned(0).submit(PAYMENT).await.unwrap().receipt(0);
+    assert!(matches!(receipt.proof, Proof::Pages { order, .. } if order.header.lane.0 == 0));
+}
