@@ -107,8 +107,8 @@ def test_no_altered_proof_of_a_slot_is_read_as_anything_else():
         with suppress(Unproven), untrusted():
             assert Slots(CLUSTER).entries(1, proof) == true
             accepted += 1
-    # The chain holds without its first block, and base64 has bits to spare in its last digit.
-    assert accepted <= 2
+    # The chain holds without its first block.
+    assert accepted <= 1
 
 
 def test_a_mended_batch_is_read_only_as_its_checkpoint_has_it():
@@ -124,14 +124,11 @@ def test_a_mended_batch_is_read_only_as_its_checkpoint_has_it():
 
 
 def test_the_page_receipt_proves_its_transaction_and_no_altered_one_verifies():
-    receipt, accepted = VECTORS["page_receipt"], 0
+    receipt = VECTORS["page_receipt"]
     assert verify(CLUSTER, receipt) == Entry(slot=1, index=1, data=b"pay bob 20")
     for altered in alterations(receipt):
-        with suppress(Unproven):
-            assert verify(CLUSTER, altered) == verify(CLUSTER, receipt)
-            accepted += 1
-    # Base64 has bits to spare in its last digit.
-    assert accepted <= 3
+        with pytest.raises(Unproven):
+            verify(CLUSTER, altered)
 
 
 @pytest.mark.parametrize("published", VECTORS["page_proofs_in_200_transactions"])

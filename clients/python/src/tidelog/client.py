@@ -3,8 +3,9 @@
 import json
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
-from http.client import HTTPException
+from http.client import HTTPException, HTTPResponse, IncompleteRead
 from ssl import SSLContext
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -12,11 +13,13 @@ from urllib.request import Request, urlopen
 from .cluster import Cluster
 from .proofs import Entry, verify
 from .reads import Slots
-from .untrusted import Unproven, untrusted
+from .untrusted import Unproven, require, untrusted
 
 PAUSE_SECONDS = 0.2
 # With these, the validator asks to be tried again. After 504 the outcome is unknown.
 PASSING_STATUSES = {429, 503, 504}
+# An honest answer is under 17 MB before it is turned into JSON.
+MOST_ANSWER_BYTES = 64 << 20
 
 
 class Refused(Exception):
@@ -106,13 +109,15 @@ class Client:
             pause = PAUSE_SECONDS
             try:
                 with urlopen(request, timeout=left, context=self._tls) as answer:
-                    text = answer.read()
+                    text = _read(answer, deadline)
             except HTTPError as error:
-                trouble = f"{error.code} {error.read().decode(errors='replace')}"
+                trouble = str(error.code)
+                with suppress(OSError, HTTPException):
+                    trouble += f" {_read(error, deadline).decode(errors='replace')}"
                 if error.code not in PASSING_STATUSES:
                     raise Refused(trouble) from None
                 if (asked := error.headers.get("Retry-After", "")).isdecimal():
-                    pause = int(asked)
+                    pause = float(asked)
             except (OSError, HTTPException) as error:
                 trouble = error
             else:
@@ -120,3 +125,16 @@ class Client:
                     return json.loads(text)
             time.sleep(min(pause, left))
         raise TimeoutError(f"no answer from {self._address} in {self._timeout} s: {trouble}")
+
+
+def _read(answer: HTTPResponse | HTTPError, deadline: float) -> bytearray:
+    """The body of an answer, which a liar could make endless in size or in time."""
+    body = bytearray()
+    while part := answer.read1(1 << 16):
+        body += part
+        require(len(body) <= MOST_ANSWER_BYTES, "the answer is too long")
+        if time.monotonic() > deadline:
+            raise TimeoutError("the answer takes too long")
+    if answer.length:
+        raise IncompleteRead(b"", answer.length)
+    return body

@@ -5,9 +5,10 @@ from nacl.signing import VerifyKey
 
 from .cluster import Cluster
 from .hashing import digest, path_root
-from .untrusted import Unproven, as_digest, as_number, as_path, require
+from .untrusted import Unproven, as_digest, as_hex, as_list, as_number, as_object, as_path, require
 
 ORDER_ACK = 1
+SIGNATURE_BYTES = 64
 HEADER = "lane generation height parent length count root prints nonce".split()
 BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
 DIGESTS = {"parent", "root", "prints", "nonce", "slots_root", "tips_root", "cut"}
@@ -23,6 +24,7 @@ def block_hash(block: dict) -> bytes:
 
 def ordered_header(cluster: Cluster, slot: int, proof: dict) -> dict:
     """The header that an order proof shows to have `slot`."""
+    as_object(proof, ["block", "acks", "slot", "header", "path"])
     block, header = proof["block"], proof["header"]
     check_order_acks(cluster, block_hash(block), proof["acks"])
     index, path = slot - block["first_slot"], as_path(proof["path"])
@@ -39,16 +41,18 @@ def check_order_acks(cluster: Cluster, block: bytes, acks: list[dict]) -> None:
 
 def check_acks(cluster: Cluster, statement: bytes, acks: list[dict]) -> None:
     """Requires that f + 1 validators have signed `statement`, and that no ack is false."""
-    signers = {as_number(ack["signer"]) for ack in acks}
+    signers = {as_number(as_object(ack, ["signer", "signature"])["signer"]) for ack in as_list(acks)}
     needed = cluster.f + 1
     require(len(signers) >= needed, f"{len(signers)} validators ack it, and {needed} must")
+    require(len(signers) == len(acks), "an ack is repeated")
     for ack in acks:
         key = VerifyKey(cluster.signing_keys[ack["signer"]])
         try:
-            key.verify(statement, bytes.fromhex(ack["signature"]))
+            key.verify(statement, as_hex(ack["signature"], SIGNATURE_BYTES))
         except CryptoError:
             raise Unproven(f"the ack of validator {ack['signer']} does not verify") from None
 
 
 def _hash(label: bytes, fields: dict, names: list[str]) -> bytes:
+    as_object(fields, names)
     return digest(label, *((as_digest if it in DIGESTS else as_number)(fields[it]) for it in names))

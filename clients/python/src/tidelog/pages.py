@@ -1,6 +1,5 @@
 """Checking page proofs (rule P7)."""
 
-from base64 import b64decode
 from collections import defaultdict
 from collections.abc import Mapping
 from io import BytesIO
@@ -9,7 +8,7 @@ from .batch import LENGTH_BYTES, bodies, chunk_size, page_size, split
 from .cluster import Cluster
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import join, joint_path_root
-from .untrusted import as_digest, as_number, as_path, require
+from .untrusted import as_base64, as_digest, as_number, as_object, as_path, require
 
 MAX_BATCH_BYTES = 8_000_000
 
@@ -19,9 +18,10 @@ def check_pages(cluster: Cluster, header: dict, claimed: Mapping[int, bytes], pr
 
     That holds only if `header` is ordered, which the caller must check.
     """
+    as_object(proof, ["bytes", "path", "fingerprints"])
     length, count = as_number(header["length"]), as_number(header["count"])
     require(4 * count <= length <= MAX_BATCH_BYTES, "the header is not well formed")
-    given, listed = b64decode(proof["bytes"], validate=True), max(claimed) + 1
+    given, listed = as_base64(proof["bytes"]), max(claimed) + 1
     table = range(LENGTH_BYTES * listed)
     require(listed <= count and len(table) <= len(given), "the batch has no such index")
     found = dict(bodies(given[: len(table)], count, length))
@@ -41,7 +41,7 @@ def check_pages(cluster: Cluster, header: dict, claimed: Mapping[int, bytes], pr
     require(_root(cluster, length, width, pages, path) == root, "the pages are not under the root")
 
     fingerprinter = Fingerprinter(cluster, length, root)
-    others = b64decode(proof["fingerprints"], validate=True)
+    others = as_base64(proof["fingerprints"])
     unopened = [n for n, span in enumerate(spans) if n not in opened and span.start < length]
     require(len(others) == len(unopened) * fingerprinter.size, "the fingerprints have a wrong size")
     known = dict(zip(unopened, split(others, fingerprinter.size)))

@@ -1,13 +1,11 @@
 """Verifying the slots of a read against order acks (rule O7)."""
 
-from base64 import b64decode
-
 from .batch import root_of, transactions
 from .cluster import Cluster
 from .hashing import tree_root
 from .order import block_hash, check_order_acks, header_digest
 from .proofs import Entry, contents_of
-from .untrusted import as_digest, as_path, require
+from .untrusted import as_base64, as_digest, as_object, as_path, require
 from .verdict import judge
 
 
@@ -20,36 +18,41 @@ class Slots:
 
     def entries(self, slot: int, proof: dict) -> list[Entry]:
         """What `proof` shows to be in `slot`. An invalid batch holds nothing."""
+        as_object(proof, {"header", "body"} | {"chain"}.intersection(proof))
         if "chain" in proof:
             self._ordered = _ordered(self._cluster, proof["chain"])
         header, body = proof["header"], proof["body"]
+        require(len(body) == 1, "a slot has one body")
         require(self._ordered.get(slot) == header_digest(header), f"that is not slot {slot}")
         if "checkpoint" in body:
-            return self._checkpointed(slot, body["checkpoint"])
+            return self._checkpointed(slot, header, as_object(body["checkpoint"], ["log", "batch"]))
         if "chunks" in body:
             batch = judge(self._cluster, header, body["chunks"]) or b""
         else:
-            batch = b64decode(body["batch"], validate=True)
+            batch = as_base64(body["batch"])
             fits = len(batch) == header["length"]
             clean = fits and root_of(self._cluster, batch) == as_digest(header["root"])
             require(clean, f"that is not the batch of slot {slot}")
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
 
-    def _checkpointed(self, slot: int, body: dict) -> list[Entry]:
+    def _checkpointed(self, slot: int, header: dict, body: dict) -> list[Entry]:
         """What a checkpoint says of an unclean batch whose chunks are gone."""
         count, root = contents_of(self._cluster, slot, body["log"])
         if body["log"]["leaf"]["contents"] is None:
             return []
-        found = dict(transactions(b64decode(body["batch"], validate=True), count))
+        batch = as_base64(body["batch"])
+        found = dict(transactions(batch, count))
         leaves = [found.get(index, b"") for index in range(count)]
-        require(tree_root(leaves) == root, f"that is not the mended batch of slot {slot}")
+        holds = len(batch) == header["length"] and tree_root(leaves) == root
+        require(holds, f"that is not the mended batch of slot {slot}")
         return [Entry(slot, *it) for it in found.items()]
 
 
 def _ordered(cluster: Cluster, chain: dict) -> dict[int, bytes]:
     """The digest of the header at each slot that `chain` proves."""
     ordered, last = {}, None
-    for link in chain["links"]:
+    for link in as_object(chain, ["links", "acks"])["links"]:
+        as_object(link, ["block", "headers"])
         block, headers = link["block"], as_path(link["headers"])
         require(last in (None, as_digest(block["parent"])), "the blocks do not form a chain")
         require(tree_root(headers) == as_digest(block["slots_root"]), "a block has other headers")

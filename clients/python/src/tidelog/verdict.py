@@ -1,13 +1,11 @@
 """Judging a batch from k of its chunks with both paths (rule F6)."""
 
-from base64 import b64decode
-
 from .batch import chunk_leaf, chunk_size, page_size, root_of, split
 from .cluster import Cluster
 from .erasure import decode
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import path_root
-from .untrusted import as_digest, as_number, as_path, require
+from .untrusted import as_base64, as_digest, as_number, as_path, require
 
 
 def judge(cluster: Cluster, header: dict, chunks: list) -> bytes | None:
@@ -19,7 +17,7 @@ def judge(cluster: Cluster, header: dict, chunks: list) -> bytes | None:
         return b"".join(map(fingerprinter.of, split(data, page_size(length))))
 
     for holder, chunk in chunks:
-        data, place = b64decode(chunk["data"], validate=True), (as_number(holder), cluster.n)
+        data, place = as_base64(chunk["data"]), (as_number(holder), cluster.n)
         fits = (
             0 < len(data) == chunk_size(cluster, length)
             and path_root(chunk_leaf(data, length), *place, as_path(chunk["path"])) == root
