@@ -54,7 +54,7 @@ impl SlotContent {
     /// Every transaction with its position. Empty indices are left out.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
         let position = |index| Position { slot: self.slot, index };
-        let indices = (self.first_index..).map(position).zip(&self.transactions);
+        let indices = (self.first_index..=u32::MAX).map(position).zip(&self.transactions);
         indices.filter(|(_, transaction)| !transaction.is_empty())
     }
 
@@ -64,11 +64,14 @@ impl SlotContent {
         found.ok().map(|found| self.repeats[found].1)
     }
 
-    /// Keeps at most `limit` transactions, from index `from` on.
+    /// Keeps at most `limit` transactions, from index `from` on. Empty indices do not count.
     pub(crate) fn trim(&mut self, from: u32, limit: u64) {
         self.transactions.drain(..self.transactions.len().min(from as usize));
-        self.transactions.truncate(limit.try_into().unwrap_or(usize::MAX));
         self.first_index = from;
+        let surplus = self.entries().nth(limit.try_into().unwrap_or(usize::MAX));
+        if let Some((position, _)) = surplus {
+            self.transactions.truncate((position.index - from) as usize);
+        }
         let kept = from..from.saturating_add(self.transactions.len() as u32);
         self.repeats.retain(|(index, _)| kept.contains(index));
     }

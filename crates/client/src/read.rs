@@ -210,7 +210,7 @@ impl Reader {
             if slot >= self.read.from.slot {
                 let from = if slot == self.read.from.slot { self.read.from.index } else { 0 };
                 content.trim(from, self.remaining);
-                self.remaining -= content.transactions.len() as u64;
+                self.remaining -= content.entries().count() as u64;
                 slots.push(content);
             }
             if self.remaining == 0 {

@@ -32,11 +32,13 @@ impl Repeats {
                 }
             }
         }
-        let ids: Vec<_> = content.transactions.iter().map(|bytes| Digest::of(bytes)).collect();
-        for (index, id) in (0..).zip(&ids) {
-            let earlier = self.latest.insert(*id, Position { slot: content.slot, index });
-            content.repeats.extend(earlier.map(|position| (index, position)));
+        let (mut ids, mut repeats) = (Vec::with_capacity(content.transactions.len()), Vec::new());
+        for (position, bytes) in content.entries() {
+            let id = Digest::of(bytes);
+            ids.push(id);
+            repeats.extend(self.latest.insert(id, position).map(|it| (position.index, it)));
         }
+        content.repeats = repeats;
         self.slots.push_back((content.slot, ids));
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use prost::Message;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
-use tidelog_core::{Body, MAX_BATCH_BYTES, Slot, SlotProof};
+use tidelog_core::{Batch, Body, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
@@ -142,7 +142,9 @@ impl ReadStream {
             // The chunks and paths of a liar's tiny batch can be thousands of times its size.
             bytes += content.encoded_len().max(entry.header.length as usize);
             self.next = entry.slot().next();
-            self.remaining = self.remaining.saturating_sub(count(&entry) as u64);
+            let indices = entry.batch.iter().flat_map(Batch::transactions);
+            let transactions = indices.filter(|it| !it.is_empty()).count();
+            self.remaining = self.remaining.saturating_sub(transactions as u64);
             slots.push(content);
         }
         if !slots.is_empty() {

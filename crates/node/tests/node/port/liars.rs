@@ -25,16 +25,17 @@ const PAYMENT: Bytes = Bytes::from_static(b"pay alice 10");
 const AS_OF: BlockNumber = BlockNumber(0);
 const RESEND: Duration = Duration::from_millis(200);
 
-/// The liar's batch, as the three honest validators are offered it. Its own chunk or row may be false.
+/// The liar's batch, as the three honest validators are offered it: two empty indices, and the payment.
+/// The liar's own chunk or row may be false.
 fn miscoded(false_chunk: bool, false_row: bool) -> (Header, Vec<Chunk>) {
-    let (thresholds, batch) = (Thresholds::of(4), Batch::of([PAYMENT]).unwrap());
-    let encoding = Encoding::of(thresholds, batch.bytes());
+    let (thresholds, bytes) = (Thresholds::of(4), [&[0; 8][..], &[12], &PAYMENT].concat());
+    let encoding = Encoding::of(thresholds, &bytes);
     let codeword = Vec::from_iter(thresholds.validators().map(|id| encoding.chunk(id).data));
     let mut chunks = Vec::from_iter(codeword.iter().map(|chunk| &chunk[..]));
     if false_chunk {
         chunks[LIAR.index()] = &[7; 64];
     }
-    let layout = Layout::new(thresholds, batch.bytes().len() as u32);
+    let layout = Layout::new(thresholds, bytes.len() as u32);
     let tree = chunk_tree(&layout, &chunks);
     let fingerprinter = Fingerprinter::new(&layout, &tree.root());
     let mut rows = Vec::from_iter(codeword.iter().map(|chunk| fingerprinter.row(chunk)));
@@ -45,7 +46,8 @@ fn miscoded(false_chunk: bool, false_row: bool) -> (Header, Vec<Chunk>) {
     let parent = Header::opening(LIAR, Generation(1)).tip();
     let chunk = |(at, data)| Chunk { data, path: tree.path(at), row_path: rows.path(at) };
     let chunks = codeword.into_iter().take(3).enumerate().map(chunk).collect();
-    (Header::after(&parent, &batch, commitment, Digest::ZERO), chunks)
+    let header = Header::after(&parent, &Batch::default(), commitment, Digest::ZERO);
+    (Header { length: layout.length, count: 3, ..header }, chunks)
 }
 
 /// An honest orderer that also gets one batch certified behind its own back.
@@ -135,7 +137,7 @@ async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bo
 async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
     for (false_chunk, false_row) in [(false, true), (true, false)] {
         let (cluster, slot, is_valid) = with_miscoded(false_chunk, false_row).await;
-        let (client, position) = (cluster.pinned(0), Position { slot, index: 0 });
+        let (client, position) = (cluster.pinned(0), Position { slot, index: 2 });
         assert!(is_valid);
         assert_eq!(read(&client, Read::default()).await.unwrap(), [(position, PAYMENT)]);
         let receipt = client.receipt(position).await.unwrap();
@@ -146,8 +148,23 @@ async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
 #[tokio::test]
 async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
     let (cluster, slot, is_valid) = with_miscoded(true, true).await;
-    let receipt = cluster.pinned(0).receipt(Position { slot, index: 0 }).await;
+    let receipt = cluster.pinned(0).receipt(Position { slot, index: 2 }).await;
     assert!(!is_valid && matches!(receipt, Err(Error::NotFound { .. })));
+}
+
+/// Otherwise a liar could make a current read end early, as if the log did.
+#[tokio::test]
+async fn empty_indices_count_against_no_limit_and_repeat_nothing() {
+    let (cluster, slot, _) = with_miscoded(false, false).await;
+    let (client, first) = (cluster.pinned(0), Position { slot, index: 2 });
+    let log = [(first, PAYMENT), (client.submit(PAYMENT).await.unwrap().position, PAYMENT)];
+    for limit in [1, 2] {
+        let some = Read { limit: Some(limit as u64), current: true, ..Read::default() };
+        assert_eq!(read(&client, some).await.unwrap(), log[..limit]);
+    }
+    let from = Position { slot, index: 0 };
+    let mut reader = client.read(Read { from, mark_repeats: Some(0), ..Read::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().slots[0].repeats, []);
 }
 
 /// An honest orderer, at which a reader always has the proof of a liar's batch with the same root just
