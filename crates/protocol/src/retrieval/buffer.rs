@@ -28,6 +28,9 @@ pub const BUFFER_BYTES: usize = 256 << 20;
 const RECALL_BYTES: usize = 32 << 20;
 /// What a slot is charged beyond its bytes, which bounds their number too.
 const SLOT_BYTES: usize = 16 << 10;
+/// The budget for the paths in evidence that waits to be appended. Those of a liar's tiny batch take
+/// 200 KB at n = 1,000, which no slot is charged for. Beyond it, a verdict is kept without its evidence.
+pub(super) const PATH_BYTES: usize = 64 << 20;
 /// About the most that one task judges, so that several threads can share a range.
 const JUDGE_BYTES: usize = 2 << 20;
 /// About the most that one task appends.
@@ -69,6 +72,7 @@ pub struct DownloadBuffer {
     admitted: Slot,
     new_bytes: usize,
     recalled_bytes: usize,
+    path_bytes: usize,
     /// The slots in [`Stage::Gathered`].
     gathered: Vec<Slot>,
     /// The entries that a [`Task::Append`] is writing.
@@ -183,7 +187,13 @@ impl DownloadBuffer {
                     buffered.stage = Stage::Writing;
                     recalled.push(entry);
                 }
-                Some(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
+                Some(mut entry) => {
+                    if self.path_bytes + entry.path_bytes() > PATH_BYTES {
+                        entry.evidence = None;
+                    }
+                    self.path_bytes += entry.path_bytes();
+                    buffered.stage = Stage::Judged(Box::new(entry));
+                }
                 None => {
                     let Buffered { header, failure, .. } = *buffered;
                     buffered.stage = Stage::Gathering(Box::new(match failure {
@@ -227,6 +237,7 @@ impl DownloadBuffer {
             assert_eq!(entry.slot(), self.retrieved, "the retrieved prefix has no gaps (rule R3)");
             self.slots.remove(&entry.slot());
             self.new_bytes -= charge(&entry.header);
+            self.path_bytes -= entry.path_bytes();
             self.retrieved = entry.slot().next();
         }
         if !entries.is_empty() {

@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
+    BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
 };
 
-use super::buffer::DownloadBuffer;
+use super::buffer::{DownloadBuffer, PATH_BYTES};
 use super::intervals::Intervals;
-use super::judge::{Entry, Material};
+use super::judge::{Entry, Evidence, Material};
 use super::step::{Step, Storage, Task};
 use crate::timer::Timer;
 
@@ -137,4 +137,27 @@ fn a_repair_from_before_the_log_was_cut_back_does_not_strand_a_new_recall() {
     buffer.gather(Slot(0), Material::Invalid);
     verdicts.extend(judge(&mut buffer));
     assert_eq!(verdicts.len(), 1);
+}
+
+#[test]
+fn the_paths_in_evidence_that_waits_for_the_disk_have_a_budget() {
+    let (storage, step) = (OneBlock::new(), &mut Step::default());
+    let mut buffer = DownloadBuffer::new(Slot(0), Duration::ZERO);
+    buffer.admit(Slot(3), usize::MAX, &storage);
+    let path = vec![Digest::ZERO; PATH_BYTES * 2 / 3 / size_of::<Digest>()];
+    let chunks = vec![(ME, Chunk { path, ..Chunk::default() })];
+    let mut keep_evidence = |slots: Range<u64>| {
+        slots.clone().for_each(|slot| buffer.gather(Slot(slot), Material::Invalid));
+        let mut verdicts = judge(&mut buffer);
+        for entry in verdicts.iter_mut().flat_map(|(_, entry)| entry) {
+            let (slot, header, chunks) = (entry.slot(), entry.header, chunks.clone());
+            entry.evidence = Some(Evidence { slot, header, chunks });
+        }
+        buffer.judged(verdicts, step);
+        let [Task::Append(entries)] = &poll(&mut buffer)[..] else { panic!("one append") };
+        buffer.appended(Duration::ZERO, Slot(slots.end), step);
+        Vec::from_iter(entries.iter().map(|entry| entry.evidence.is_some()))
+    };
+    assert_eq!(keep_evidence(0..2), [true, false]);
+    assert_eq!(keep_evidence(2..3), [true]);
 }
