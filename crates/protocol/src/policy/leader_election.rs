@@ -66,3 +66,26 @@ impl LeaderElection {
         chosen.map_or(env.me, |it| it.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Rules, Thresholds};
+
+    use super::*;
+
+    /// The failure is reported at every poll for as long as its instance is open.
+    #[test]
+    fn a_leader_is_banned_once_for_each_failed_instance_however_long_that_lasts() {
+        let (me, leader) = (ValidatorId(0), ValidatorId(1));
+        let mut env = Env::new(me, Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let mut election = LeaderElection::new(&env);
+        let mut is_banned_after = |instance, now| {
+            env.now = now;
+            election.on_failure(&env, BlockNumber(instance), leader);
+            election.is_banned(&env, leader)
+        };
+        assert!(is_banned_after(1, Duration::ZERO) && !is_banned_after(1, MEMORY));
+        assert!(is_banned_after(2, MEMORY) && is_banned_after(2, MEMORY * 4));
+        assert!(!is_banned_after(2, MEMORY * 5));
+    }
+}

@@ -158,6 +158,42 @@ fn a_voter_that_gave_its_chunk_is_asked_again_in_case_it_has_judged_the_batch_si
     assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
 }
 
+/// With the liar silent, there are at first neither k chunks nor f + 1 verdicts.
+#[test]
+fn a_signer_that_gives_only_its_stored_chunk_at_first_is_asked_again_for_its_verdict() {
+    for mended in [true, false] {
+        let stored = Stored::unclean(PAYMENT, mended);
+        let mut reader = Reader::new(stored.header);
+        let peers = |peer: ValidatorId, form| match (peer.0, form) {
+            (1, _) => Holding::Missing,
+            (2, Form::Chunk) => stored.chunk(peer),
+            _ if mended => released(&stored, peer, form),
+            _ => Holding::Invalid(None),
+        };
+        reader.run(60 * SECOND, holding(peers));
+        assert_eq!(reader.entry().unwrap().batch.as_ref(), mended.then_some(&stored.batch));
+    }
+}
+
+#[test]
+fn f_validators_cannot_make_a_valid_batch_invalid_however_often_they_say_so() {
+    for stored in [Stored::of(PAYMENT), Stored::unclean(PAYMENT, true)] {
+        let mut reader = Reader::new(stored.header);
+        let peers = |voters: u16| {
+            let stored = &stored;
+            holding(move |peer, form| match peer {
+                LIAR => Holding::Invalid(None),
+                _ if peer.0 <= voters => stored.voted(peer, form),
+                _ => Holding::Missing,
+            })
+        };
+        reader.run(60 * SECOND, peers(2));
+        assert_eq!(reader.entry(), None);
+        reader.run(60 * SECOND, peers(3));
+        assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
+    }
+}
+
 #[test]
 fn broken_framing_leaves_a_batch_valid_with_empty_indices() {
     // As two indices, this has one of 12 bytes that overruns it, and one that is far too long.
