@@ -80,3 +80,4 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-delay-line](a-delay-line.md) | The kernel's own packets get distance and loss without netem, for about a core a Gbps. |
 | [trunks-between-machines](trunks-between-machines.md) | Emulated links share one real connection, and hide its delay in their own. |
 | [late-after-a-run](late-after-a-run.md) | Links ran late on every machine for 20 seconds, and only in runs that followed another. |
+| [attacking-page-receipts](attacking-page-receipts.md) | An independent review forged no receipt. It broke a limit on reads, three bounds, and the agreement of two verifiers. |
