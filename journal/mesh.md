@@ -5,6 +5,7 @@
 A validator has 127 peers, a third of which may flood it or stop reading, and its link may be 10 Mbps.
 Votes must not stand in line behind chunks or downloads, and no peer may cost unbounded memory. Nothing
 here was timed against an alternative; these are arguments, and the figures are of the result.
+QUIC was built and measured later: see [transport](transport.md).
 
 ## The choices
 
