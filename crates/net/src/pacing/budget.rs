@@ -83,11 +83,6 @@ impl Budget {
         (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.rate)
     }
 
-    /// Whether downloads that were paid for long ago are still taking more than is spare.
-    pub fn is_overrun(&self) -> bool {
-        self.capacity.queue > FULL && self.all_downloads.0 > 1.25 * self.spare()
-    }
-
     pub fn count_download(&mut self, peer: ValidatorId, bytes: usize) {
         self.downloads[peer.index()].add(bytes);
     }

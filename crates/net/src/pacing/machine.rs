@@ -230,9 +230,7 @@ impl Pacing {
             self.up.count_download(to, bytes);
             self.up.take_turn(now, bytes);
         }
-        while !self.down.is_overrun()
-            && let Some(turn) = self.grants.next(self.down.turn_bytes())
-        {
+        while let Some(turn) = self.grants.next(self.down.turn_bytes()) {
             if now < self.down.next_turn() {
                 deadline = deadline.min(self.down.next_turn());
                 break;
