@@ -4,6 +4,10 @@
 //! falls to a little under that: at once for a long queue, and slowly for a short one. While there is
 //! none, the estimate grows: slowly at first, since the last limit is near, and then fast, since it
 //! has evidently gone.
+//!
+//! Many peers may happen to have a queue at once, and that looks like one here. But it soon passes,
+//! while a link that has fallen far below its estimate stays full for seconds. So a brief queue is
+//! forgotten, unless the link was being used up or another came just before.
 
 use std::time::Duration;
 
@@ -17,16 +21,41 @@ pub(super) struct Capacity {
     full: Option<Full>,
 }
 
-/// What the link has delivered since its queue appeared, or last grew by half.
+/// A time in which there is a queue.
 struct Full {
-    queue: Duration,
-    /// The estimate before there was any queue.
+    seconds: f64,
+    /// The estimate before it, and whether that had been working with room to spare.
     before: f64,
+    had_room: bool,
+    delivery: Delivery,
+}
+
+/// What the link has delivered since its queue appeared, or last grew by half.
+#[derive(Default)]
+struct Delivery {
+    queue: Duration,
     seconds: f64,
     /// The mean over the last second at most. Lost packets hold up the bytes behind them, which then
     /// come in a rush, so a shorter mean would be far off.
     mean: f64,
     best: f64,
+}
+
+impl Delivery {
+    /// Takes one tick, and returns the estimate to aim for.
+    fn add(&mut self, seconds: f64, queue: Duration, latest: f64) -> f64 {
+        if queue > self.queue.mul_f64(1.5) {
+            *self = Self { queue, ..Self::default() };
+        }
+        self.seconds += seconds;
+        self.mean += (latest - self.mean) * seconds / self.seconds.min(1.0);
+        if self.seconds > AVERAGE.as_secs_f64() {
+            self.best = self.best.max(self.mean);
+        }
+        // A longer route looks like a queue until it is forgotten. Without a floor, each step down
+        // would lower what is delivered, and so call for the next.
+        (BACK_OFF * self.mean).max(FLOOR * self.best)
+    }
 }
 
 impl Capacity {
@@ -37,37 +66,39 @@ impl Capacity {
     /// So many `seconds` have passed with this `queue`. The link delivered the rate `latest` in
     /// them, and the rate `average` lately.
     pub fn learn(&mut self, seconds: f64, queue: Duration, latest: f64, average: f64) {
-        // The tick in which the queue has gone still belongs to it, and often has the rush.
-        if queue > FULL || self.full.is_some() {
-            self.follow_delivery(seconds, queue, latest);
-        }
+        let is_used_up = average > USED_UP * self.rate;
         self.queue = queue;
+        if queue > FULL && self.full.is_none() {
+            let (had_room, delivery) = (!is_used_up && self.clear_for > BRIEF, Delivery::default());
+            self.full = Some(Full { seconds: 0.0, before: self.rate, had_room, delivery });
+        }
+        // The tick in which the queue has gone still belongs to it, and often has the rush.
+        if let Some(full) = &mut self.full {
+            full.seconds += seconds;
+            let aim = full.delivery.add(seconds, queue, latest).min(full.before);
+            let slowest = 1.0 - 2.0 * queue.saturating_sub(FULL).div_duration_f64(DRAIN);
+            self.rate = aim.max(slowest * self.rate);
+        }
         if queue <= FULL {
-            (self.full, self.clear_for) = (None, self.clear_for + seconds);
-            let is_used_up = average > USED_UP * self.rate;
-            if is_used_up || self.rate < UNTESTED {
-                let is_bold = is_used_up && self.clear_for > CAUTION;
-                self.rate *= (seconds * if is_bold { GROWTH.1 } else { GROWTH.0 }).exp();
+            match self.full.take() {
+                Some(full) => {
+                    if full.had_room && full.seconds < BRIEF {
+                        self.rate = full.before;
+                    }
+                    self.clear_for = 0.0;
+                }
+                None => self.grow(seconds, is_used_up),
             }
         }
         self.rate = self.rate.clamp(CAPACITIES.0, CAPACITIES.1);
     }
 
-    fn follow_delivery(&mut self, seconds: f64, queue: Duration, latest: f64) {
-        let before = self.full.as_ref().map_or(self.rate, |full| full.before);
-        self.full.take_if(|full| queue > full.queue.mul_f64(1.5));
-        let full =
-            self.full.get_or_insert(Full { queue, before, seconds: 0.0, mean: 0.0, best: 0.0 });
-        full.seconds += seconds;
-        full.mean += (latest - full.mean) * seconds / full.seconds.min(1.0);
-        if full.seconds > AVERAGE.as_secs_f64() {
-            full.best = full.best.max(full.mean);
+    fn grow(&mut self, seconds: f64, is_used_up: bool) {
+        self.clear_for += seconds;
+        if is_used_up || self.rate < UNTESTED {
+            let is_bold = is_used_up && self.clear_for > CAUTION;
+            self.rate *= (seconds * if is_bold { GROWTH.1 } else { GROWTH.0 }).exp();
         }
-        // A longer route looks like a queue until it is forgotten. Without a floor, each step down
-        // would lower what is delivered, and so call for the next.
-        let aim = (BACK_OFF * full.mean).max(FLOOR * full.best).min(before);
-        let slowest = 1.0 - 2.0 * queue.saturating_sub(FULL).div_duration_f64(DRAIN);
-        (self.rate, self.clear_for) = (aim.max(slowest * self.rate), 0.0);
     }
 
     /// The rate to spend now: the estimate, less what drains the queue.

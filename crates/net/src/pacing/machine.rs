@@ -289,7 +289,7 @@ impl Pacing {
                 let pace = path.pace.min(self.up.pace_of(id));
                 path.is_backlogged =
                     under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
-                let bulk = if path.is_backlogged { SLOWEST_SOCKET.max(pace / 8.0) } else { chunks };
+                let bulk = if path.is_backlogged { SLOWEST_SOCKET.max(pace / 3.0) } else { chunks };
                 actions.push(Action::Limit { to: id, chunks, bulk });
             }
         }

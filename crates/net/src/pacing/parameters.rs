@@ -25,6 +25,8 @@ pub const FULL: Duration = Duration::from_millis(15);
 pub const LOSS: f64 = 0.05;
 /// A queue is to be gone in about this long, so a longer one has a stronger effect.
 pub const DRAIN: Duration = Duration::from_millis(400);
+/// In seconds. A queue that passes sooner on a link that was not used up is taken for the peers'.
+pub const BRIEF: f64 = 0.5;
 /// The estimate of a full link is this share of what it delivered.
 pub const BACK_OFF: f64 = 0.95;
 /// A queue that stays as it is lowers the estimate to no less than this share of what the link has
@@ -32,8 +34,8 @@ pub const BACK_OFF: f64 = 0.95;
 pub const FLOOR: f64 = 0.6;
 /// Without a queue the estimate grows by the first share a second. After `CAUTION` seconds of that it
 /// grows by the second, but only while the link delivers the share `USED_UP` of it.
-pub const GROWTH: (f64, f64) = (0.1, 1.0);
-pub const CAUTION: f64 = 1.0;
+pub const GROWTH: (f64, f64) = (0.1, 1.5);
+pub const CAUTION: f64 = 1.5;
 pub const USED_UP: f64 = 0.8;
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;

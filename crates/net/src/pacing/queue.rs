@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use super::parameters::{CAUTION, FORGETTING, FULL, LOSS};
+use super::parameters::{FORGETTING, FULL, LOSS};
 
 /// The one-way delays of one path in one direction.
 #[derive(Clone, Copy, Default)]
@@ -38,7 +38,7 @@ impl Loss {
     }
 
     pub fn tick(&mut self, seconds: f64) {
-        let kept = (-seconds / CAUTION).exp();
+        let kept = (-seconds).exp();
         (self.sent, self.lost) = (kept * self.sent, kept * self.lost);
     }
 
