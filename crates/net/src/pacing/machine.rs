@@ -254,8 +254,8 @@ impl Pacing {
         self.paths.iter_mut().for_each(|path| path.loss.tick(seconds));
         let overflow =
             |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
-        self.up.tick(seconds, overflow(|it| it.loss.is_heavy()).max(up.unwrap_or_default()));
-        self.down.tick(seconds, overflow(|it| it.heavy_loss_back).max(down.unwrap_or_default()));
+        self.up.tick(seconds, up.unwrap_or_default(), overflow(|it| it.loss.is_heavy()));
+        self.down.tick(seconds, down.unwrap_or_default(), overflow(|it| it.heavy_loss_back));
         self.votes.tick(seconds);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
+use super::parameters::ordering::batch_timer::EACH_LANE;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
 
@@ -58,7 +59,9 @@ impl BatchLimit {
 
 /// The largest batch of which the uplink carries a quorum's chunks in time, and the quota allows as much.
 fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
-    let bytes = uplink.amount_in(BATCH_TIME) * env.thresholds.k / env.thresholds.q;
-    let bytes = bytes.min((env.rules.quota.bytes_per_s as f64 * BATCH_TIME.as_secs_f64()) as usize);
+    // In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
+    let time = BATCH_TIME.max(EACH_LANE * env.thresholds.n as u32);
+    let bytes = uplink.amount_in(time) * env.thresholds.k / env.thresholds.q;
+    let bytes = bytes.min((env.rules.quota.bytes_per_s as f64 * time.as_secs_f64()) as usize);
     bytes.clamp(SMALLEST_LIMIT_BYTES, LARGEST_BATCH_BYTES)
 }
