@@ -43,15 +43,15 @@ struct Delivery {
 
 impl Delivery {
     /// Takes one tick, and returns the estimate to aim for.
-    fn add(&mut self, seconds: f64, queue: Duration, latest: f64) -> f64 {
+    fn add(&mut self, seconds: f64, queue: Duration, latest: f64, estimate: f64) -> f64 {
         if queue > self.queue.mul_f64(1.5) {
             *self = Self { queue, ..Self::default() };
         }
         self.seconds += seconds;
         self.mean += (latest - self.mean) * seconds / self.seconds.min(1.0);
-        if self.seconds > AVERAGE.as_secs_f64() {
-            self.best = self.best.max(self.mean);
-        }
+        // Reports from before a collapse come late, and must not hold the estimate up.
+        let keeps_up = self.seconds > AVERAGE.as_secs_f64() && 2.0 * self.mean > FLOOR * estimate;
+        self.best = if keeps_up { self.best.max(self.mean) } else { 0.0 };
         // A longer route looks like a queue until it is forgotten. Without a floor, each step down
         // would lower what is delivered, and so call for the next.
         (BACK_OFF * self.mean).max(FLOOR * self.best)
@@ -75,7 +75,7 @@ impl Capacity {
         // The tick in which the queue has gone still belongs to it, and often has the rush.
         if let Some(full) = &mut self.full {
             full.seconds += seconds;
-            let aim = full.delivery.add(seconds, queue, latest).min(full.before);
+            let aim = full.delivery.add(seconds, queue, latest, self.rate).min(full.before);
             let slowest = 1.0 - 2.0 * queue.saturating_sub(FULL).div_duration_f64(DRAIN);
             self.rate = aim.max(slowest * self.rate);
         }

@@ -41,6 +41,9 @@ struct Path {
     received: usize,
     /// What the peer has been sent and has not reported, so that it cannot report more.
     unreported: usize,
+    /// So much of that had been sent at this time.
+    oldest: Option<(usize, Duration)>,
+    is_held_up: bool,
     stamped_at: Duration,
     /// The peer's own word on its link.
     downlink: Option<f64>,
@@ -48,6 +51,17 @@ struct Path {
     /// Whether its bulk socket holds far more than the pace explains.
     is_backlogged: bool,
     busy_until: Duration,
+}
+
+impl Path {
+    fn overflows(&self) -> Option<bool> {
+        if self.is_held_up { Some(true) } else { self.loss.is_heavy().or(self.oldest.map(|_| false)) }
+    }
+
+    /// A peer can claim any round trip, but none that is real is longer.
+    fn round_trip(&self) -> Duration {
+        self.out.round_trip(&self.back).unwrap_or_default().min(DRAIN)
+    }
 }
 
 /// What the mesh is to do.
@@ -152,7 +166,7 @@ impl Pacing {
         Stamp {
             sent_us: now.as_micros() as u32,
             echo_us: path.echo_us.take(),
-            heavy_loss: path.loss.is_heavy(),
+            heavy_loss: path.overflows(),
             received: u32::try_from(mem::take(&mut path.received)).unwrap_or(u32::MAX),
             downloaded,
             credit,
@@ -175,6 +189,7 @@ impl Pacing {
         }
         let delivered = path.unreported.min(stamp.received as usize);
         path.unreported -= delivered;
+        path.oldest = path.oldest.filter(|it| it.0 > delivered).map(|it| (it.0 - delivered, it.1));
         self.up.delivered.add(delivered + self.uploads.set_arrived(from, stamp.downloaded));
         path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
         path.pace = f64::from(stamp.pace_kb) * 1e3;
@@ -251,17 +266,22 @@ impl Pacing {
             is_measured.then(|| queue::common(self.paths.iter().map(delay), due, self.f)).flatten()
         };
         let (up, down) = (queue(|it| &it.out), queue(|it| &it.back));
-        self.paths.iter_mut().for_each(|path| path.loss.tick(seconds));
+        for path in &mut self.paths {
+            path.loss.tick(seconds);
+            let is_chunk = path.unreported > SMALLEST_TURN / 4;
+            path.oldest = path.oldest.or(is_chunk.then_some((path.unreported, now)));
+            let allowed = 2 * path.round_trip() + interval + AVERAGE;
+            path.is_held_up = is_measured && path.oldest.is_some_and(|it| now > it.1 + allowed);
+        }
         let overflow =
             |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
-        self.up.tick(seconds, up.unwrap_or_default(), overflow(|it| it.loss.is_heavy()));
+        self.up.tick(seconds, up.unwrap_or_default(), overflow(Path::overflows));
         self.down.tick(seconds, down.unwrap_or_default(), overflow(|it| it.heavy_loss_back));
         self.votes.tick(seconds);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
         for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
-            // A peer can claim any round trip, but none that is real is longer.
-            let round_trip = path.out.round_trip(&path.back).unwrap_or_default().min(DRAIN);
+            let round_trip = path.round_trip();
             self.grants
                 .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
         }

@@ -7,7 +7,8 @@
 //!
 //! Random loss delays a few stamps, and leaves that figure alone. But a queue can be so shallow that
 //! it overflows before it shows, and drops large packets while stamps slip through. So it also counts
-//! as a queue if most paths lose far more of their data than a wide-area network does.
+//! as a queue if most paths lose far more of their data than a wide-area network does, or if their
+//! chunks take far longer than being sent twice explains.
 
 use std::time::Duration;
 

@@ -11,6 +11,7 @@ use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
 use super::batch_limit::Dispersed;
 use super::links::Links;
+use super::parameters::ordering::batch_limit::BATCH_TIME;
 use super::parameters::ordering::offers::*;
 use super::peer_selection::{PeerSelection, Plan};
 use crate::backoff::Backoff;
@@ -81,9 +82,16 @@ impl Offers {
         header: &Header,
     ) {
         self.batches.retain(|batch| votes.is_unordered(batch.id));
+        let mut plan = self.peers.plan(env, links);
+        // An uplink that is slow for this batch has no time for offers that nobody needs.
+        let all_chunks = header.length as usize / env.thresholds.k * env.thresholds.n;
+        if all_chunks > self.uplink.amount_in(BATCH_TIME) {
+            plan.optional.append(&mut plan.reserve);
+            plan.reserve = std::mem::take(&mut plan.optional);
+        }
         self.batches.push_back(Schedule {
             id: header.id(),
-            plan: self.peers.plan(env, links),
+            plan,
             offered: [env.me].into_iter().collect(),
             reconnected: ValidatorSet::default(),
             times: Dispersed {

@@ -101,7 +101,8 @@ impl PeerSelection {
             let round_trip = links.round_trip(id);
             let waited = peer.unanswered.front().map_or(Duration::ZERO, |(_, at)| env.now - *at);
             let expected = waited.max(round_trip + peer.delay);
-            let share = peer.downlink.map_or(1.0, |it| (it * CHUNKS_SHARE / self.chunk_rate).powi(2));
+            let share =
+                peer.downlink.map_or(1.0, |it| (it * CHUNKS_SHARE / self.chunk_rate).powi(2));
             let lot = env.rng.random::<f64>() / share;
             let (fitness, key) = if expected > round_trip + OVERDUE
                 || !links.answers(id, env.now)
