@@ -42,10 +42,7 @@ impl Budget {
         }
     }
 
-    pub fn tick(&mut self, seconds: f64, queue: Duration, overflow: Duration) {
-        // Stamps ride in broadcasts, and so wait for the rest of them, however empty the link is.
-        let broadcast = (self.downloads.len() * BROADCAST_BYTES) as f64 / self.capacity.rate;
-        let queue = queue.saturating_sub(Duration::from_secs_f64(broadcast)).max(overflow);
+    pub fn tick(&mut self, seconds: f64, queue: Duration) {
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
         self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));

@@ -55,7 +55,11 @@ struct Path {
 
 impl Path {
     fn overflows(&self) -> Option<bool> {
-        if self.is_held_up { Some(true) } else { self.loss.is_heavy().or(self.oldest.map(|_| false)) }
+        if self.is_held_up {
+            Some(true)
+        } else {
+            self.loss.is_heavy().or(self.oldest.map(|_| false))
+        }
     }
 
     /// A peer can claim any round trip, but none that is real is longer.
@@ -275,8 +279,13 @@ impl Pacing {
         }
         let overflow =
             |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
-        self.up.tick(seconds, up.unwrap_or_default(), overflow(Path::overflows));
-        self.down.tick(seconds, down.unwrap_or_default(), overflow(|it| it.heavy_loss_back));
+        // Stamps ride in broadcasts, and so wait for the rest of them, however empty the uplink is.
+        let broadcast = (self.paths.len() * BROADCAST_BYTES) as f64 / self.up.capacity.rate;
+        let up = up.unwrap_or_default().saturating_sub(Duration::from_secs_f64(broadcast));
+        // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
+        let held_up = overflow(|it| it.oldest.map(|_| it.is_held_up));
+        self.up.tick(seconds, up.max(overflow(Path::overflows)).max(3 * held_up));
+        self.down.tick(seconds, down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back)));
         self.votes.tick(seconds);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);

@@ -19,7 +19,7 @@ pub const BUSY: Duration = Duration::from_secs(5);
 
 /// Seconds a second by which a path's least delay is forgotten, since clocks drift and routes change.
 pub const FORGETTING: f64 = 0.003;
-/// For each validator, the bytes of queue that one message to or from everybody explains.
+/// For each validator, the bytes of queue that one message to everybody explains.
 pub const BROADCAST_BYTES: usize = 128;
 /// A longer queue means that the link is full. Jitter and busy processors explain a shorter one.
 pub const FULL: Duration = Duration::from_millis(15);
