@@ -1,8 +1,19 @@
 //! The published vectors, through `tidelog-core` as a gateway builds it. `checks/light` runs this
 //! without the `validator` feature, and so with the other library for the erasure code.
 
+use std::collections::BTreeSet;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, from_value, json};
-use tidelog_core::{Body, Committee, Encoding, Receipt, Slot, Thresholds};
+use tidelog_core::merkle::{self, Branch};
+use tidelog_core::{
+    Body, CheckpointProof, Committee, Digest, Encoding, OrderProof, PageProof, Receipt, Slot,
+    SlotProof, Thresholds, Verifier, verify_acks,
+};
+
+/// The slot, the index and the id of each transaction that a proof shows.
+type Proven = BTreeSet<(Slot, u32, Digest)>;
 
 fn vectors() -> Value {
     serde_json::from_str(include_str!("../../../docs/vectors.json")).unwrap()
@@ -46,4 +57,80 @@ fn miscoded_batches_have_the_published_verdicts() {
         let second = batch.as_ref().and_then(|batch| batch.transactions().nth(1));
         assert_eq!(second, (published["valid"] == true).then_some(&b"pay bob 20"[..]));
     }
+}
+
+#[test]
+fn every_case_at_every_size_of_cluster_proves_what_is_published_and_no_more() {
+    for n in [4, 16, 40, 128] {
+        let path = format!("{}/../../docs/vectors/{n}.json", env!("CARGO_MANIFEST_DIR"));
+        let file: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let committee = Committee::new(from_value(file["charter"].clone()).unwrap()).unwrap();
+        assert_eq!((committee.thresholds().n, &json!(committee.id())), (n, &file["cluster_id"]));
+        let cases = file["cases"].as_array().unwrap();
+        for case in cases {
+            let base = cases.iter().find(|it| it["name"] == case["from"]).unwrap_or(case);
+            let mut value = base["value"].clone();
+            let patch: Option<json_patch::Patch> = from_value(case["patch"].clone()).unwrap();
+            json_patch::patch(&mut value, &patch.unwrap_or_default()).unwrap();
+            let proven = match case["kind"].as_str().unwrap() {
+                "receipt" => receipt(&committee, value),
+                "runs" => runs(&committee, value),
+                "read" => read(&committee, value),
+                kind => panic!("{kind} is no kind of case"),
+            };
+            assert_eq!(json!(proven), case["proves"], "at n = {n}, {}", case["name"]);
+        }
+    }
+}
+
+fn receipt(committee: &Committee, value: Value) -> Option<Proven> {
+    let receipt: Receipt = from_value(value).ok()?;
+    receipt.verify(committee).ok()?;
+    Some([(receipt.slot, receipt.index, Digest::of(&receipt.transaction))].into())
+}
+
+fn runs(committee: &Committee, mut value: Value) -> Option<Proven> {
+    let decode = |text: &Value| STANDARD.decode(text.as_str().unwrap()).unwrap();
+    let parse = |run: &Value| -> (u32, Vec<_>, Option<Vec<Digest>>) {
+        let transactions = run["transactions"].as_array().unwrap().iter().map(decode).collect();
+        (
+            from_value(run["index"].clone()).unwrap(),
+            transactions,
+            from_value(run["path"].clone()).unwrap(),
+        )
+    };
+    let runs = Vec::from_iter(value["runs"].as_array().unwrap().iter().map(parse));
+    let claims =
+        runs.iter().flat_map(|(first, them, _)| (*first..).zip(them.iter().map(Vec::as_slice)));
+    let slot = if value.get("order").is_some() {
+        let order: OrderProof = from_value(value["order"].take()).unwrap();
+        let pages: PageProof = from_value(value["pages"].take()).unwrap();
+        order.verify(committee).ok()?;
+        pages.verify(committee.thresholds(), &order.header, claims.clone()).ok()?;
+        order.slot
+    } else {
+        let log: CheckpointProof = from_value(value["log"].take()).unwrap();
+        log.verify(committee).ok()?;
+        let contents = log.leaf.contents?;
+        for (first, transactions, path) in &runs {
+            let leaves = transactions.iter().map(|it| merkle::leaf(it)).collect();
+            Branch::new(*first as usize, leaves, contents.count as usize, path.as_ref()?)
+                .filter(|branch| branch.root() == contents.root)?;
+        }
+        log.leaf.slot
+    };
+    Some(claims.map(|(index, transaction)| (slot, index, Digest::of(transaction))).collect())
+}
+
+fn read(committee: &Committee, mut value: Value) -> Option<Proven> {
+    let slot = from_value(value["slot"].take()).unwrap();
+    let SlotProof { chain, header, body } = from_value(value["proof"].take()).ok()?;
+    let chain = chain.filter(|chain| chain.header(slot) == Some(header.digest()))?;
+    verify_acks(committee, &chain.verify_links().ok()?, &chain.acks).ok()?;
+    if let Body::Checkpoint { log, .. } = &body {
+        log.verify(committee).ok()?;
+    }
+    let batch = body.judge(committee.thresholds(), slot, &header).ok()?.unwrap_or_default();
+    let entries = (0..).zip(batch.transactions()).filter(|(_, it)| !it.is_empty());
+    Some(entries.map(|(index, transaction)| (slot, index, Digest::of(transaction))).collect())
 }

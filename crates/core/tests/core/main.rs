@@ -11,3 +11,4 @@ mod reads;
 mod receipts;
 mod signing;
 mod validator_set;
+mod vectors;
