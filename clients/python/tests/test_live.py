@@ -1,18 +1,19 @@
-"""Against the running cluster whose file TIDELOG_CLUSTER names."""
+"""Submitting and reading over HTTP, at real validators."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import takewhile
 
 import pytest
 
-from tidelog import Client, Cluster, Refused, Unproven, verify
+from tidelog import Client, Refused, Unproven, verify
 
 
-@pytest.fixture
-def cluster():
-    return Cluster.load(os.environ["TIDELOG_CLUSTER"])
+def test_the_receipt_that_the_readme_has_the_command_write_is_accepted(local):
+    said = local.run("submit", "pay alice 10", "--receipt", "r.json")
+    entry = verify(local.cluster, (local.folder / "r.json").read_text())
+    assert said.startswith(f"saved at {entry.slot}.{entry.index} ")
+    assert entry.data == b"pay alice 10"
 
 
 @pytest.mark.parametrize("kind", ["pages", "compact"])
@@ -51,6 +52,19 @@ def test_a_validator_of_another_cluster_is_not_believed(cluster):
         next(client.follow())
 
 
-def test_an_empty_transaction_is_refused_for_good(cluster):
-    with pytest.raises(Refused, match="400"):
-        Client(cluster).submit(b"")
+def test_any_position_has_a_receipt_and_one_that_is_not_there_is_refused(cluster):
+    saved = Client(cluster).submit(b"pay alice 10")
+    other = Client(cluster, node=2)
+    assert saved.entry in other.follow(saved.slot)
+    assert verify(cluster, other.receipt(saved.slot, saved.index).receipt) == saved.entry
+    with pytest.raises(Refused, match="404"):
+        other.receipt(saved.slot, 7)
+
+
+def test_a_follower_goes_on_at_its_next_validator_with_no_gap_or_repeat(local):
+    client = Client(local.cluster, [0, 1])
+    log, first = client.follow(), client.submit(b"first").entry
+    assert next(log) == first
+    local.kill(0)
+    second = Client(local.cluster, 2).submit(b"second").entry
+    assert next(log) == second

@@ -12,7 +12,7 @@ import pytest
 from tidelog import Cluster, Entry, Unproven, verify
 from tidelog.batch import root_of
 from tidelog.hashing import join, path_root, tree_root
-from tidelog.pages import check_pages
+from tidelog.pages import Pages
 from tidelog.reads import Slots
 from tidelog.untrusted import untrusted
 from tidelog.verdict import judge
@@ -135,7 +135,7 @@ def test_the_page_receipt_proves_its_transaction_and_no_altered_one_verifies():
 def test_a_page_proof_holds_at_every_size_of_cluster_and_only_as_it_is(published):
     cluster, proof = replace(CLUSTER, signing_keys=[b""] * published["n"]), published["pages"]
     claimed = {it: bytes([it]) * (1 + 37 * it % 400) for it in published["indices"]}
-    check_pages(cluster, published["header"], claimed, proof)
+    Pages(cluster, published["header"], claimed, proof)
 
     def changed(part, change):
         return {**proof, part: b64encode(change(b64decode(proof[part]))).decode()}
@@ -153,14 +153,14 @@ def test_a_page_proof_holds_at_every_size_of_cluster_and_only_as_it_is(published
         ("too short", {**proof, "path": proof["path"][1:]}),
     ]:
         with pytest.raises(Unproven, match=why), untrusted():
-            check_pages(cluster, published["header"], claimed, false)
+            Pages(cluster, published["header"], claimed, false)
     for why, header, false in [
         ("not well formed", {"count": 20_000}, claimed),
         ("no such index", {}, {200: b"x"}),
         ("of that length", {}, {**claimed, 97: claimed[97][1:]}),
     ]:
         with pytest.raises(Unproven, match=why):
-            check_pages(cluster, published["header"] | header, false, proof)
+            Pages(cluster, published["header"] | header, false, proof)
 
 
 @pytest.mark.parametrize("published", VECTORS["reads_of_the_batch_when_miscoded"])

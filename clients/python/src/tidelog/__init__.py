@@ -1,8 +1,20 @@
 """Submit to a Tidelog cluster, follow its log, and verify its receipts."""
 
-from .client import Client, Refused, Saved
+from .client import Client
 from .cluster import Cluster
-from .proofs import Entry, verify
-from .untrusted import Unproven
+from .errors import Refused, Unproven
+from .gateway import Gateway, Paid, Status
+from .proofs import Entry, Saved, verify
 
-__all__ = ["Client", "Cluster", "Entry", "Refused", "Saved", "Unproven", "verify"]
+__all__ = [
+    "Client",
+    "Cluster",
+    "Entry",
+    "Gateway",
+    "Paid",
+    "Refused",
+    "Saved",
+    "Status",
+    "Unproven",
+    "verify",
+]

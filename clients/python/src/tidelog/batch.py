@@ -10,6 +10,14 @@ LENGTH_BYTES = 3
 MAX_TRANSACTION_BYTES = 1_000_000
 
 
+def check_size(transaction: bytes) -> None:
+    """Refuses what no validator would take."""
+    if not isinstance(transaction, bytes):
+        raise TypeError(f"a transaction is bytes, not {type(transaction).__name__}: encode it")
+    if not 1 <= (size := len(transaction)) <= MAX_TRANSACTION_BYTES:
+        raise ValueError(f"a transaction has 1 to {MAX_TRANSACTION_BYTES:,} bytes, not {size:,}")
+
+
 def transactions(batch: bytes, count: int) -> Iterator[tuple[int, bytes]]:
     """Each transaction of a batch of `count` indices, with its index. Empty ones are left out."""
     for index, body in bodies(batch[: LENGTH_BYTES * count], count, len(batch)):
@@ -48,7 +56,7 @@ def root_of(cluster: Cluster, batch: bytes) -> bytes:
     if not batch:
         return ZERO
     size = chunk_size(cluster, len(batch))
-    chunks = encode(cluster.n, split(batch.ljust(cluster.k * size, b"\0"), size))
+    chunks = split(encode(cluster.n, cluster.k, batch.ljust(cluster.k * size, b"\0")), size)
     return tree_root([chunk_leaf(chunk, len(batch)) for chunk in chunks])
 
 

@@ -1,140 +1,101 @@
-"""Talking to one validator over HTTP, and believing only what it proves."""
+"""Talking straight to validators, and believing only what they prove."""
 
-import json
 import time
-from collections.abc import Iterator
-from contextlib import suppress
-from dataclasses import dataclass
-from http.client import HTTPException, HTTPResponse, IncompleteRead
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 from ssl import SSLContext
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+from typing import Any
 
+from .batch import check_size
 from .cluster import Cluster
-from .proofs import Entry, verify
+from .proofs import Entry, Saved, by_receipt
 from .reads import Slots
-from .untrusted import Unproven, require, untrusted
-
-PAUSE_SECONDS = 0.2
-# With these, the validator asks to be tried again. After 504 the outcome is unknown.
-PASSING_STATUSES = {429, 503, 504}
-# An honest answer is under 17 MB before it is turned into JSON.
-MOST_ANSWER_BYTES = 64 << 20
-
-
-class Refused(Exception):
-    """The validator will not do this, and trying again would not help."""
-
-
-@dataclass(frozen=True)
-class Saved:
-    """A saved transaction, and the verified receipt that proves it to anybody."""
-
-    entry: Entry
-    receipt: dict
-
-    @property
-    def slot(self) -> int:
-        return self.entry.slot
-
-    @property
-    def index(self) -> int:
-        return self.entry.index
+from .servers import PAUSE_SECONDS, Servers
+from .stream import stream
+from .untrusted import as_list, require
 
 
 class Client:
-    """A client of validator `node`.
+    """A client of validator `node`, or of several, which it uses in turn as they fail.
 
-    A call raises `TimeoutError` if the validator has been unavailable for `timeout` seconds, and
-    `Unproven` if it lies. `tls` can hold a private authority or a client certificate.
+    A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
+    validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
+    or a client certificate. Threads may share a client.
+
+    What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
+    cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
+    the same bytes can be saved twice.
     """
 
     def __init__(
         self,
         cluster: Cluster,
-        node: int = 0,
+        node: int | Sequence[int] = 0,
         *,
         token: str | None = None,
         tls: SSLContext | None = None,
         timeout: float = 60,
     ):
+        nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
+        if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
+            raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
         self._cluster = cluster
-        self._address = cluster.addresses[node]
-        self._token = token
-        self._tls = tls
-        self._timeout = timeout
+        self._servers = Servers([cluster.addresses[it] for it in nodes], token, tls, timeout)
 
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
 
         A `compact` receipt is smaller than one of pages and shows no other transaction, but it
         waits until f + 1 validators have downloaded the batch.
-
-        A retry is safe at the same validator within its retry cache: its newest 64 MB, 400,000
-        transactions or 8,192 batches, which can pass in seconds. Later, or at another validator, it
-        can save the bytes twice. That goes for the retries that this call makes by itself too.
         """
+
+        def check(answer: Any) -> Saved:
+            saved = by_receipt(self._cluster, answer["receipt"])
+            require(saved.data == transaction, "the receipt is for another transaction")
+            return saved
+
+        check_size(transaction)
         kind = "compact" if compact else "pages"
-        answer = self._ask(f"/v1/transactions?receipt={kind}", transaction)
-        with untrusted():
-            saved = Saved(verify(self._cluster, answer["receipt"]), answer["receipt"])
-        if saved.entry.data != transaction:
-            raise Unproven("the receipt is for another transaction")
-        return saved
+        return self._servers.ask(f"/v1/transactions?receipt={kind}", check, transaction)
+
+    def stream(self, transactions: Iterable[bytes], *, compact: bool = False) -> Iterator[Saved]:
+        """Submits all `transactions`, many at a time, and yields each once it is saved.
+
+        Results come in the order given, which need not be that of the log. Another thread draws from
+        `transactions`, up to 32 MB ahead of the results, so it may block or be endless. If it raises,
+        that comes out here after all before it. If the stream ends in any other way, the outcome of
+        what was drawn and not yielded is unknown.
+        """
+        return stream(self._cluster, self._servers, transactions, compact)
+
+    def receipt(self, slot: int, index: int) -> Saved:
+        """The transaction at any position, with its receipt."""
+
+        def check(answer: Any) -> Saved:
+            saved = by_receipt(self._cluster, answer)
+            require(
+                (saved.slot, saved.index) == (slot, index), "the receipt is of another position"
+            )
+            return saved
+
+        return self._servers.ask(f"/v1/receipts/{slot}/{index}", check)
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
         """Yields every transaction from `slot` on, and waits for more at the end.
 
-        Empty and invalid slots are proven too, so the validator can hold the log back but cannot
+        Empty and invalid slots are proven too, so a validator can hold the log back but cannot
         leave anything out of it.
         """
-        slots = Slots(self._cluster)
         while True:
-            page = self._ask(f"/v1/log?from={slot}&proofs=true")
-            proven = []
-            with untrusted():
-                for proof in page["proofs"]:
-                    proven += slots.entries(slot, proof)
-                    slot += 1
-            yield from proven
-            if not page["proofs"]:
+            batches = self._servers.ask(
+                f"/v1/log?from={slot}&proofs=true", partial(self._read, slot)
+            )
+            slot += len(batches)
+            for entries in batches:
+                yield from entries
+            if not batches:
                 time.sleep(PAUSE_SECONDS)
 
-    def _ask(self, path: str, body: bytes | None = None) -> dict:
-        request = Request(self._address + path, body, {"Content-Type": "application/octet-stream"})
-        if self._token:
-            request.add_unredirected_header("Authorization", f"Bearer {self._token}")
-        deadline, trouble = time.monotonic() + self._timeout, None
-        while (left := deadline - time.monotonic()) > 0:
-            pause = PAUSE_SECONDS
-            try:
-                with urlopen(request, timeout=left, context=self._tls) as answer:
-                    text = _read(answer, deadline)
-            except HTTPError as error:
-                trouble = str(error.code)
-                with suppress(OSError, HTTPException):
-                    trouble += f" {_read(error, deadline).decode(errors='replace')}"
-                if error.code not in PASSING_STATUSES:
-                    raise Refused(trouble) from None
-                if (asked := error.headers.get("Retry-After", "")).isdecimal():
-                    pause = float(asked)
-            except (OSError, HTTPException) as error:
-                trouble = error
-            else:
-                with untrusted():
-                    return json.loads(text)
-            time.sleep(min(pause, left))
-        raise TimeoutError(f"no answer from {self._address} in {self._timeout} s: {trouble}")
-
-
-def _read(answer: HTTPResponse | HTTPError, deadline: float) -> bytearray:
-    """The body of an answer, which a liar could make endless in size or in time."""
-    body = bytearray()
-    while part := answer.read1(1 << 16):
-        body += part
-        require(len(body) <= MOST_ANSWER_BYTES, "the answer is too long")
-        if time.monotonic() > deadline:
-            raise TimeoutError("the answer takes too long")
-    if answer.length:
-        raise IncompleteRead(b"", answer.length)
-    return body
+    def _read(self, first: int, page: Any) -> list[list[Entry]]:
+        slots = Slots(self._cluster)
+        return [slots.entries(*it) for it in enumerate(as_list(page["proofs"]), first)]

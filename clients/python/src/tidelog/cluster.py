@@ -4,6 +4,7 @@ import tomllib
 from base64 import b64decode
 from dataclasses import dataclass
 from os import PathLike
+from typing import Any
 
 from .hashing import digest
 
@@ -20,7 +21,7 @@ class Cluster:
     addresses: list[str]
 
     @classmethod
-    def load(cls, path: str | PathLike) -> "Cluster":
+    def load(cls, path: str | PathLike[str]) -> "Cluster":
         """Reads a cluster file."""
         with open(path, "rb") as file:
             contents = tomllib.load(file)
@@ -32,11 +33,11 @@ class Cluster:
         return cluster
 
     @classmethod
-    def of(cls, charter: dict, validators: list[dict]) -> "Cluster":
+    def of(cls, charter: dict[str, Any], validators: list[dict[str, Any]]) -> "Cluster":
         """The cluster with these rules and these validators, in order (rule F8)."""
         signing = [bytes.fromhex(validator["signing_key"]) for validator in validators]
         voting = [bytes.fromhex(validator["voting_key"]) for validator in validators]
-        keys = [key for pair in zip(signing, voting) for key in pair]
+        keys = [key for pair in zip(signing, voting, strict=True) for key in pair]
         rules = [charter["epoch"], charter["rules"]["window"], charter["rules"]["leader_views"]]
         coin_key = b64decode(charter["coin_key"])
         cluster_id = digest(b"tidelog/cluster/", *rules, len(validators), *keys, coin_key)

@@ -1,89 +1,124 @@
-"""Checking page proofs (rule P7)."""
+"""Checking a page proof (rule P7), and cutting that of one transaction out of it (rule P8)."""
 
-from collections import defaultdict
-from collections.abc import Mapping
-from io import BytesIO
+from base64 import b64encode
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import groupby
 
 from .batch import LENGTH_BYTES, bodies, chunk_size, page_size, split
 from .cluster import Cluster
 from .fingerprints import Fingerprinter, prints_of
-from .hashing import join, joint_path_root
-from .untrusted import as_base64, as_digest, as_number, as_object, as_path, require
+from .hashing import Branch, join, whole_branch
+from .untrusted import Json, as_base64, as_digest, as_number, as_object, as_path, require
 
 MAX_BATCH_BYTES = 8_000_000
 
 
-def check_pages(cluster: Cluster, header: dict, claimed: Mapping[int, bytes], proof: dict) -> None:
-    """Requires that every validator will read each of the `claimed` transactions at its index.
+class Pages:
+    """The opened pages of a batch. Making one verifies `proof`.
 
-    That holds only if `header` is ordered, which the caller must check.
+    If `header` is ordered, which the caller must check, then every validator will read each of the
+    `claimed` transactions at its index.
     """
-    as_object(proof, ["bytes", "path", "fingerprints"])
-    length, count = as_number(header["length"]), as_number(header["count"])
-    require(4 * count <= length <= MAX_BATCH_BYTES, "the header is not well formed")
-    given, listed = as_base64(proof["bytes"]), max(claimed) + 1
-    table = range(LENGTH_BYTES * listed)
-    require(listed <= count and len(table) <= len(given), "the batch has no such index")
-    found = dict(bodies(given[: len(table)], count, length))
-    fits = all(index in found and len(found[index]) == len(it) for index, it in claimed.items())
-    require(fits, "the batch has no transaction of that length at that index")
 
-    size, step = chunk_size(cluster, length), page_size(length)
-    starts, width = range(0, cluster.k * size, size), -(-size // step)
-    spans = [range(it + at, it + min(at + step, size)) for it in starts for at in range(0, size, step)]
-    wanted = [table, *(found[index] for index in claimed)]
-    opened = {n: span for n, span in enumerate(spans) if any(_overlap(span, it) for it in wanted)}
-    own = [(found[index], claimed[index]) for index in sorted(claimed)]
-    pages = _restore(opened, own, given, length)
+    def __init__(self, cluster: Cluster, header: Json, claimed: Mapping[int, bytes], proof: Json):
+        as_object(proof, ["bytes", "path", "fingerprints"])
+        length, count = as_number(header["length"]), as_number(header["count"])
+        require(4 * count <= length <= MAX_BATCH_BYTES, "the header is not well formed")
+        given, table = as_base64(proof["bytes"]), LENGTH_BYTES * (max(claimed) + 1)
+        require(max(claimed) < count and table <= len(given), "the batch has no such index")
+        found = {i: body for i, body in bodies(given[:table], count, length) if i in claimed}
+        fits = all(i in found and len(found[i]) == len(data) for i, data in claimed.items())
+        require(fits, "the batch has no transaction of that length at that index")
 
-    root = as_digest(header["root"])
-    path = as_path(proof["path"])
-    require(_root(cluster, length, width, pages, path) == root, "the pages are not under the root")
+        self._length, self._bodies = length, found
+        self._chunk_size, self._page_size = chunk_size(cluster, length), page_size(length)
+        self._width = -(-self._chunk_size // self._page_size)
+        self._pages = self._restore(claimed, given)
+        root = as_digest(header["root"])
+        self._check_root(cluster, root, iter(as_path(proof["path"])))
 
-    fingerprinter = Fingerprinter(cluster, length, root)
-    others = as_base64(proof["fingerprints"])
-    unopened = [n for n, span in enumerate(spans) if n not in opened and span.start < length]
-    require(len(others) == len(unopened) * fingerprinter.size, "the fingerprints have a wrong size")
-    known = dict(zip(unopened, split(others, fingerprinter.size)))
-    known |= {number: fingerprinter.of(page) for number, page in pages.items()}
-    joined = b"".join(known.get(n, bytes(fingerprinter.size)) for n in range(len(spans)))
-    prints = prints_of(cluster, split(joined, width * fingerprinter.size))
-    require(prints == as_digest(header["prints"]), "the batch does not have these fingerprints")
+        fingerprinter = Fingerprinter(cluster, length, root)
+        size, others = fingerprinter.size, as_base64(proof["fingerprints"])
+        unopened = self._unopened(self._pages)
+        require(len(others) == len(unopened) * size, "the fingerprints have a wrong size")
+        every = split(fingerprinter.of(self._pages.values()) + others, size)
+        self._fingerprints = dict(zip([*self._pages, *unopened], every, strict=True))
+        rows = (self._fingerprints.get(it, bytes(size)) for it in range(cluster.k * self._width))
+        prints = prints_of(cluster, b"".join(rows))
+        require(prints == as_digest(header["prints"]), "the batch does not have these fingerprints")
 
+    def proof(self, index: int) -> Json:
+        """The proof of one of the claimed transactions alone."""
+        body, data, path = self._bodies[index], b"", []
+        opened = self._opened([index])
+        for number in opened:
+            span = self._span(number)
+            page = self._pages[number][: self._length - span.start]
+            data += page[: max(0, body.start - span.start)] + page[max(0, body.stop - span.start) :]
+        chunks = self._by_chunk(opened)
+        for chunk, numbers in chunks.items():
+            path += self._page_trees[chunk].joint_path(it % self._width for it in numbers)
+        path += self._chunk_tree.joint_path(chunks)
+        fingerprints = b"".join(self._fingerprints[it] for it in self._unopened(opened))
+        return {
+            "bytes": b64encode(data).decode(),
+            "path": [sibling.hex() for sibling in path],
+            "fingerprints": b64encode(fingerprints).decode(),
+        }
 
-def _overlap(one: range, other: range) -> range:
-    return range(max(one.start, other.start), min(one.stop, other.stop))
+    def _restore(self, claimed: Mapping[int, bytes], given: bytes) -> dict[int, bytes]:
+        """The opened pages, from the `given` bytes, the transactions, and zeros for padding."""
+        spans = {number: self._span(number) for number in self._opened(claimed)}
+        # Where each opened page starts when they are joined. A body lies in consecutive ones.
+        offsets, size = {}, 0
+        for number, span in spans.items():
+            offsets[number], size = size, size + len(span)
+        parts: list[bytes] = []
+        taken = joined = 0
+        for index, body in self._bodies.items():
+            first = self._page_at(body.start)
+            gap = offsets[first] + body.start - spans[first].start - joined
+            parts += given[taken : taken + gap], claimed[index]
+            taken, joined = taken + gap, joined + gap + len(body)
+        padding = max(0, spans[max(spans)].stop - self._length)
+        needed = taken + size - padding - joined
+        require(len(given) >= needed, "the pages have too few bytes")
+        require(len(given) <= needed, "the pages have too many bytes")
+        whole = b"".join([*parts, given[taken:], bytes(padding)])
+        return {it: whole[at : at + len(spans[it])] for it, at in offsets.items()}
 
+    def _check_root(self, cluster: Cluster, root: bytes, path: Iterator[bytes]) -> None:
+        self._page_trees = {
+            chunk: Branch({it % self._width: self._pages[it] for it in numbers}, self._width, path)
+            for chunk, numbers in self._by_chunk(self._pages).items()
+        }
+        leaves = {chunk: join(self._length, it.root) for chunk, it in self._page_trees.items()}
+        self._chunk_tree = whole_branch(leaves, cluster.n, path)
+        require(self._chunk_tree.root == root, "the pages are not under the root")
 
-def _restore(
-    opened: Mapping[int, range], own: list[tuple[range, bytes]], given: bytes, length: int
-) -> dict[int, bytes]:
-    """The opened pages, from the `given` bytes, the `own` transactions and zeros for padding."""
-    rest, pages = BytesIO(given), {}
-    for number, span in opened.items():
-        page, filled = b"", _overlap(span, range(length))
-        for body, transaction in own:
-            if part := _overlap(span, body):
-                page += _read(rest, part.start - span.start - len(page))
-                page += transaction[part.start - body.start : part.stop - body.start]
-        pages[number] = (page + _read(rest, len(filled) - len(page))).ljust(len(span), b"\0")
-    require(not rest.read(1), "the pages have too many bytes")
-    return pages
+    def _page_at(self, offset: int) -> int:
+        chunk, within = divmod(offset, self._chunk_size)
+        return chunk * self._width + within // self._page_size
 
+    def _span(self, number: int) -> range:
+        chunk, page = divmod(number, self._width)
+        start = chunk * self._chunk_size + page * self._page_size
+        return range(start, min(start + self._page_size, (chunk + 1) * self._chunk_size))
 
-def _read(stream: BytesIO, count: int) -> bytes:
-    data = stream.read(count)
-    require(len(data) == count, "the pages have too few bytes")
-    return data
+    def _opened(self, indices: Iterable[int]) -> list[int]:
+        """The numbers of the pages that a proof of `indices` opens, rising."""
+        indices = sorted(indices)
+        spans = [range(LENGTH_BYTES * (indices[-1] + 1))]
+        for index in indices:
+            body = self._bodies[index]
+            spans.append(
+                range(spans.pop().start, body.stop) if spans[-1].stop == body.start else body
+            )
+        runs = (range(self._page_at(it.start), self._page_at(it[-1]) + 1) for it in spans)
+        return sorted(set().union(*runs))
 
+    def _unopened(self, opened: Iterable[int]) -> list[int]:
+        return sorted(set(range(self._page_at(self._length - 1) + 1)).difference(opened))
 
-def _root(
-    cluster: Cluster, length: int, width: int, pages: Mapping[int, bytes], path: list[bytes]
-) -> bytes:
-    chunks, siblings = defaultdict(dict), iter(path)
-    for number, page in pages.items():
-        chunks[number // width][number % width] = page
-    leaves = {i: join(length, joint_path_root(it, width, siblings)) for i, it in chunks.items()}
-    root = joint_path_root(leaves, cluster.n, siblings)
-    require(next(siblings, None) is None, "the path is too long")
-    return root
+    def _by_chunk(self, numbers: Iterable[int]) -> dict[int, list[int]]:
+        return {chunk: [*its] for chunk, its in groupby(numbers, lambda it: it // self._width)}

@@ -1,12 +1,29 @@
-"""Checking receipts (rule F11), and leaves against checkpoints (rule F10)."""
+"""Checking receipts (rule F11), the proofs of runs (rule P8), and leaves of checkpoints (rule F10).
 
-from typing import NamedTuple
+A receipt is checked as a run of one transaction.
+"""
+
+from base64 import b64encode
+from collections.abc import Callable, Sequence
+from copy import deepcopy
+from functools import partial
+from typing import Any, NamedTuple
 
 from .cluster import Cluster
-from .hashing import ZERO, join, path_root
+from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .order import check_acks, ordered_header
-from .pages import check_pages
-from .untrusted import as_base64, as_digest, as_number, as_object, as_path, require, untrusted
+from .pages import Pages
+from .untrusted import (
+    Json,
+    as_base64,
+    as_digest,
+    as_number,
+    as_object,
+    as_path,
+    parse,
+    require,
+    untrusted,
+)
 
 CHECKPOINT_ACK = 2
 PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"]}
@@ -16,37 +33,106 @@ class Entry(NamedTuple):
     """A transaction at its position in the log."""
 
     slot: int
-    index: int
+    index: int  # type: ignore[assignment]
     data: bytes
 
 
-def verify(cluster: Cluster, receipt: dict) -> Entry:
-    """What a receipt proves. Raises `Unproven` if it proves nothing in this cluster."""
+class Saved:
+    """A transaction whose position has been verified."""
+
+    __slots__ = ("_prove", "data", "index", "slot")
+
+    def __init__(self, slot: int, index: int, data: bytes, prove: Callable[[int], Json]):
+        self.slot, self.index, self.data, self._prove = slot, index, data, prove
+
+    @property
+    def entry(self) -> Entry:
+        """What a reader will find in the log."""
+        return Entry(self.slot, self.index, self.data)
+
+    @property
+    def receipt(self) -> Json:
+        """What proves this to anybody with the cluster file. It is put together at each call."""
+        transaction, proof = b64encode(self.data).decode(), deepcopy(self._prove(self.index))
+        return {"slot": self.slot, "index": self.index, "transaction": transaction, "proof": proof}
+
+    def __repr__(self) -> str:
+        return f"Saved(slot={self.slot}, index={self.index}, data={self.data!r})"
+
+
+class Run(NamedTuple):
+    """Transactions that are said to be side by side in a batch, and their joint path if any."""
+
+    first_index: int
+    transactions: Sequence[bytes]
+    path: Sequence[bytes] = ()
+
+
+def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
+    """What a receipt proves, be it parsed or still text. Raises `Unproven` if that is nothing."""
     with untrusted():
-        [kind] = as_object(receipt, ["slot", "index", "transaction", "proof"])["proof"]
-        require(kind in PARTS, f"{kind!r} is no kind of receipt")
-        proof = as_object(receipt["proof"][kind], PARTS[kind])
-        data = as_base64(receipt["transaction"])
-        entry = Entry(as_number(receipt["slot"]), as_number(receipt["index"]), data)
-        if kind == "pages":
-            header = ordered_header(cluster, entry.slot, proof["order"])
-            check_pages(cluster, header, {entry.index: data}, proof["pages"])
-            return entry
-        count, root = contents_of(cluster, entry.slot, proof["log"])
-        found = path_root(data, entry.index, count, as_path(proof["path"]))
-        require(data != b"" and found == root, "the transaction is not at that index of its batch")
-        return entry
+        return by_receipt(
+            cluster, parse(receipt) if isinstance(receipt, str | bytes) else receipt
+        ).entry
 
 
-def contents_of(cluster: Cluster, slot: int, proof: dict) -> tuple[int, bytes]:
-    """The count and the root of the transactions in `slot`. An invalid batch has none."""
+def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
+    """The transaction of a receipt that holds."""
+    [kind] = as_object(receipt, ["slot", "index", "transaction", "proof"])["proof"]
+    require(kind in PARTS, f"{kind!r} is no kind of receipt")
+    proof = as_object(receipt["proof"][kind], PARTS[kind])
+    run = Run(as_number(receipt["index"]), [as_base64(receipt["transaction"])])
+    if kind == "pages":
+        [saved] = by_pages(cluster, proof["order"], proof["pages"], [run])
+    else:
+        [saved] = by_checkpoint(cluster, proof["log"], [run._replace(path=as_path(proof["path"]))])
+    require(as_number(receipt["slot"]) == saved.slot, "the proof is about another slot")
+    return saved
+
+
+def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) -> list[Saved]:
+    """The transactions of `runs` in order, if one page proof shows them all."""
+    claims = [it for run in runs for it in enumerate(run.transactions, run.first_index)]
+    claimed = dict(claims)
+    # The same bytes, sent twice, get one index. Different ones must not.
+    require(all(claimed[index] == data for index, data in claims), "an index is given out twice")
+    slot, header = ordered_header(cluster, order)
+    pages = Pages(cluster, header, claimed, proof)
+
+    def prove(index: int) -> Json:
+        return {"pages": {"order": order, "pages": pages.proof(index)}}
+
+    return [Saved(slot, index, data, prove) for index, data in claims]
+
+
+def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Saved]:
+    """The transactions of `runs` in order, if each run has a path to the contents in `log`."""
+    slot, count, root = contents_of(cluster, log)
+    require(count > 0, "the batch holds no transactions")
+
+    def prove(branch: Branch, index: int) -> Json:
+        return {"compact": {"log": log, "path": [it.hex() for it in branch.joint_path([index])]}}
+
+    saved = []
+    for run in runs:
+        claimed = dict(enumerate(run.transactions, run.first_index))
+        branch = whole_branch(claimed, count, run.path)
+        holds = all(run.transactions) and branch.root == root
+        require(holds, "the transaction is not at that index of its batch")
+        prove_one = partial(prove, branch)
+        saved += [Saved(slot, index, data, prove_one) for index, data in claimed.items()]
+    return saved
+
+
+def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, bytes]:
+    """A slot, with the count and the root of its transactions. An invalid batch has none."""
     as_object(proof, ["checkpoint", "acks", "leaf", "path"])
     checkpoint = as_object(proof["checkpoint"], ["slots", "root"])
     slots, root = as_number(checkpoint["slots"]), as_digest(checkpoint["root"])
     check_acks(cluster, cluster.statement(CHECKPOINT_ACK, slots, root), proof["acks"])
 
     leaf = as_object(proof["leaf"], ["slot", "header", "contents"])
-    require(as_number(leaf["slot"]) == slot, f"the proof is not about slot {slot}")
+    slot = as_number(leaf["slot"])
     if (contents := leaf["contents"]) is None:
         valid, count, contents_root = 0, 0, ZERO
     else:
@@ -55,4 +141,4 @@ def contents_of(cluster: Cluster, slot: int, proof: dict) -> tuple[int, bytes]:
     data = join(slot, as_digest(leaf["header"]), valid, count, contents_root)
     found = path_root(data, slot, slots, as_path(proof["path"]))
     require(found == root, f"the checkpoint has something else in slot {slot}")
-    return count, contents_root
+    return slot, count, contents_root

@@ -2,10 +2,11 @@
 
 from .batch import root_of, transactions
 from .cluster import Cluster
+from .errors import Unproven
 from .hashing import tree_root
 from .order import block_hash, check_order_acks, header_digest
 from .proofs import Entry, contents_of
-from .untrusted import as_base64, as_digest, as_object, as_path, require
+from .untrusted import Json, as_base64, as_digest, as_object, as_path, require
 from .verdict import judge
 
 
@@ -16,7 +17,7 @@ class Slots:
         self._cluster = cluster
         self._ordered: dict[int, bytes] = {}
 
-    def entries(self, slot: int, proof: dict) -> list[Entry]:
+    def entries(self, slot: int, proof: Json) -> list[Entry]:
         """What `proof` shows to be in `slot`. An invalid batch holds nothing."""
         as_object(proof, {"header", "body"} | {"chain"}.intersection(proof))
         if "chain" in proof:
@@ -35,9 +36,10 @@ class Slots:
             require(clean, f"that is not the batch of slot {slot}")
         return [Entry(slot, *it) for it in transactions(batch, header["count"])]
 
-    def _checkpointed(self, slot: int, header: dict, body: dict) -> list[Entry]:
+    def _checkpointed(self, slot: int, header: Json, body: Json) -> list[Entry]:
         """What a checkpoint says of an unclean batch whose chunks are gone."""
-        count, root = contents_of(self._cluster, slot, body["log"])
+        proven, count, root = contents_of(self._cluster, body["log"])
+        require(proven == slot, f"the checkpoint's leaf is not that of slot {slot}")
         if body["log"]["leaf"]["contents"] is None:
             return []
         batch = as_base64(body["batch"])
@@ -48,9 +50,10 @@ class Slots:
         return [Entry(slot, *it) for it in found.items()]
 
 
-def _ordered(cluster: Cluster, chain: dict) -> dict[int, bytes]:
+def _ordered(cluster: Cluster, chain: Json) -> dict[int, bytes]:
     """The digest of the header at each slot that `chain` proves."""
-    ordered, last = {}, None
+    ordered: dict[int, bytes] = {}
+    last = None
     for link in as_object(chain, ["links", "acks"])["links"]:
         as_object(link, ["block", "headers"])
         block, headers = link["block"], as_path(link["headers"])
@@ -58,6 +61,7 @@ def _ordered(cluster: Cluster, chain: dict) -> dict[int, bytes]:
         require(tree_root(headers) == as_digest(block["slots_root"]), "a block has other headers")
         last = block_hash(block)
         ordered.update(enumerate(headers, block["first_slot"]))
-    require(last is not None, "the chain has no block")
+    if last is None:
+        raise Unproven("the chain has no block")
     check_order_acks(cluster, last, chain["acks"])
     return ordered

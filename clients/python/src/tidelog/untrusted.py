@@ -4,15 +4,16 @@ Each value has one form. A receipt that is accepted here in a form that other ve
 be worthless to its holder, and a liar could hand out such receipts on purpose.
 """
 
+import json
 from base64 import b64decode, b64encode
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from typing import Any
 
+from .errors import Unproven
 from .hashing import ZERO
 
-
-class Unproven(Exception):
-    """A receipt, or a validator's answer, does not prove what it claims."""
+Json = dict[str, Any]
 
 
 @contextmanager
@@ -29,18 +30,30 @@ def require(condition: bool, otherwise: str) -> None:
         raise Unproven(otherwise)
 
 
-def as_number(value: object) -> int:
+def parse(text: str | bytes) -> Any:
+    """Parses JSON. Parsers differ on which of two equal keys counts, so that is refused."""
+
+    def unique(pairs: list[tuple[str, Any]]) -> Json:
+        require(len(fields := dict(pairs)) == len(pairs), "an object has a field twice")
+        return fields
+
+    return json.loads(text, object_pairs_hook=unique)
+
+
+def as_number(value: Any) -> int:
     require(type(value) is int and 0 <= value < 1 << 64, f"{value!r} is not a number")
+    return int(value)
+
+
+def as_object(value: object, keys: Iterable[str]) -> Json:
+    if type(value) is not dict or value.keys() != set(keys):
+        raise Unproven("an object has the wrong fields")
     return value
 
 
-def as_object(value: object, keys: Iterable[str]) -> dict:
-    require(type(value) is dict and value.keys() == set(keys), "an object has the wrong fields")
-    return value
-
-
-def as_list(value: object) -> list:
-    require(type(value) is list, "a list is missing")
+def as_list(value: object) -> list[Any]:
+    if type(value) is not list:
+        raise Unproven("a list is missing")
     return value
 
 

@@ -9,10 +9,22 @@ use std::process::Command;
 
 use crate::harness::Cluster;
 
+const PYTEST: [&str; 4] = ["pytest", "-q", "-p", "no:cacheprovider"];
+
 #[test]
 #[ignore = "needs Python packages: run checks/all"]
 fn the_python_package_passes_the_golden_vectors_and_uses_a_live_cluster() {
-    run(&mut pytest(&Cluster::running(4), "clients/python/tests"));
+    // Its tests kill validators, so each starts its own.
+    run(python(&PYTEST).arg("clients/python/tests").env("TIDELOG", env!("CARGO_BIN_EXE_tidelog")));
+}
+
+#[test]
+#[ignore = "needs Python packages: run checks/all"]
+fn the_python_package_is_typed_and_tidy() {
+    let typed = ["mypy", "--strict", "--cache-dir=/dev/null", "clients/python/src"];
+    run(python(&typed).arg("clients/python/benchmark.py"));
+    run(&mut python(&["ruff", "check", "--no-cache", "clients/python"]));
+    run(&mut python(&["ruff", "format", "--no-cache", "--check", "clients/python"]));
 }
 
 #[test]
@@ -38,11 +50,17 @@ fn the_status_page_follows_the_cluster_in_a_browser() {
 }
 
 fn pytest(cluster: &Cluster, tests: &str) -> Command {
+    let mut command = python(&PYTEST);
+    command.arg(tests).env("TIDELOG_CLUSTER", cluster.path(".tidelog/cluster.toml"));
+    command
+}
+
+/// Runs a module, at the top of the repository.
+fn python(args: &[&str]) -> Command {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let mut command = Command::new("python3");
-    command.args(["-B", "-m", "pytest", "-q", "-p", "no:cacheprovider", tests]);
+    command.args(["-B", "-m"]).args(args);
     command.env("PYTHONPATH", repository.join("clients/python/src")).current_dir(repository);
-    command.env("TIDELOG_CLUSTER", cluster.path(".tidelog/cluster.toml"));
     command
 }
 

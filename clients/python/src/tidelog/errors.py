@@ -1,0 +1,16 @@
+"""What can go wrong, besides the built-in `TimeoutError`."""
+
+
+class Unproven(Exception):
+    """A receipt, or a validator's answer, does not prove what it claims."""
+
+
+class Refused(Exception):
+    """The server will not do this, and trying again would not help. `status` is HTTP's."""
+
+    def __init__(self, status: int, detail: str):
+        super().__init__(status, detail)
+        self.status, self.detail = status, detail
+
+    def __str__(self) -> str:
+        return f"{self.status} {self.detail}"

@@ -1,0 +1,116 @@
+"""Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
+
+import time
+from base64 import b64decode
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from ssl import SSLContext
+from typing import Any, Literal
+from urllib.parse import quote, urlencode
+
+from .errors import Refused
+from .proofs import Entry
+from .servers import PAUSE_SECONDS, Servers
+from .untrusted import Json
+
+
+@dataclass(frozen=True)
+class Paid:
+    """The position of a payment that counts, and the receipt to hand to its payee."""
+
+    slot: int
+    index: int
+    receipt: Json = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Status:
+    """What has become of a payment. Only a saved one has a position and a receipt."""
+
+    state: Literal["pending", "saved", "expired"]
+    slot: int | None = None
+    index: int | None = None
+    receipt: Json | None = field(default=None, repr=False)
+
+
+class Gateway:
+    """A client of the gateway at `address`, which by default is that of `tidelog dev`.
+
+    A call outlasts a restart of the gateway. It raises `TimeoutError` if there has been no answer for
+    `timeout` seconds, and `Refused` if the request is wrong. Threads may share a client.
+    """
+
+    def __init__(
+        self,
+        address: str = "http://127.0.0.1:7408",
+        *,
+        token: str | None = None,
+        tls: SSLContext | None = None,
+        timeout: float = 60,
+    ):
+        address = address if "://" in address else f"http://{address}"
+        self._server = Servers([address], token, tls, timeout)
+
+    def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
+        """Waits until the payment is saved. Calling this again with the same key is always safe.
+
+        `Refused` has the status 410 if it has expired and will never count, and 422 if the key was
+        used for other data or topics.
+        """
+        if isinstance(topics, str):
+            raise TypeError(f"topics are a list: write topics=[{topics!r}]")
+        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in topics])
+
+        def paid(answer: Any) -> Paid:
+            return Paid(answer["slot"], answer["index"], answer["receipt"])
+
+        return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key})
+
+    def status(self, key: str) -> Status | None:
+        """What has become of the payment with `key`, or None if the gateway knows no such key."""
+
+        def status(answer: Any) -> Status:
+            return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
+
+        try:
+            return self._server.ask(f"/v1/transactions/{quote(key, safe='')}", status)
+        except Refused as refusal:
+            if refusal.status == 404:
+                return None
+            raise
+
+    def read(
+        self, slot: int = 0, *, topic: str | None = None, current: bool = False
+    ) -> Iterator[Entry]:
+        """Yields each payment once, from `slot` to the end of what the gateway can read now.
+
+        A `current` read covers all that was saved before it began.
+        """
+        entries, slot, end = self._page(slot, topic, current)
+        yield from entries
+        while slot < end:
+            entries, slot, _ = self._page(slot, topic, current=False)
+            yield from entries
+            if not entries and slot < end:
+                time.sleep(PAUSE_SECONDS)
+
+    def follow(self, slot: int = 0, *, topic: str | None = None) -> Iterator[Entry]:
+        """Yields each payment once, from `slot` on, and waits for more at the end."""
+        while True:
+            entries, slot, end = self._page(slot, topic, current=False)
+            yield from entries
+            if slot >= end:
+                time.sleep(PAUSE_SECONDS)
+
+    def _page(self, slot: int, topic: str | None, current: bool) -> tuple[list[Entry], int, int]:
+        query = {"from": slot, "topic": topic, "current": "true" if current else None}
+
+        def page(answer: Any) -> tuple[list[Entry], int, int]:
+            entries = [
+                Entry(it["slot"], it["index"], b64decode(it["data"])) for it in answer["entries"]
+            ]
+            return entries, answer["next"], answer["retrieved"]
+
+        return self._server.ask(
+            f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}", page
+        )

@@ -1,0 +1,84 @@
+"""A cluster of four real validators for each test that asks for one.
+
+TIDELOG names the binary. Without it, `cargo build` must have made one.
+"""
+
+import os
+import random
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from tidelog import Cluster
+from tidelog.servers import Servers
+
+TIDELOG = os.environ.get("TIDELOG", Path(__file__).parents[3] / "target/debug/tidelog")
+PORT_BLOCK = 50
+
+
+class Local:
+    """The files and the processes of a cluster."""
+
+    def __init__(self, folder: Path, base_port: int):
+        self.folder, self.base_port = folder, base_port
+        self.processes: dict[object, subprocess.Popen] = {}
+        self.run("dev", "--no-run", "--base-port", base_port)
+        self.cluster = Cluster.load(folder / ".tidelog/cluster.toml")
+
+    def run(self, *args: object) -> str:
+        """The output of a `tidelog` command, which must succeed."""
+        command = [TIDELOG, *map(str, args)]
+        return subprocess.check_output(command, cwd=self.folder, text=True, timeout=120)
+
+    def start(self, node: int) -> None:
+        self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml", "--stop-with-input")
+
+    def spawn(self, name: object, *args: object) -> None:
+        command = [TIDELOG, *map(str, args)]
+        self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE)
+
+    def kill(self, name: object) -> None:
+        with self.processes.pop(name) as process:
+            process.kill()
+
+
+@pytest.fixture
+def created(tmp_path: Path) -> Iterator[Local]:
+    """A cluster of which nothing runs yet."""
+    claim = _claim_ports()
+    with claim:
+        local = Local(tmp_path, claim.getsockname()[1] + 1)
+        yield local
+        for name in list(local.processes):
+            local.kill(name)
+
+
+@pytest.fixture
+def local(created: Local) -> Local:
+    for node in range(4):
+        created.start(node)
+    # Otherwise a client of several could leave its first validator before a test gets to kill it.
+    for address in created.cluster.addresses:
+        Servers([address], None, None, 120).ask("/v1/log?current=true", dict)
+    return created
+
+
+@pytest.fixture
+def cluster(local: Local) -> Cluster:
+    return local.cluster
+
+
+def _claim_ports() -> socket.socket:
+    """Holding the first port of a block keeps other tests, those in Rust too, off the rest."""
+    while True:
+        first = random.randrange(10_000, 30_000, PORT_BLOCK)
+        with suppress(OSError), ExitStack() as held:
+            claim = held.enter_context(socket.create_server(("127.0.0.1", first)))
+            for port in range(first + 1, first + PORT_BLOCK):
+                socket.create_server(("127.0.0.1", port)).close()
+            held.pop_all()
+            return claim
