@@ -37,7 +37,7 @@ pub fn path(digests: &[Digest]) -> Vec<Bytes> {
     digests.iter().map(bytes).collect()
 }
 
-fn bytes(digest: &Digest) -> Bytes {
+pub(crate) fn bytes(digest: &Digest) -> Bytes {
     Bytes::copy_from_slice(&digest.0)
 }
 
@@ -45,7 +45,7 @@ fn validator(number: u32) -> Result<ValidatorId, Malformed> {
     number.try_into().map(ValidatorId).map_err(|_| Malformed("validator"))
 }
 
-fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
+pub(crate) fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
     let read = |ack: Ack| {
         let signature = ack.signature[..].try_into().map_err(|_| Malformed("signature"))?;
         Ok(core::Ack { signer: validator(ack.signer)?, signature: core::Signature(signature) })
@@ -53,7 +53,7 @@ fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
     acks.into_iter().map(read).collect()
 }
 
-fn write_acks(acks: &[core::Ack]) -> Vec<Ack> {
+pub(crate) fn write_acks(acks: &[core::Ack]) -> Vec<Ack> {
     let write = |ack: &core::Ack| Ack {
         signer: ack.signer.0.into(),
         signature: Bytes::copy_from_slice(&ack.signature.0),
@@ -175,7 +175,11 @@ impl TryFrom<PageProof> for core::PageProof {
 
 impl From<&core::CheckpointProof> for CheckpointProof {
     fn from(proof: &core::CheckpointProof) -> Self {
-        let contents = |of: core::Contents| Contents { count: of.count, root: bytes(&of.root) };
+        let contents = |of: core::Contents| Contents {
+            count: of.count,
+            root: bytes(&of.root),
+            topics: bytes(&of.topics),
+        };
         Self {
             checkpoint_slots: proof.checkpoint.slots.0,
             checkpoint_root: bytes(&proof.checkpoint.root),
@@ -192,8 +196,13 @@ impl TryFrom<CheckpointProof> for core::CheckpointProof {
     type Error = Malformed;
 
     fn try_from(proof: CheckpointProof) -> Result<Self, Malformed> {
-        let contents =
-            |of: Contents| Ok(core::Contents { count: of.count, root: digest(&of.root)? });
+        let contents = |of: Contents| {
+            Ok(core::Contents {
+                count: of.count,
+                root: digest(&of.root)?,
+                topics: digest(&of.topics)?,
+            })
+        };
         Ok(Self {
             checkpoint: core::Checkpoint {
                 slots: Slot(proof.checkpoint_slots),

@@ -3,6 +3,7 @@
 
 mod convert;
 mod receipts;
+mod topics;
 
 #[allow(missing_docs, clippy::large_enum_variant, reason = "generated")]
 mod generated {

@@ -1,4 +1,4 @@
-//! Verifies what validators send (rules F11 and O7). Nothing reaches the caller without passing here.
+//! Verifies what validators send (rules F11, O7 and E7). Nothing reaches the caller without passing here.
 //!
 //! Signatures are the expensive part, so the acks of a block or checkpoint are verified once, and
 //! then stand in for whatever acks a later proof about the same statement brings along.
@@ -12,7 +12,7 @@ use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
     Ack, Body, ChainProof, CheckpointProof, Committee, Digest, OrderProof, PageProof, Position,
-    ProofError, Receipt, Slot, SlotProof, Statement, Verifier, verify_acks,
+    ProofError, Receipt, Slot, SlotProof, Statement, TopicPage, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -112,6 +112,19 @@ impl Auditor {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
         Ok(SlotContent::new(slot, digest, batch.is_some(), transactions.collect()))
+    }
+
+    /// All that the slots from `first` on list under `topic`.
+    pub fn topic(
+        &mut self,
+        first: Slot,
+        topic: &[u8],
+        page: api::TopicPage,
+    ) -> Result<TopicPage, Lie> {
+        let mut page = TopicPage::try_from(page)?;
+        page.verify_paths(first, topic)?;
+        self.acks(page.checkpoint.statement(), &mut page.acks)?;
+        Ok(page)
     }
 
     /// A slot that was ordered after `challenge` was drawn.

@@ -4,17 +4,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_api::{ReceiptRequest, Status, StatusRequest};
-use tidelog_core::{Committee, Position, Receipt, ValidatorId};
+use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId};
 use tokio::time::timeout;
 
 use crate::connection::Connection;
+use crate::head::Head;
+use crate::read::Scope;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
-use crate::{Error, Options, Read, Reader, Saved, Saves, Sender, Traffic, audit, pipeline};
+use crate::{
+    EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Select, Sender, Traffic,
+    audit, outcomes, pipeline,
+};
 
 /// A client of one cluster. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     validators: Validators,
+    head: Head,
 }
 
 impl Client {
@@ -25,7 +31,47 @@ impl Client {
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self { validators: Validators::new(committee, addresses, options)? })
+        Ok(Self {
+            validators: Validators::new(committee, addresses, options)?,
+            head: Head::default(),
+        })
+    }
+
+    /// A slot from which to count a payment's lifetime. It is proven to be ordered, and to come after all
+    /// that was saved 10 s ago. While calls keep coming it is renewed in the background, and they do not wait.
+    pub async fn head(&self) -> Result<Slot, Error> {
+        self.head.recent(&self.validators).await
+    }
+
+    /// Submits a payment, and returns a receipt which shows that it counts: at that position, or at an
+    /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
+    pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
+        let saved = self.submit(payment.bytes().clone()).await.map_err(|error| match error {
+            Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
+            error => error,
+        })?;
+        let (validity, slot) = (payment.validity(), saved.position.slot);
+        if validity.contains(slot) {
+            return Ok(saved.receipt(0));
+        }
+        let payments = std::slice::from_ref(payment);
+        match outcomes::find(&self.validators, payments, slot).await?[0] {
+            Outcome::Counted(position) => self.receipt(position).await,
+            Outcome::Never => Err(Error::Expired(validity.expiry)),
+            Outcome::Open => Err(Error::Early(validity.first())),
+        }
+    }
+
+    /// What has become of each of `payments`, with proof. This reads one of their topics over the slots
+    /// of their validity, so a payer on a thin link should give all its payments a topic of its own.
+    pub async fn outcomes(&self, payments: &[Payment]) -> Result<Vec<Outcome>, Error> {
+        let head = self.head.fresh(&self.validators).await?;
+        outcomes::find(&self.validators, payments, head).await
+    }
+
+    /// Starts a read of what counts: each payment once, and plain transactions as they are.
+    pub fn entries(&self, select: Select) -> EntryReader {
+        EntryReader::new(self.validators.clone(), select)
     }
 
     /// Submits one transaction, and waits until it is saved.
@@ -45,9 +91,9 @@ impl Client {
         pipeline::start(self.validators.clone())
     }
 
-    /// Starts a read.
+    /// Starts a read of the log as it is, with every copy of a payment.
     pub fn read(&self, read: Read) -> Reader {
-        Reader::new(self.validators.clone(), read)
+        Reader::new(self.validators.clone(), read, Scope::default())
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
-use tidelog_core::{MAX_TRANSACTION_BYTES, ProofError, ValidatorId};
+use tidelog_core::{MAX_TRANSACTION_BYTES, ProofError, Slot, ValidatorId};
 use tonic::Code;
 
 /// Why a request failed.
@@ -65,6 +65,24 @@ pub enum Error {
         /// The last thing that went wrong on the way.
         trouble: Option<Box<Error>>,
     },
+    /// No receipt of a payment came in time. It is always safe to send the same payment again.
+    #[error(
+        "no receipt after {after:?}{}, so the outcome is unknown; send the same payment again, to \
+         any validator, and it counts at most once",
+        trouble.as_ref().map(|trouble| format!(" ({trouble})")).unwrap_or_default()
+    )]
+    Unpaid {
+        /// How long was waited.
+        after: Duration,
+        /// The last thing that went wrong on the way.
+        trouble: Option<Box<Error>>,
+    },
+    /// A payment does not count, and never will. This is proven.
+    #[error("the payment expired at slot {0} and will never count; it is safe to make a new one")]
+    Expired(Slot),
+    /// A payment's validity was not counted from a true head, and has not begun.
+    #[error("the payment is not valid before slot {0}; send it again once the log is that long")]
+    Early(Slot),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,

@@ -4,23 +4,28 @@
 //!
 //! ```no_run
 //! # async fn pay(committee: std::sync::Arc<tidelog_core::Committee>, addresses: Vec<String>)
-//! # -> Result<(), tidelog_client::Error> {
-//! use tidelog_client::{Client, Options, Read};
+//! # -> Result<(), Box<dyn std::error::Error>> {
+//! use tidelog_client::{Client, Options, Select};
+//! use tidelog_core::{Payment, Validity};
 //!
 //! let client = Client::new(committee, addresses, Options::default())?;
-//! let saved = client.submit("pay alice 10".into()).await?;
-//! println!("saved at {} with {} acks", saved.position, saved.acks());
+//! let validity = Validity::after(client.head().await?, Validity::LONGEST);
+//! let payment = Payment::new(validity, b"acme/invoice-17", ["alice"], b"pay alice 10")?;
+//! let receipt = client.pay(&payment).await?; // however often this is repeated, it counts once
+//! println!("saved at {} with {} acks", receipt.position(), receipt.acks().len());
 //!
-//! let mut reader = client.read(Read { from: saved.position, current: true, ..Read::default() });
+//! let topic = Some("alice".into());
+//! let mut reader = client.entries(Select { topic, current: true, ..Select::default() });
 //! while let Some(page) = reader.next().await {
-//!     for (position, transaction) in page?.entries() {
-//!         println!("{position} {transaction:?}");
+//!     for entry in page?.entries {
+//!         println!("{} {:?}", entry.position, entry.data());
 //!     }
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! For more than a few transactions a second, use [`Client::pipeline`].
+//! For more than a few transactions a second, use [`Client::pipeline`]. [`Client::submit`] and
+//! [`Client::read`] work on plain bytes, of which a retry can leave two copies in the log.
 //!
 //! The library is pure Rust. For TLS it uses the rustls provider that the program has installed as
 //! its default, or else Graviola, which needs a 64-bit ARM or x86 processor of about 2014 or later.
@@ -29,8 +34,11 @@ mod audit;
 mod client;
 mod connection;
 mod driver;
+mod entries;
 mod error;
+mod head;
 mod options;
+mod outcomes;
 mod page;
 mod pipeline;
 mod read;
@@ -42,8 +50,10 @@ mod validators;
 
 pub use client::Client;
 pub use connection::{Credentials, Traffic};
+pub use entries::{Entries, Entry, EntryReader, Select};
 pub use error::Error;
 pub use options::{Options, Receipts};
+pub use outcomes::Outcome;
 pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};

@@ -8,6 +8,8 @@ use tidelog_core::{Digest, Position, Slot, ValidatorId};
 pub struct Page {
     /// The slots, empty and invalid ones too. The first page of a read may have none.
     pub slots: Vec<SlotContent>,
+    /// In a read by topic, what the slots hold of it, and then `slots` is empty.
+    pub(crate) matches: Vec<(Position, Bytes)>,
     /// The slot after them.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer.
@@ -22,7 +24,8 @@ pub struct Page {
 impl Page {
     /// Every transaction with its position.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
-        self.slots.iter().flat_map(SlotContent::entries)
+        let matches = self.matches.iter().map(|(position, bytes)| (*position, bytes));
+        self.slots.iter().flat_map(SlotContent::entries).chain(matches)
     }
 }
 

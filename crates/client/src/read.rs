@@ -53,6 +53,15 @@ impl Default for Read {
     }
 }
 
+/// How the library's own readers narrow a read. They use no limit, and start at the start of a slot.
+#[derive(Clone, Default)]
+pub(crate) struct Scope {
+    /// Only the payments that are listed under this.
+    pub topic: Option<Bytes>,
+    /// The read ends before this slot, and not sooner.
+    pub until: Option<Slot>,
+}
+
 /// One request to one validator.
 struct Answer {
     pages: Streaming<api::Page>,
@@ -66,6 +75,7 @@ struct Answer {
 pub struct Reader {
     validators: Validators,
     read: Read,
+    scope: Scope,
     auditor: Auditor,
     repeats: Option<Repeats>,
     /// Whom to ask, starting with the present one.
@@ -82,7 +92,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(validators: Validators, read: Read) -> Self {
+    pub(crate) fn new(validators: Validators, read: Read, scope: Scope) -> Self {
         Self {
             auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
@@ -96,6 +106,7 @@ impl Reader {
             ended: false,
             validators,
             read,
+            scope,
         }
     }
 
@@ -140,6 +151,9 @@ impl Reader {
     }
 
     async fn receive(&mut self) -> Result<Option<Page>, Error> {
+        if self.scope.until.is_some_and(|until| self.next >= until) {
+            return Ok(None);
+        }
         let validator = self.candidates[0];
         // An idle log looks the same as a validator that withholds it, so a reader with failover
         // moves on after a timeout. That grows with each failure, since its own link may be what is
@@ -161,10 +175,15 @@ impl Reader {
         };
         let page = answered(validator, limit, answer.pages.message()).await?;
         let (challenge, first) = (answer.challenge, std::mem::take(&mut answer.first));
+        let from = self.next;
         match page {
-            Some(page) if page.slots.is_empty() && !first => Err(Lie::Gap.by(validator)),
-            Some(page) => self.accept(page, &challenge).map(Some).map_err(|lie| lie.by(validator)),
-            None if self.read.follow => Err(Error::unavailable(validator, "it ended the stream")),
+            Some(page) => match self.accept(page, &challenge) {
+                Ok(_) if self.next == from && !first => Err(Lie::Gap.by(validator)),
+                accepted => accepted.map(Some).map_err(|lie| lie.by(validator)),
+            },
+            None if self.read.follow || self.scope.until.is_some() => {
+                Err(Error::unavailable(validator, "it ended the stream"))
+            }
             None if self.must_be_current() && self.barrier.is_none_or(|slot| self.next < slot) => {
                 Err(Lie::Stale.by(validator))
             }
@@ -190,12 +209,54 @@ impl Reader {
             proofs: self.read.verify,
             current: self.read.current,
             challenge: Bytes::copy_from_slice(challenge),
+            topic: self.scope.topic.clone(),
+            until: self.scope.until.unwrap_or_default().0,
         }
     }
 
     fn accept(&mut self, mut page: api::Page, challenge: &[u8]) -> Result<Page, Lie> {
+        if self.must_be_current() {
+            self.verify_barrier(&mut page, challenge)?;
+        }
+        let (slots, matches) = match self.scope.topic.clone() {
+            Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page)?),
+            None => (self.accept_slots(&mut page)?, Vec::new()),
+        };
+        Ok(Page {
+            slots,
+            matches,
+            next: self.next.max(self.read.from.slot),
+            retrieved: Slot(page.retrieved),
+            current: if self.read.verify { self.barrier.is_some() } else { page.current },
+            validator: self.candidates[0],
+        })
+    }
+
+    fn accept_topic(
+        &mut self,
+        topic: &[u8],
+        page: &mut api::Page,
+    ) -> Result<Vec<(Position, Bytes)>, Lie> {
+        let (matches, next) = if self.read.verify {
+            let Some(proof) = page.topic.take() else { return Ok(Vec::new()) };
+            let proven = self.auditor.topic(self.next, topic, proof)?;
+            let matches = proven.payments(self.next).map(|(at, bytes)| (at, bytes.clone()));
+            (matches.collect(), self.next.plus(proven.slots.len() as u64))
+        } else {
+            let read = |api::Match { slot, index, transaction }| {
+                (Position { slot: Slot(slot), index }, transaction)
+            };
+            (page.matches.drain(..).map(read).collect(), Slot(page.next))
+        };
+        if next > self.next {
+            (self.next, self.interruptions, self.failures) = (next, 0, 0);
+        }
+        Ok(matches)
+    }
+
+    fn accept_slots(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
         let contents = if self.read.verify {
-            self.verify(&mut page, challenge)?
+            self.verify(page)?
         } else {
             page.slots.drain(..).map(unverified).collect::<Result<_, _>>()?
         };
@@ -217,26 +278,19 @@ impl Reader {
                 break;
             }
         }
-        Ok(Page {
-            slots,
-            next: self.next.max(self.read.from.slot),
-            retrieved: Slot(page.retrieved),
-            current: if self.read.verify { self.barrier.is_some() } else { page.current },
-            validator: self.candidates[0],
-        })
+        Ok(slots)
     }
 
-    fn verify(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<Vec<SlotContent>, Lie> {
-        if self.must_be_current() {
-            let barrier = match self.barrier {
-                Some(slot) => slot,
-                None => self.auditor.barrier(page.barrier.take().ok_or(Lie::Stale)?, challenge)?,
-            };
-            self.barrier = Some(barrier);
-            if page.retrieved < barrier.0 {
-                return Err(Lie::Stale);
-            }
-        }
+    fn verify_barrier(&mut self, page: &mut api::Page, challenge: &[u8]) -> Result<(), Lie> {
+        let barrier = match self.barrier {
+            Some(slot) => slot,
+            None => self.auditor.barrier(page.barrier.take().ok_or(Lie::Stale)?, challenge)?,
+        };
+        self.barrier = Some(barrier);
+        if page.retrieved < barrier.0 { Err(Lie::Stale) } else { Ok(()) }
+    }
+
+    fn verify(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
         let verify = |(offset, content): (u64, api::SlotContent)| {
             let slot = self.next.plus(offset);
             if content.slot != slot.0 {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 
 use crate::merkle::{self, Tree};
-use crate::{Header, Invalid};
+use crate::{Digest, Header, Invalid};
 
 /// The largest transaction. The smallest is one byte.
 pub const MAX_TRANSACTION_BYTES: usize = 1_000_000;
@@ -85,7 +85,11 @@ impl Batch {
 
     /// The Merkle tree over the transactions, which compact receipts have a path in.
     pub fn tree(&self) -> Tree {
-        Tree::new(self.transactions().map(merkle::leaf).collect())
+        Tree::new(self.leaves())
+    }
+
+    pub(crate) fn leaves(&self) -> Vec<Digest> {
+        self.transactions().map(merkle::leaf).collect()
     }
 }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Digest, Header, ProofError, Slot, Statement, Verdict, Verifier, merkle, verify_acks,
+    Ack, Batch, Digest, Header, ProofError, Slot, Statement, TopicIndex, Verdict, Verifier, merkle,
+    verify_acks,
 };
 
 /// What a valid batch holds.
@@ -14,12 +15,16 @@ pub struct Contents {
     pub count: u32,
     /// The Merkle root of the transactions.
     pub root: Digest,
+    /// The root of its topic index.
+    pub topics: Digest,
 }
 
 impl Contents {
     /// Hashes every transaction of `batch`.
     pub fn of(batch: &Batch) -> Self {
-        Self { count: batch.count(), root: batch.tree().root() }
+        let leaves = batch.leaves();
+        let topics = TopicIndex::with_leaves(batch, &leaves).root();
+        Self { count: batch.count(), root: merkle::Tree::new(leaves).root(), topics }
     }
 
     /// Checks that `transaction` is at `index`. An empty index holds none.
@@ -56,11 +61,14 @@ impl Leaf {
 
     /// Its hash in the log's tree.
     pub fn hash(&self) -> Digest {
-        let Contents { count, root } =
-            self.contents.unwrap_or(Contents { count: 0, root: Digest::ZERO });
+        let Contents { count, root, topics } = self.contents.unwrap_or(Contents {
+            count: 0,
+            root: Digest::ZERO,
+            topics: Digest::ZERO,
+        });
         let valid = u64::from(self.contents.is_some());
         let [slot, valid, count] = [self.slot.0, valid, count.into()].map(u64::to_be_bytes);
-        merkle::leaf(&[&slot[..], &self.header.0, &valid, &count, &root.0].concat())
+        merkle::leaf(&[&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat())
     }
 }
 

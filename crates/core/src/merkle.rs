@@ -194,3 +194,26 @@ pub fn root_from_path(leaf: Digest, index: u64, size: u64, path: &[Digest]) -> O
     }
     siblings.next().is_none().then_some(hash)
 }
+
+/// The [joint path](Tree::range_path) of the leaves `first` to `last` in a tree of `size`, put together
+/// from two ordinary paths: that of `first` in the tree that ends with it, and that of `last` in this one.
+pub fn join_paths(
+    (first, before): (u64, &[Digest]),
+    (last, last_path): (u64, &[Digest]),
+    size: u64,
+) -> Vec<Digest> {
+    let (mut before, mut siblings, mut path) = (before.iter(), last_path.iter(), Vec::new());
+    let (mut first, mut last, mut end) = (first, last, size.saturating_sub(1));
+    while end > 0 {
+        if first % 2 == 1 {
+            path.extend(before.next());
+        }
+        if last % 2 == 1 {
+            siblings.next();
+        } else if last < end {
+            path.extend(siblings.next());
+        }
+        (first, last, end) = (first / 2, last / 2, end / 2);
+    }
+    path
+}

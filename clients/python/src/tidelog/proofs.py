@@ -134,11 +134,12 @@ def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, bytes]:
     leaf = as_object(proof["leaf"], ["slot", "header", "contents"])
     slot = as_number(leaf["slot"])
     if (contents := leaf["contents"]) is None:
-        valid, count, contents_root = 0, 0, ZERO
+        valid, count, contents_root, topics = 0, 0, ZERO, ZERO
     else:
-        as_object(contents, ["count", "root"])
+        as_object(contents, ["count", "root", "topics"])
         valid, count, contents_root = 1, as_number(contents["count"]), as_digest(contents["root"])
-    data = join(slot, as_digest(leaf["header"]), valid, count, contents_root)
+        topics = as_digest(contents["topics"])
+    data = join(slot, as_digest(leaf["header"]), valid, count, contents_root, topics)
     found = path_root(data, slot, slots, as_path(proof["path"]))
     require(found == root, f"the checkpoint has something else in slot {slot}")
     return slot, count, contents_root

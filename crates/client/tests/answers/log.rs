@@ -128,6 +128,7 @@ impl Log {
             retrieved: SLOTS.len() as u64,
             current: true,
             barrier: Some(barrier),
+            ..Default::default()
         }
     }
 }

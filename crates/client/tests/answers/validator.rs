@@ -6,8 +6,8 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
-    Page, ReadRequest, Receipt, ReceiptRequest, Status, StatusRequest, SubmitRequest,
-    SubmitResponse, Window,
+    BarrierProof, HeadRequest, Page, ReadRequest, Receipt, ReceiptRequest, Status, StatusRequest,
+    SubmitRequest, SubmitResponse, Window,
 };
 use tidelog_client::{Client, Options};
 use tonic::transport::Server;
@@ -67,6 +67,10 @@ impl Tidelog for Script {
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {
         let Self::Receipt(receipt) = self else { return Err(unscripted()) };
         Ok(Response::new(Receipt::clone(receipt)))
+    }
+
+    async fn get_head(&self, _: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
+        Err(unscripted())
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {

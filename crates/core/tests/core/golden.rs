@@ -4,7 +4,7 @@
 use serde_json::json;
 use tidelog_core::*;
 
-use crate::{fixture, reads};
+use crate::{fixture, payments, reads, topics};
 
 /// Transaction i is 1 + 37·i mod 400 bytes, each of the value i. The proof is of three of them.
 fn page_proof(n: usize) -> serde_json::Value {
@@ -13,6 +13,15 @@ fn page_proof(n: usize) -> serde_json::Value {
     let (header, _) = fixture::header_of(thresholds, &batch);
     let pages = Pages::of(thresholds, &batch).prove(indices);
     json!({ "n": n, "header": header, "indices": indices, "pages": pages })
+}
+
+fn envelope(topics: &[&str]) -> serde_json::Value {
+    let (expiry, lifetime, key, data) = (40_000, 32_768, "invoice-17", "pay alice 10");
+    let bytes = hex::encode(payments::payment(expiry, lifetime, key, topics, data).bytes());
+    json!({
+        "expiry": expiry, "lifetime": lifetime, "key": key, "topics": topics, "data": data,
+        "bytes": bytes,
+    })
 }
 
 #[test]
@@ -45,6 +54,8 @@ fn the_formats_are_those_of_the_published_vectors() {
         (4, reads::FALSE_PRINTS, true),
         (16, reads::MENDED, true),
     ];
+    let counted = |(slot, bytes, counts): (_, _, bool)| json!({ "slot": slot, "transaction": hex::encode(bytes), "counts": counts });
+    let topic_page = |topic| json!({ "topic": topic, "from": 1, "page": topics::page(topic) });
     let vectors = json!({
         "charter": log.committee.charter(),
         "cluster_id": log.committee.id(),
@@ -61,6 +72,14 @@ fn the_formats_are_those_of_the_published_vectors() {
         "page_receipt": log.page_receipt,
         "page_proofs_in_200_transactions": ([4, 16, 40, 128].map(page_proof)),
         "compact_receipt": log.compact_receipt,
+        "envelopes": [envelope(&[]), envelope(&["acme", "alice"])],
+        "not_envelopes": Vec::from_iter(payments::near_misses().iter().map(hex::encode)),
+        "counting_rule": Vec::from_iter(payments::story().into_iter().map(counted)),
+        "batch_with_topics": {
+            "batch": hex::encode(topics::batch().bytes()),
+            "contents": Contents::of(&topics::batch()),
+        },
+        "topic_pages": (["", "bob", "carol", "zoe"].map(topic_page)),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
     if std::env::var_os("UPDATE_VECTORS").is_some() {

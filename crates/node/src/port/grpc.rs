@@ -1,6 +1,6 @@
 //! The gRPC service of `proto/tidelog/v1/tidelog.proto`, with standard health and reflection.
 //!
-//! Its four methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
+//! Its five methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
 //! largest message so far, for as long as the stream lasts, and nothing could be charged for those.
 
 use std::convert::Infallible;
@@ -19,7 +19,7 @@ use http_body_util::StreamBody;
 use hyper::body::Frame;
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
-use tidelog_api::{DESCRIPTORS, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
+use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -27,6 +27,7 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 
 use super::Right;
+use super::head::head;
 use super::listener::Permit;
 use super::messages::{Messages, PREFIX_BYTES, decode};
 use super::position_receipt;
@@ -65,6 +66,7 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
     let method = |name: &str| format!("/{SERVICE_NAME}/{name}");
     let methods = axum::Router::new()
         .route(&method("Submit"), post(submit))
+        .route(&method("GetHead"), post(get_head))
         .route(&method("Read"), post(read))
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("GetStatus"), post(get_status))
@@ -106,6 +108,13 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
     });
     let answers = stream::poll_fn(move |context| receiver.poll_recv(context));
     Ok(respond(answers.map_ok(|(answer, _charge)| answer)))
+}
+
+async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?;
+    let HeadRequest { challenge } = only_message(request, &permit).await?;
+    let barrier = head(&*shared.services()?, &permit, &challenge).await?;
+    Ok(respond(stream::once(ready(Ok(barrier)))))
 }
 
 async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {

@@ -17,6 +17,7 @@ mod budget;
 mod config;
 mod error;
 mod grpc;
+mod head;
 mod http;
 mod listener;
 mod messages;
@@ -34,6 +35,8 @@ mod storage;
 mod submissions;
 mod tamper;
 mod timing;
+mod topic_indexes;
+mod topic_read;
 
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;

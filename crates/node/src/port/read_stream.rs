@@ -1,7 +1,7 @@
 //! Reads, one page at a time, for gRPC and HTTP alike.
 //!
-//! A read that does not follow ends with the prefix that was retrieved when it began. A current
-//! read begins only once a barrier of its own is ordered and retrieved.
+//! A read that neither follows nor names its end ends with the prefix that was retrieved when it began.
+//! A current read begins only once a barrier of its own is ordered and retrieved.
 //!
 //! With proofs, each slot also waits for a chain of blocks that covers it (rule O7). That takes
 //! order acks, and no other validator's download.
@@ -12,18 +12,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use prost::Message;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
 use tidelog_core::{Batch, Body, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::budget::Charge;
+use super::head;
 use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::storage::{require_log, retrieved, wait_until_retrieved};
+use super::topic_read::Found;
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 const PAGE_BYTES: usize = 512 << 10;
@@ -35,6 +38,9 @@ const FETCH_BYTES: usize = PAGE_BYTES + MAX_BATCH_BYTES;
 const TRANSACTION_BYTES: usize = 128;
 const SLOT_BYTES: usize = 2048;
 const LISTED_BYTES: usize = 256;
+/// A reader of a topic that has caught up gets no more than one page in this time, since each has acks and
+/// a path, which can outweigh the payments of a few slots.
+const TOPIC_PAGE_EVERY: Duration = Duration::from_millis(100);
 /// With more lag than this, a current read is refused without sending a barrier.
 const FAR_BEHIND: Duration = Duration::from_secs(8);
 /// How long a request may wait for a barrier or a proof, unless it follows.
@@ -48,6 +54,11 @@ pub struct ReadStream {
     next: Slot,
     /// `None` for a read that follows.
     end: Option<Slot>,
+    /// Whether the reader named that end, so that it is waited for.
+    named_end: bool,
+    topic: Option<Bytes>,
+    /// When the next page of that topic may be made.
+    due: Instant,
     remaining: u64,
     first: bool,
     barrier: Option<BarrierProof>,
@@ -70,7 +81,13 @@ impl ReadStream {
             proofs: request.proofs,
             current: request.current,
             next: Slot(request.from),
-            end: (!request.follow).then(|| retrieved(&services.log)),
+            end: match request.until {
+                0 => (!request.follow).then(|| retrieved(&services.log)),
+                until => Some(Slot(until)),
+            },
+            named_end: request.until > 0,
+            topic: request.topic.clone(),
+            due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
             first: true,
             barrier,
@@ -96,30 +113,69 @@ impl ReadStream {
         let first = std::mem::take(&mut self.first);
         let ahead = self.next >= self.end.unwrap_or_else(|| retrieved(&self.services.log));
         let over = self.remaining == 0 || (ahead && (first || self.end.is_some()));
-        let fetched = if over { None } else { self.fetch(wait).await? };
-        let (entries, charge) =
-            fetched.unwrap_or_else(|| (Vec::new(), self.permit.answers().overdraw(0)));
-        let slots = self.slots(entries).await?;
-        if slots.is_empty() && !over {
+        let from = self.next;
+        let filled = match self.topic.clone() {
+            _ if over => None,
+            Some(topic) => self.topic_page(&topic, wait).await?,
+            None => self.whole_page(wait).await?,
+        };
+        if self.next == from && !over {
             self.remaining = 0;
         }
-        if slots.is_empty() && !first {
+        if self.next == from && !first {
             return Ok(None);
         }
-        let retrieved = self.end.unwrap_or_else(|| retrieved(&self.services.log)).0;
-        let barrier = self.barrier.take();
-        Ok(Some((Page { slots, retrieved, current: self.current, barrier }, charge)))
+        let (page, charge) =
+            filled.unwrap_or_else(|| (Page::default(), self.permit.answers().overdraw(0)));
+        let prefix = self.end.filter(|_| !self.named_end);
+        let retrieved = prefix.unwrap_or_else(|| retrieved(&self.services.log)).0;
+        let (next, current, barrier) = (self.next.0, self.current, self.barrier.take());
+        Ok(Some((Page { next, retrieved, current, barrier, ..page }, charge)))
+    }
+
+    async fn whole_page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {
+        let Some((entries, charge)) = self.fetch(wait).await? else { return Ok(None) };
+        Ok(Some((Page { slots: self.slots(entries).await?, ..Page::default() }, charge)))
+    }
+
+    async fn topic_page(
+        &mut self,
+        topic: &[u8],
+        wait: bool,
+    ) -> Result<Option<(Page, Charge)>, Rejection> {
+        sleep_until(self.due).await;
+        let range = self.next..self.retrieved_until().await?;
+        let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
+        let (services, permit) = (&self.services, &self.permit);
+        let found = Found::gather(services, permit, topic, range.clone(), self.remaining).await?;
+        charge.shrink_to(3 * found.bytes);
+        let (end, payments) = (found.end(), found.payments);
+        if end == range.end {
+            self.due = Instant::now() + TOPIC_PAGE_EVERY;
+        }
+        let page = if self.proofs {
+            let proven = self.in_time(found.prove(services)).await??;
+            Page { topic: Some(proven.into()), ..Page::default() }
+        } else {
+            Page { matches: found.matches(), ..Page::default() }
+        };
+        self.permit.pace_read(page.encoded_len()).await;
+        (self.next, self.remaining) = (end, self.remaining.saturating_sub(payments));
+        Ok(Some((page, charge)))
+    }
+
+    async fn charge(&self, bytes: usize, wait: bool) -> Option<Charge> {
+        let budget = self.permit.answers();
+        if wait { Some(budget.charge(bytes).await) } else { budget.try_charge(bytes) }
     }
 
     /// The entries of the next page. If there are none, the read is over.
     async fn fetch(&mut self, wait: bool) -> Result<Option<(Vec<Entry>, Charge)>, Rejection> {
         let until = self.servable().await?;
         let listed = self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0);
-        let (budget, mut allowed) = (self.permit.answers(), FETCH_BYTES);
+        let mut allowed = FETCH_BYTES;
         loop {
-            let charge =
-                if wait { Some(budget.charge(allowed).await) } else { budget.try_charge(allowed) };
-            let Some(mut charge) = charge else { return Ok(None) };
+            let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
             let mut entries = self.services.log.read(self.next, PAGE_BYTES).await?;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
@@ -170,10 +226,15 @@ impl ReadStream {
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }
 
+    /// Waits until the next slot is retrieved, and returns the first that is not, or is beyond the read.
+    async fn retrieved_until(&self) -> Result<Slot, Rejection> {
+        let retrieved = wait_until_retrieved(&self.services.log, self.next).await?;
+        Ok(self.end.map_or(retrieved, |end| end.min(retrieved)))
+    }
+
     /// Waits until the next slot can be served, and returns the first that cannot.
     async fn servable(&mut self) -> Result<Slot, Rejection> {
-        let retrieved = wait_until_retrieved(&self.services.log, self.next).await?;
-        let until = self.end.unwrap_or(retrieved);
+        let until = self.retrieved_until().await?;
         if !self.proofs {
             return Ok(until);
         }
@@ -233,12 +294,7 @@ async fn catch_up(
         if !request.proofs {
             return Ok(None);
         }
-        Ok(Some(BarrierProof {
-            order: Some((&services.order.slot(barrier.slot, permit).await?).into()),
-            index: barrier.index,
-            count: barrier.count,
-            path: tidelog_api::path(&barrier.path),
-        }))
+        head::prove(services, permit, &barrier).await.map(Some)
     };
     let late = |_| Rejection::Unavailable("this validator cannot show that it is current".into());
     timeout(TIMEOUT, await_barrier).await.map_err(late)?

@@ -21,7 +21,7 @@ use crate::reading::Reader;
 /// Receipts that can be sent now. None holds a batch or its pages, so many may wait for a slow client.
 pub enum ReadyReceipts {
     Pages(Settled),
-    Compact { places: Vec<Place>, paths: Vec<Vec<Digest>>, log: CheckpointProof },
+    Compact { places: Vec<Place>, paths: Vec<Vec<Digest>>, log: Box<CheckpointProof> },
 }
 
 impl ReadyReceipts {
@@ -68,7 +68,7 @@ impl Receipts {
         let paths = off_runtime(|| ranges.into_iter().map(path).collect()).await?;
         let log = self.log.clone();
         let wait = async move {
-            let log = log.prove(settled.order.slot).await?;
+            let log = Box::new(log.prove(settled.order.slot).await?);
             Ok(ReadyReceipts::Compact { places: settled.places, paths, log })
         };
         Ok(wait.boxed())

@@ -10,6 +10,7 @@ use super::receipts::Receipts;
 use super::shared::{OverviewSource, Services, Shared};
 use super::submissions::Submissions;
 use super::tamper::Tamper;
+use super::topic_indexes::TopicIndexes;
 use super::{grpc, http};
 use crate::reading::Reader;
 use parking_lot::RwLock;
@@ -103,7 +104,8 @@ impl Port {
             self.shared.metrics.clone(),
             self.shared.status.clone(),
         );
+        let topics = TopicIndexes::new(log.clone());
         *self.shared.services.write() =
-            Some(Arc::new(Services { submissions, receipts, log, order }));
+            Some(Arc::new(Services { submissions, receipts, log, order, topics }));
     }
 }

@@ -133,7 +133,7 @@ impl Session {
                 metrics.compact_receipts.inc_by(count(&places));
                 let both = places.iter().zip(&paths);
                 let placements = both.map(|(place, path)| placement(place, path)).collect();
-                let log = Some((&log).into());
+                let log = Some((&*log).into());
                 let compact = Outcome::Compact(SavedCompact { log, placements });
                 self.send_proof(compact, charge).await;
                 metrics.time_stages(&places);

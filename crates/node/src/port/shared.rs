@@ -6,6 +6,7 @@ use super::receipts::Receipts;
 use super::rejection::Rejection;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
+use super::topic_indexes::TopicIndexes;
 use crate::Overview;
 use crate::reading::Reader;
 use parking_lot::RwLock;
@@ -25,6 +26,7 @@ pub struct Services {
     pub receipts: Arc<Receipts>,
     pub log: Reader,
     pub order: OrderProofs,
+    pub topics: TopicIndexes,
 }
 
 /// What all connections share.

@@ -184,9 +184,8 @@ impl Reader {
             }
             let mut entries = run(from..end, max_bytes, |slot| self.0.state.lock().entry(slot));
             if entries.is_empty() {
-                let read =
-                    move |stores: &LogStores| run(from..end, max_bytes, |at| stores.read(at));
-                entries = self.on_disk(read).await?;
+                let reader = self.clone();
+                entries = self.on_disk(move |_| reader.at_hand(from, max_bytes)).await?;
             }
             if !entries.is_empty() {
                 return Ok(entries);
@@ -194,6 +193,15 @@ impl Reader {
             self.request(Input::Recall(from))?;
             let _ = tokio::time::timeout(REPEAT, news.changed()).await;
         }
+    }
+
+    /// As many of those as are in memory or on the local disk, which may be none. It blocks.
+    pub fn at_hand(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
+        let end = *self.0.retrieved.borrow();
+        run(from..end, max_bytes, |slot| {
+            let in_memory = self.0.state.lock().entry(slot);
+            in_memory.or_else(|| self.0.stores.read(slot))
+        })
     }
 
     /// Waits for the proof of what is at `slot`. That takes f + 1 validators that have retrieved it,

@@ -108,7 +108,7 @@ impl Question {
                 blocks.saturating_mul(4096).min(ANSWER_BYTES as u64) as usize
             }
             Self::BlockHash(_) => 64,
-            Self::Leaf { .. } => 2200,
+            Self::Leaf { .. } => 2232,
         }
     }
 }

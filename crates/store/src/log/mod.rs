@@ -103,7 +103,7 @@ impl Row {
     }
 }
 
-type Rows = Table<Row, 97>;
+type Rows = Table<Row, 129>;
 
 fn rows(files: &Files) -> Rows {
     Table::new(files, "log/index")

@@ -1,6 +1,7 @@
-//! `GET /v1/log` and `GET /v1/receipts`.
+//! `GET /v1/log`, `GET /v1/head` and `GET /v1/receipts`.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -10,8 +11,8 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use tidelog_api::ReadRequest;
-use tidelog_core::{Position, Receipt, Slot, SlotProof};
+use tidelog_api::{Match, ReadRequest, digests};
+use tidelog_core::{Digest, OrderProof, Position, Receipt, Slot, SlotProof, TopicPage};
 use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
@@ -27,6 +28,8 @@ const DEFAULT_LIMIT: u64 = 1000;
 const MOST_ENTRIES: u64 = 100_000;
 const MOST_BYTES: usize = 8 << 20;
 const MOST_SLOTS: u64 = 100_000;
+/// A rare topic could fill none of those for minutes.
+const LONGEST_SEARCH: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -43,6 +46,10 @@ pub struct Range {
     /// Whether to send `proofs` instead of `entries`.
     #[param(nullable = false)]
     proofs: Option<bool>,
+    /// Sends only the payments of this topic: every copy, in its envelope. With `proofs` they come as
+    /// `topic_pages`. The empty topic stands for payments that have none.
+    #[param(nullable = false)]
+    topic: Option<String>,
 }
 
 /// A transaction in the log.
@@ -72,6 +79,11 @@ pub struct Entries {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Object>>, nullable = false)]
     proofs: Option<Vec<SlotProof>>,
+    /// Instead of those in a read by topic. Each begins where the one before it ends, and is verified
+    /// by rule E7.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Object>>, nullable = false)]
+    topic_pages: Option<Vec<TopicPage>>,
 }
 
 /// Reads a part of the log, which cannot be verified unless proofs are asked for.
@@ -91,18 +103,33 @@ pub async fn read(
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
-    let request = ReadRequest { from, limit, current, proofs, ..ReadRequest::default() };
+    let topic = range.0.topic.map(Into::into);
+    let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
     let mut read_stream = ReadStream::open(shared.services()?, permit, &request).await?;
 
-    let proofs = proofs.then(Vec::new);
-    let mut answer = Entries { entries: Vec::new(), next: from, retrieved: 0, current, proofs };
+    let mut answer = Entries {
+        entries: Vec::new(),
+        next: from,
+        retrieved: 0,
+        current,
+        proofs: (proofs && request.topic.is_none()).then(Vec::new),
+        topic_pages: (proofs && request.topic.is_some()).then(Vec::new),
+    };
+    let deadline = Instant::now() + LONGEST_SEARCH;
     let (mut bytes, mut charges) = (0, Vec::new());
     let mut next = read_stream.next().await?;
     while let Some((page, charge)) = next {
         charges.push(charge);
-        answer.retrieved = page.retrieved;
+        (answer.next, answer.retrieved) = (page.next, page.retrieved);
+        if let Some((pages, page)) = answer.topic_pages.as_mut().zip(page.topic) {
+            bytes += page.encoded_len();
+            pages.push(page.try_into().map_err(|_| Rejection::away())?);
+        }
+        for Match { slot, index, transaction } in page.matches {
+            bytes += transaction.len();
+            answer.entries.push(Entry { slot, index, data: STANDARD.encode(transaction) });
+        }
         for content in page.slots {
-            answer.next = content.slot + 1;
             if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
                 bytes += proof.encoded_len();
                 proofs.push(proof.try_into().map_err(|_| Rejection::away())?);
@@ -115,10 +142,56 @@ pub async fn read(
                 answer.entries.push(Entry { slot: content.slot, index, data });
             }
         }
-        let full = bytes >= MOST_BYTES || answer.next - from >= MOST_SLOTS;
+        let searched = request.topic.is_some() && Instant::now() >= deadline;
+        let full = searched || bytes >= MOST_BYTES || answer.next - from >= MOST_SLOTS;
         next = if full { None } else { read_stream.next_if_room().await? };
     }
     Ok(Json(answer))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Challenge {
+    /// 32 fresh random bytes in hex. Without them, that the answer is fresh is the validator's word.
+    #[param(value_type = Option<String>, nullable = false)]
+    challenge: Option<Digest>,
+}
+
+/// A barrier: a batch that was made after the request, and is ordered.
+#[derive(Serialize, ToSchema)]
+pub struct Head {
+    /// The proof of its `slot` and its `header`, as in a page receipt.
+    #[schema(value_type = Object)]
+    order: OrderProof,
+    /// The challenge's place in the tree whose root is the header's `nonce`.
+    index: u32,
+    /// The size of that tree.
+    count: u32,
+    /// The challenge's path in it.
+    #[schema(value_type = Vec<String>)]
+    path: Vec<Digest>,
+}
+
+/// A slot that was ordered just now, from which to count a payment's lifetime.
+#[utoipa::path(
+    get,
+    path = "/v1/head",
+    params(Challenge),
+    responses((status = 200, description = "That slot, with its proof.", body = Head), Failure)
+)]
+pub async fn head(
+    State(shared): State<Arc<Shared>>,
+    query: Result<Query<Challenge>, QueryRejection>,
+    request: Parts,
+) -> Result<Json<Head>, Rejection> {
+    let permit = Permit::of(&request.extensions)?;
+    let query = query.map_err(|error| Rejection::Invalid(error.body_text()))?;
+    let challenge = query.challenge.unwrap_or(Digest::ZERO);
+    let barrier = crate::port::head::head(&*shared.services()?, &permit, &challenge.0).await?;
+    let order = barrier.order.and_then(|order| order.try_into().ok());
+    let (order, path) = order.zip(digests(&barrier.path).ok()).ok_or_else(Rejection::away)?;
+    Ok(Json(Head { order, index: barrier.index, count: barrier.count, path }))
 }
 
 /// The receipt of any position.

@@ -26,7 +26,7 @@ use crate::Overview;
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tidelog", description = "The HTTP side of a validator's client port."),
-    paths(transactions::submit, log::read, log::receipt, status, cluster, livez, readyz, metrics),
+    paths(transactions::submit, log::head, log::read, log::receipt, status, cluster, livez, readyz, metrics),
     components(schemas(Problem)),
     security((), ("token" = [])),
 )]
@@ -35,6 +35,7 @@ struct Document;
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
     axum::Router::new()
         .route("/v1/transactions", post(transactions::submit))
+        .route("/v1/head", get(log::head))
         .route("/v1/log", get(log::read))
         .route("/v1/receipts/{slot}/{index}", get(log::receipt))
         .route("/v1/status", get(status))

@@ -109,7 +109,7 @@ async fn save(
             ReadyReceipts::Compact { places, paths, log } => {
                 shared.metrics.compact_receipts.inc();
                 shared.metrics.time_stages(&places);
-                Proof::Compact { log, path: paths.concat() }
+                Proof::Compact { log: *log, path: paths.concat() }
             }
         })
     };

@@ -15,5 +15,6 @@ mod task;
 mod tracker;
 mod window;
 
+pub use self::barriers::Barrier;
 pub use self::notice::{Mailbox, Notice, Place, Settled};
 pub use self::task::Submissions;

@@ -7,6 +7,7 @@ mod http;
 mod liars;
 mod metrics;
 mod page_receipts;
+mod payments;
 mod rates;
 mod raw;
 mod reads;

@@ -1,0 +1,67 @@
+//! The conversions of a read by topic. As elsewhere, the way in checks only shapes.
+
+use tidelog_core::{self as core, Slot};
+
+use crate::convert::{bytes, read_acks, write_acks};
+use crate::{
+    Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot, digest, digests, path,
+};
+
+impl From<core::TopicPage> for TopicPage {
+    fn from(page: core::TopicPage) -> Self {
+        Self {
+            slots: page.slots.into_iter().map(write_slot).collect(),
+            path: path(&page.path),
+            checkpoint_slots: page.checkpoint.slots.0,
+            checkpoint_root: bytes(&page.checkpoint.root),
+            acks: write_acks(&page.acks),
+        }
+    }
+}
+
+impl TryFrom<TopicPage> for core::TopicPage {
+    type Error = Malformed;
+
+    fn try_from(page: TopicPage) -> Result<Self, Malformed> {
+        let (slots, root) = (Slot(page.checkpoint_slots), digest(&page.checkpoint_root)?);
+        Ok(Self {
+            slots: page.slots.into_iter().map(read_slot).collect::<Result<_, _>>()?,
+            path: digests(&page.path)?,
+            checkpoint: core::Checkpoint { slots, root },
+            acks: read_acks(page.acks)?,
+        })
+    }
+}
+
+fn write_slot(slot: core::TopicSlot) -> TopicSlot {
+    let header = bytes(&slot.header);
+    let Some(core::TopicContents { count, root, topic }) = slot.contents else {
+        return TopicSlot { header, ..TopicSlot::default() };
+    };
+    let listed = |core::Listed { index, transaction }| Listed { index, transaction };
+    let leaf = |core::TopicLeaf { topic, list }| TopicLeaf { topic, list: bytes(&list) };
+    let topic = TopicProof {
+        payments: topic.payments.into_iter().map(listed).collect(),
+        neighbours: topic.neighbours.into_iter().map(leaf).collect(),
+        size: topic.size,
+        first: topic.first,
+        path: path(&topic.path),
+    };
+    TopicSlot { header, count, root: bytes(&root), topic: Some(topic) }
+}
+
+fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
+    let header = digest(&slot.header)?;
+    let Some(topic) = slot.topic else { return Ok(core::TopicSlot { header, contents: None }) };
+    let listed = |Listed { index, transaction }| core::Listed { index, transaction };
+    let leaf = |TopicLeaf { topic, list }| Ok(core::TopicLeaf { topic, list: digest(&list)? });
+    let topic = core::TopicProof {
+        payments: topic.payments.into_iter().map(listed).collect(),
+        neighbours: topic.neighbours.into_iter().map(leaf).collect::<Result<_, _>>()?,
+        size: topic.size,
+        first: topic.first,
+        path: digests(&topic.path)?,
+    };
+    let contents = core::TopicContents { count: slot.count, root: digest(&slot.root)?, topic };
+    Ok(core::TopicSlot { header, contents: Some(contents) })
+}

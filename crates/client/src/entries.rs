@@ -1,0 +1,186 @@
+//! Reading each payment once (rule E3).
+//!
+//! Whether a copy counts depends on the slots since its validity began, which may lie before the read's
+//! start. So before a page is judged, the reader *looks back* as far as that page's payments call for. An
+//! honest payer's validity begins seconds before its payment is ordered, and nobody's begins more than
+//! [`Validity::LONGEST`] slots before. Copies have the same topics, so a reader of one topic looks
+//! back through that topic alone.
+
+use bytes::Bytes;
+use tidelog_core::{Deduplicator, Digest, Payment, Position, Slot, ValidatorId, Validity};
+
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Error, Page, Read, Reader};
+
+/// Which entries to read.
+#[derive(Clone, Debug)]
+pub struct Select {
+    /// The first slot. It need not exist yet.
+    pub from: Slot,
+    /// Only the payments of this topic, at little more than their size, and with proof that none is
+    /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them.
+    pub topic: Option<Bytes>,
+    /// Whether to wait for more at the end, and to outlast failures.
+    pub follow: bool,
+    /// Whether to cover all that was saved before the read began, or else fail.
+    pub current: bool,
+    /// If false, the read is raw: the rule is applied to what the validator serves, true or not.
+    pub verify: bool,
+}
+
+impl Default for Select {
+    fn default() -> Self {
+        Self { from: Slot(0), topic: None, follow: false, current: false, verify: true }
+    }
+}
+
+/// A transaction that counts: a plain one, or the first valid copy of a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Where it is.
+    pub position: Position,
+    /// Its bytes in the log.
+    pub transaction: Bytes,
+    /// The same bytes as a payment, unless they are plain.
+    pub payment: Option<Payment>,
+}
+
+impl Entry {
+    /// What the application sent: the bytes without their envelope.
+    pub fn data(&self) -> Bytes {
+        self.payment.as_ref().map_or_else(|| self.transaction.clone(), Payment::data)
+    }
+}
+
+/// What counts in some consecutive slots.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entries {
+    /// In the log's order. There may be none.
+    pub entries: Vec<Entry>,
+    /// The slot after those, from which another read can resume.
+    pub next: Slot,
+    /// How long the validator says that its prefix is. The log may be longer.
+    pub retrieved: Slot,
+    /// Whether that prefix holds all that was saved before the read began.
+    pub current: bool,
+    /// Who served it.
+    pub validator: ValidatorId,
+}
+
+/// A read of entries in progress. Every reader finds the same ones in a slot, wherever it started.
+pub struct EntryReader {
+    validators: Validators,
+    /// Its `from` is the next slot to return.
+    select: Select,
+    reader: Reader,
+    seen: Deduplicator,
+    start: Slot,
+    /// The copies in all slots from here to the next have been shown to `seen`.
+    known_from: Slot,
+    /// A page that waits for the look back, with all its transactions.
+    unjudged: Option<Entries>,
+    /// The read of the slots from this one up to `known_from`.
+    look_back: Option<(Slot, Reader)>,
+    failed: bool,
+}
+
+impl EntryReader {
+    pub(crate) fn new(validators: Validators, select: Select) -> Self {
+        Self {
+            reader: open(&validators, &select, None),
+            seen: Deduplicator::new(Digest(rand::random())),
+            start: select.from,
+            known_from: select.from,
+            unjudged: None,
+            look_back: None,
+            failed: false,
+            validators,
+            select,
+        }
+    }
+
+    /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
+    pub async fn next(&mut self) -> Option<Result<Entries, Error>> {
+        if self.failed {
+            return None;
+        }
+        let entries = self.advance().await;
+        self.failed = entries.is_err();
+        entries.transpose()
+    }
+
+    /// Starts a new read after the entries that were returned, also if this one has ended or failed. It
+    /// keeps its memory, and so need not look back again.
+    pub fn resume(&mut self, follow: bool, current: bool) {
+        (self.select.follow, self.select.current) = (follow, current);
+        self.reader = open(&self.validators, &self.select, None);
+        (self.unjudged, self.look_back, self.failed) = (None, None, false);
+    }
+
+    /// How many payments it remembers, at 20 to 40 bytes each.
+    pub fn remembered(&self) -> usize {
+        self.seen.remembered()
+    }
+
+    async fn advance(&mut self) -> Result<Option<Entries>, Error> {
+        if self.unjudged.is_none() {
+            let Some(page) = self.reader.next().await.transpose()? else { return Ok(None) };
+            let page = parse(&page);
+            self.look_back = self.reach(&page).map(|from| {
+                let select = Select { from, current: false, ..self.select.clone() };
+                (from, open(&self.validators, &select, Some(self.known_from)))
+            });
+            self.unjudged = Some(page);
+        }
+        while let Some((from, reader)) = &mut self.look_back {
+            let Some(page) = reader.next().await.transpose()? else {
+                (self.known_from, self.look_back) = (*from, None);
+                break;
+            };
+            for Entry { position, payment, .. } in parse(&page).entries {
+                // A liar can send more than was asked for, and so copies that are yet to be judged.
+                if let Some(payment) = payment.filter(|_| position.slot < self.known_from) {
+                    self.seen.counts(position.slot, &payment);
+                }
+            }
+        }
+        let Some(mut page) = self.unjudged.take() else { return Ok(None) };
+        page.entries.retain(|Entry { position, payment, .. }| {
+            payment.as_ref().is_none_or(|payment| self.seen.counts(position.slot, payment))
+        });
+        self.seen.forget_before(page.next);
+        self.select.from = page.next;
+        Ok(Some(page))
+    }
+
+    /// How far back to look before `page` can be judged, if at all. Each look at least doubles the
+    /// distance, so that a liar's payments cannot call for thousands of short ones.
+    fn reach(&self, page: &Entries) -> Option<Slot> {
+        let first = |Entry { position, payment, .. }: &Entry| {
+            let validity = payment.as_ref()?.validity();
+            validity.contains(position.slot).then(|| validity.first())
+        };
+        let needed = page.entries.iter().filter_map(first).min()?;
+        let doubled = self.known_from.minus(self.start.0 - self.known_from.0);
+        let furthest = self.select.from.minus(Validity::LONGEST.into());
+        (needed < self.known_from).then(|| needed.min(doubled.max(furthest)))
+    }
+}
+
+fn open(validators: &Validators, select: &Select, until: Option<Slot>) -> Reader {
+    let Select { from, follow, current, verify, ref topic } = *select;
+    let from = Position { slot: from, index: 0 };
+    let read = Read { from, follow, current, verify, ..Read::default() };
+    Reader::new(validators.clone(), read, Scope { topic: topic.clone(), until })
+}
+
+fn parse(page: &Page) -> Entries {
+    let entry = |(position, bytes): (_, &Bytes)| Entry {
+        position,
+        transaction: bytes.clone(),
+        payment: Payment::parse(bytes.clone()),
+    };
+    let Page { next, retrieved, current, validator, .. } = *page;
+    Entries { entries: page.entries().map(entry).collect(), next, retrieved, current, validator }
+}

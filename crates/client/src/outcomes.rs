@@ -1,0 +1,82 @@
+//! What became of some payments (rule E4).
+//!
+//! Only the slots of a payment's validity matter, and a verified read by topic proves all that they hold
+//! of one of its topics. So that read finds the copy that counts, or proves that there is none.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use tidelog_core::{Payment, Position, Slot};
+
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Error, Read, Reader};
+
+/// If the payments have so little in common that it takes more topics than this, one read of the whole
+/// log serves them all. Each topic costs its validator a pass over the same slots.
+const MOST_TOPICS: usize = 8;
+
+/// What became of a payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It counts, at this position and no other.
+    Counted(Position),
+    /// It has expired without a valid copy, and will never count. A new payment can safely replace it.
+    Never,
+    /// No valid copy was saved before the question was asked, but one may still be.
+    Open,
+}
+
+/// The outcome of each of `payments` in the log up to and including `head`.
+pub(crate) async fn find(
+    validators: &Validators,
+    payments: &[Payment],
+    head: Slot,
+) -> Result<Vec<Outcome>, Error> {
+    let mut found = HashMap::new();
+    for (topic, group) in by_topic(payments) {
+        let mut missing: HashMap<_, _> =
+            group.iter().map(|it| (it.bytes(), it.validity())).collect();
+        let from = missing.values().map(|it| it.first()).min().unwrap_or_default();
+        let last = missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head);
+        let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
+        let scope = Scope { topic: topic.map(Bytes::copy_from_slice), until: Some(last.next()) };
+        let mut reader = Reader::new(validators.clone(), read, scope);
+        while !missing.is_empty()
+            && let Some(page) = reader.next().await
+        {
+            for (position, bytes) in page?.entries() {
+                if missing.get(bytes).is_some_and(|validity| validity.contains(position.slot)) {
+                    found.extend(missing.remove_entry(bytes).map(|(bytes, _)| (bytes, position)));
+                }
+            }
+        }
+    }
+    let outcome = |payment: &Payment| match found.get(payment.bytes()) {
+        Some(position) => Outcome::Counted(*position),
+        None if payment.validity().expiry <= head => Outcome::Never,
+        None => Outcome::Open,
+    };
+    Ok(payments.iter().map(outcome).collect())
+}
+
+/// The reads that cover `payments`, each with those that it is to find. The topic that most of the
+/// remaining ones share comes first.
+fn by_topic(payments: &[Payment]) -> Vec<(Option<&[u8]>, Vec<&Payment>)> {
+    let (mut rest, mut reads) = (Vec::from_iter(payments), Vec::new());
+    loop {
+        let mut shares = HashMap::<_, usize>::new();
+        for topic in rest.iter().flat_map(|it| it.listed_under()) {
+            *shares.entry(topic).or_default() += 1;
+        }
+        let Some((topic, _)) = shares.into_iter().max_by_key(|&(topic, share)| (share, topic))
+        else {
+            return reads;
+        };
+        if reads.len() == MOST_TOPICS {
+            return vec![(None, Vec::from_iter(payments))];
+        }
+        let group = rest.extract_if(.., |it| it.listed_under().any(|it| it == topic)).collect();
+        reads.push((Some(topic), group));
+    }
+}

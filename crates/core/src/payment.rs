@@ -1,0 +1,185 @@
+//! Payments (rules E1 and E2): transactions in an envelope that lets every reader count them once.
+//!
+//! The envelope holds a key, topics, and the slots in which a copy is valid. A payment *is* its bytes:
+//! two envelopes that differ anywhere are two payments, even under one key. So nobody can use up
+//! another's key, and a retry must send the very same bytes.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{MAX_TRANSACTION_BYTES, Slot};
+
+/// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
+const MAGIC: &[u8; 8] = b"\xfftidepay";
+/// The magic, the expiry, the lifetime and the length of the key.
+const KEY_START: usize = MAGIC.len() + 8 + 2 + 2;
+
+/// The slots in which a copy of a payment is valid: the last `lifetime` up to `expiry`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Validity {
+    /// The last of them.
+    pub expiry: Slot,
+    /// How many they are. With more than [`Validity::LONGEST`], no copy is valid anywhere.
+    pub lifetime: u16,
+}
+
+impl Validity {
+    /// The longest lifetime, and so the most slots that a reader has to remember.
+    pub const LONGEST: u16 = 32_768;
+
+    /// The `lifetime` slots after `head`, which should be a slot that was ordered just now.
+    pub fn after(head: Slot, lifetime: u16) -> Self {
+        Self { expiry: head.plus(lifetime.into()), lifetime }
+    }
+
+    /// No copy before this slot is valid.
+    pub fn first(self) -> Slot {
+        self.expiry.minus(u64::from(self.lifetime).saturating_sub(1))
+    }
+
+    /// Whether a copy in `slot` is valid. If one is, the payment counts: there, or at an earlier copy.
+    pub fn contains(self, slot: Slot) -> bool {
+        (1..=Self::LONGEST).contains(&self.lifetime) && (self.first()..=self.expiry).contains(&slot)
+    }
+}
+
+/// Why a payment cannot be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PaymentError {
+    /// It could never count.
+    #[error("a lifetime must be 1 to {most} slots, and this is {0}", most = Validity::LONGEST)]
+    Lifetime(u16),
+    /// The key is empty or too long.
+    #[error("a key must have 1 to {most} bytes, and this has {0}", most = Payment::MAX_KEY_BYTES)]
+    Key(usize),
+    /// There are too many topics.
+    #[error("a payment may have up to {most} topics, and this has {0}", most = Payment::MAX_TOPICS)]
+    Topics(usize),
+    /// A topic is empty or too long.
+    #[error("a topic must have 1 to {most} bytes, and this has {0}", most = Payment::MAX_TOPIC_BYTES)]
+    Topic(usize),
+    /// It does not fit a transaction.
+    #[error(
+        "a payment may have {MAX_TRANSACTION_BYTES} bytes with its key and topics, and this has {0}"
+    )]
+    Size(usize),
+}
+
+/// A transaction that is a well-formed envelope. Clones share its bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    bytes: Bytes,
+    validity: Validity,
+    key_end: usize,
+    data_start: usize,
+}
+
+impl Payment {
+    /// The longest key.
+    pub const MAX_KEY_BYTES: usize = 1024;
+    /// The most topics.
+    pub const MAX_TOPICS: usize = 8;
+    /// The longest topic.
+    pub const MAX_TOPIC_BYTES: usize = 64;
+
+    /// Puts `data` in an envelope. The `key` tells it from other payments of the same data, so it
+    /// should name the payer too. The order of `topics` and repeats among them make no difference.
+    pub fn new<T: AsRef<[u8]>>(
+        validity: Validity,
+        key: &[u8],
+        topics: impl IntoIterator<Item = T>,
+        data: &[u8],
+    ) -> Result<Self, PaymentError> {
+        let given = Vec::from_iter(topics);
+        let mut topics: Vec<&[u8]> = given.iter().map(T::as_ref).collect();
+        topics.sort_unstable();
+        topics.dedup();
+        if !validity.contains(validity.expiry) {
+            return Err(PaymentError::Lifetime(validity.lifetime));
+        }
+        if !(1..=Self::MAX_KEY_BYTES).contains(&key.len()) {
+            return Err(PaymentError::Key(key.len()));
+        }
+        if topics.len() > Self::MAX_TOPICS {
+            return Err(PaymentError::Topics(topics.len()));
+        }
+        topics.iter().try_for_each(|topic| Self::check_topic(topic))?;
+        let key_end = KEY_START + key.len();
+        let data_start = key_end + 1 + topics.iter().map(|topic| 1 + topic.len()).sum::<usize>();
+        if data_start + data.len() > MAX_TRANSACTION_BYTES {
+            return Err(PaymentError::Size(data_start + data.len()));
+        }
+
+        let mut bytes = Vec::with_capacity(data_start + data.len());
+        bytes.put_slice(MAGIC);
+        bytes.put_u64(validity.expiry.0);
+        bytes.put_u16(validity.lifetime);
+        bytes.put_u16(key.len() as u16);
+        bytes.put_slice(key);
+        bytes.put_u8(topics.len() as u8);
+        for topic in topics {
+            bytes.put_u8(topic.len() as u8);
+            bytes.put_slice(topic);
+        }
+        bytes.put_slice(data);
+        Ok(Self { bytes: bytes.into(), validity, key_end, data_start })
+    }
+
+    /// The payment that `transaction` is, or `None` if it is plain bytes.
+    pub fn parse(transaction: Bytes) -> Option<Self> {
+        let mut rest = transaction.strip_prefix(MAGIC)?;
+        let expiry = Slot(rest.try_get_u64().ok()?);
+        let validity = Validity { expiry, lifetime: rest.try_get_u16().ok()? };
+        let key_bytes = usize::from(rest.try_get_u16().ok()?);
+        rest.split_off(..key_bytes).filter(|_| (1..=Self::MAX_KEY_BYTES).contains(&key_bytes))?;
+        let count = rest.try_get_u8().ok().filter(|it| usize::from(*it) <= Self::MAX_TOPICS)?;
+        let mut last: &[u8] = &[];
+        for _ in 0..count {
+            last =
+                take_topic(&mut rest).filter(|it| *it > last && Self::check_topic(it).is_ok())?;
+        }
+        let (key_end, data_start) = (KEY_START + key_bytes, transaction.len() - rest.len());
+        Some(Self { bytes: transaction, validity, key_end, data_start })
+    }
+
+    /// Succeeds if a payment can have `topic`.
+    pub fn check_topic(topic: &[u8]) -> Result<(), PaymentError> {
+        let fits = (1..=Self::MAX_TOPIC_BYTES).contains(&topic.len());
+        fits.then_some(()).ok_or(PaymentError::Topic(topic.len()))
+    }
+
+    /// The whole envelope, which is the transaction to submit.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Where a copy of it is valid.
+    pub fn validity(&self) -> Validity {
+        self.validity
+    }
+
+    /// The payer's name for it.
+    pub fn key(&self) -> &[u8] {
+        &self.bytes[KEY_START..self.key_end]
+    }
+
+    /// Its topics, rising.
+    pub fn topics(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.bytes[self.key_end + 1..self.data_start];
+        std::iter::from_fn(move || take_topic(&mut rest))
+    }
+
+    /// The topics by which a read finds it: its own, or the empty one if it has none.
+    pub fn listed_under(&self) -> impl Iterator<Item = &[u8]> {
+        self.topics().chain(self.topics().next().is_none().then_some(&[][..]))
+    }
+
+    /// The application's bytes.
+    pub fn data(&self) -> Bytes {
+        self.bytes.slice(self.data_start..)
+    }
+}
+
+fn take_topic<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = rest.try_get_u8().ok()?;
+    rest.split_off(..length.into())
+}

@@ -1,0 +1,90 @@
+//! What makes a read by topic true and complete (rule E7).
+//!
+//! The reader is sent every slot of a range, each with a [`TopicProof`]. From those it computes the slots'
+//! leaves, and one joint path leads from them all to a checkpoint. So a payment that is changed, moved,
+//! added or left out gives another root, for which there are no acks.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::Branch;
+use crate::{
+    Ack, Checkpoint, Contents, Digest, Leaf, Position, ProofError, Slot, TopicIndex, TopicProof,
+};
+
+/// All that some consecutive slots list under one topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopicPage {
+    /// The slots, of which there is at least one.
+    pub slots: Vec<TopicSlot>,
+    /// The joint path of their leaves.
+    pub path: Vec<Digest>,
+    /// A checkpoint that covers them.
+    pub checkpoint: Checkpoint,
+    /// f + 1 checkpoint acks on it.
+    pub acks: Vec<Ack>,
+}
+
+/// A slot's leaf, with the proof of one topic in place of the root of them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopicSlot {
+    /// The digest of the header there.
+    pub header: Digest,
+    /// `None` if the batch is invalid.
+    pub contents: Option<TopicContents>,
+}
+
+/// What a valid batch holds of one topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopicContents {
+    /// How many transactions it has in all.
+    pub count: u32,
+    /// Their Merkle root.
+    pub root: Digest,
+    /// Those of the topic.
+    pub topic: TopicProof,
+}
+
+impl TopicSlot {
+    /// The slot of `leaf`, whose batch has `index`, as a reader of `topic` is sent it.
+    pub fn new(leaf: &Leaf, index: &TopicIndex, topic: &[u8]) -> Self {
+        let narrow =
+            |Contents { count, root, .. }| TopicContents { count, root, topic: index.prove(topic) };
+        Self { header: leaf.header, contents: leaf.contents.map(narrow) }
+    }
+
+    /// Its payments with their positions, if it is at `slot`.
+    pub fn payments(&self, slot: Slot) -> impl Iterator<Item = (Position, &Bytes)> {
+        let listed = self.contents.iter().flat_map(|it| &it.topic.payments);
+        listed.map(move |it| (Position { slot, index: it.index }, &it.transaction))
+    }
+
+    fn leaf(&self, slot: Slot, topic: &[u8]) -> Result<Digest, ProofError> {
+        let widen = |of: &TopicContents| {
+            of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
+        };
+        let contents = self.contents.as_ref().map(widen).transpose()?;
+        Ok(Leaf { slot, header: self.header, contents }.hash())
+    }
+}
+
+impl TopicPage {
+    /// Checks that these are the slots from `first` on, and all that they list under `topic`. The caller
+    /// must verify the acks.
+    pub fn verify_paths(&self, first: Slot, topic: &[u8]) -> Result<(), ProofError> {
+        let leaves = (0..).zip(&self.slots).map(|(offset, it)| it.leaf(first.plus(offset), topic));
+        let leaves = leaves.collect::<Result<_, _>>()?;
+        let place = usize::try_from(first.0).ok().zip(self.checkpoint.slots.0.try_into().ok());
+        let branch = place.and_then(|(first, size)| Branch::new(first, leaves, size, &self.path));
+        let holds = branch.is_some_and(|branch| branch.root() == self.checkpoint.root);
+        holds.then_some(()).ok_or(ProofError::Path("slots"))
+    }
+
+    /// Its payments with their positions, if it starts at `first`.
+    pub fn payments(&self, first: Slot) -> impl Iterator<Item = (Position, &Bytes)> {
+        (0..).zip(&self.slots).flat_map(move |(offset, it)| it.payments(first.plus(offset)))
+    }
+}

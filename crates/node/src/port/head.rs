@@ -1,0 +1,41 @@
+//! A fresh place in the log, from which a payer counts a payment's lifetime (rule E4).
+//!
+//! It is the slot of a barrier, as in a current read, but waits for no download. So a validator that
+//! lags or only votes can answer too.
+
+use std::time::Duration;
+
+use tidelog_api::BarrierProof;
+use tokio::time::timeout;
+
+use super::listener::Permit;
+use super::rejection::Rejection;
+use super::shared::Services;
+use super::submissions::Barrier;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Orders a barrier that answers `challenge`, and proves it.
+pub async fn head(
+    services: &Services,
+    permit: &Permit,
+    challenge: &[u8],
+) -> Result<BarrierProof, Rejection> {
+    let order =
+        async { prove(services, permit, &services.submissions.barrier(challenge).await?).await };
+    let late = |_| Rejection::Unavailable("nothing can be ordered here just now".into());
+    timeout(TIMEOUT, order).await.map_err(late)?
+}
+
+pub async fn prove(
+    services: &Services,
+    permit: &Permit,
+    barrier: &Barrier,
+) -> Result<BarrierProof, Rejection> {
+    Ok(BarrierProof {
+        order: Some((&services.order.slot(barrier.slot, permit).await?).into()),
+        index: barrier.index,
+        count: barrier.count,
+        path: tidelog_api::path(&barrier.path),
+    })
+}

@@ -1,0 +1,97 @@
+//! One page of a read by topic (rule E7).
+//!
+//! With proofs, a page accounts for every slot that it covers, and waits for a checkpoint over them.
+//! Without, it has only the payments, and waits for nobody.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_api::Match;
+use tidelog_core::{CheckpointProof, Position, Slot, TopicPage, TopicSlot, merkle};
+use tokio::time::Instant;
+
+use super::listener::Permit;
+use super::rejection::Rejection;
+use super::shared::Services;
+use super::storage::off_runtime;
+
+/// A page ends with the slot that takes it past this size, which a thin link carries in a moment, or
+/// past this time, so that a reader who has to share the disk sees that it gets on.
+const PAGE_BYTES: usize = 256 << 10;
+const PAGE_TIME: Duration = Duration::from_millis(500);
+/// What a slot's proof and a payment's place add to a page, at most and roughly.
+const SLOT_BYTES: usize = 512;
+const PAYMENT_BYTES: usize = 32;
+
+/// What some consecutive slots list under a topic.
+pub struct Found {
+    first: Slot,
+    slots: Vec<TopicSlot>,
+    pub payments: u64,
+    pub bytes: usize,
+}
+
+impl Found {
+    /// Looks through at least one slot of `range`, and ends with the one that has the `limit`th payment.
+    pub async fn gather(
+        services: &Services,
+        permit: &Permit,
+        topic: &[u8],
+        range: Range<Slot>,
+        limit: u64,
+    ) -> Result<Self, Rejection> {
+        let mut found = Self { first: range.start, slots: Vec::new(), payments: 0, bytes: 0 };
+        let deadline = Instant::now() + PAGE_TIME;
+        loop {
+            for indexed in services.topics.get(found.end(), permit).await? {
+                found.push(TopicSlot::new(&indexed.leaf, &indexed.index, topic));
+                if found.end() >= range.end || found.payments >= limit || found.bytes >= PAGE_BYTES
+                {
+                    return Ok(found);
+                }
+            }
+            if Instant::now() >= deadline {
+                return Ok(found);
+            }
+        }
+    }
+
+    fn push(&mut self, mut slot: TopicSlot) {
+        self.bytes += SLOT_BYTES;
+        for listed in slot.contents.iter_mut().flat_map(|it| &mut it.topic.payments) {
+            // A shared slice would keep its whole batch in memory, and nobody is charged for that.
+            listed.transaction = Bytes::copy_from_slice(&listed.transaction);
+            self.bytes += PAYMENT_BYTES + listed.transaction.len();
+            self.payments += 1;
+        }
+        self.slots.push(slot);
+    }
+
+    /// The slot after them.
+    pub fn end(&self) -> Slot {
+        self.first.plus(self.slots.len() as u64)
+    }
+
+    pub fn matches(&self) -> Vec<Match> {
+        let slots = (0..).map(|offset| self.first.plus(offset)).zip(&self.slots);
+        let write = |(Position { slot, index }, transaction): (_, &Bytes)| Match {
+            slot: slot.0,
+            index,
+            transaction: transaction.clone(),
+        };
+        slots.flat_map(|(slot, it)| it.payments(slot)).map(write).collect()
+    }
+
+    /// Waits until f + 1 validators have retrieved these slots.
+    pub async fn prove(self, services: &Services) -> Result<TopicPage, Rejection> {
+        let (first, last) = (self.first, self.end().minus(1));
+        let CheckpointProof { checkpoint, acks, path, .. } = services.log.prove(last).await?;
+        let store = services.order.store.clone();
+        let before = off_runtime(move || store.log().path(first, first.next()).ok()?).await?;
+        let lost = || Rejection::Unavailable("the log's tree cannot be read here just now".into());
+        let before = before.ok_or_else(lost)?;
+        let path = merkle::join_paths((first.0, &before), (last.0, &path), checkpoint.slots.0);
+        Ok(TopicPage { slots: self.slots, path, checkpoint, acks })
+    }
+}

@@ -1,0 +1,114 @@
+//! Payments count once, whoever repeats them (rules E3 and E4).
+
+use bytes::Bytes;
+use tidelog_client::{Client, Entry, Error, Outcome, Select};
+use tidelog_core::{Payment, Position, Slot, Validity};
+
+use crate::cluster::{Cluster, positions, save};
+
+/// One payment for each of `topics`, valid for `lifetime` slots from now.
+pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
+    let validity = Validity::after(client.head().await.unwrap(), lifetime);
+    let key = || rand::random::<[u8; 16]>();
+    topics.iter().map(|topics| Payment::new(validity, &key(), *topics, b"10").unwrap()).collect()
+}
+
+/// Saves a copy of each payment, and returns their positions.
+pub async fn copy(client: &Client, payments: &[Payment]) -> Vec<Position> {
+    let bytes: Vec<_> = payments.iter().map(|it| it.bytes().clone()).collect();
+    positions(&save(client, &bytes).await)
+}
+
+/// Where the entries are that count from `from` on, up to the end of the current log.
+pub async fn counted(
+    client: &Client,
+    from: Slot,
+    topic: Option<&'static str>,
+) -> Result<Vec<Position>, Error> {
+    let select = Select { from, topic: topic.map(Bytes::from), current: true, ..Select::default() };
+    let (mut reader, mut entries) = (client.entries(select), Vec::new());
+    while let Some(page) = reader.next().await {
+        entries.extend(page?.entries.into_iter().map(|Entry { position, .. }| position));
+    }
+    Ok(entries)
+}
+
+async fn pass(client: &Client, slot: Slot) {
+    let tick = || Bytes::copy_from_slice(&rand::random::<[u8; 16]>());
+    while client.submit(tick()).await.unwrap().position.slot < slot {}
+}
+
+#[tokio::test]
+async fn every_reader_counts_the_first_copy_wherever_it_starts() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let payments = make(&client, Validity::LONGEST, &[&["alice"], &["alice", "bob"], &[]]).await;
+    let first = copy(&cluster.pinned(0), &payments[..2]).await;
+    let plain = client.submit("plain".into()).await.unwrap().position;
+    let second = copy(&cluster.pinned(1), &payments).await;
+    let third = copy(&cluster.pinned(2), &payments).await;
+
+    let all = [first[0], first[1], plain, second[2]];
+    for from in (0..=third[2].slot.0).map(Slot) {
+        let rest =
+            |all: &[Position]| Vec::from_iter(all.iter().copied().filter(|it| it.slot >= from));
+        assert_eq!(counted(&client, from, None).await.unwrap(), rest(&all), "from {from}");
+        assert_eq!(counted(&client, from, Some("alice")).await.unwrap(), rest(&first));
+        assert_eq!(counted(&client, from, Some("bob")).await.unwrap(), rest(&first[1..]));
+    }
+    let outcomes = [first[0], first[1], second[2]].map(Outcome::Counted);
+    assert_eq!(cluster.pinned(3).outcomes(&payments).await.unwrap(), outcomes);
+}
+
+#[tokio::test]
+async fn after_its_expiry_a_payment_has_counted_or_never_will() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let payments = make(&client, 20, &[&["alice"], &["alice"]]).await;
+    let receipt = client.pay(&payments[0]).await.unwrap();
+    let paid = Outcome::Counted(receipt.position());
+    assert_eq!(client.outcomes(&payments).await.unwrap(), [paid, Outcome::Open]);
+
+    let expiry = payments[0].validity().expiry;
+    pass(&client, expiry).await;
+    let elsewhere = cluster.pinned(1);
+    assert_eq!(elsewhere.pay(&payments[0]).await.unwrap().position(), receipt.position());
+    let late = elsewhere.pay(&payments[1]).await;
+    assert!(matches!(late, Err(Error::Expired(slot)) if slot == expiry), "{late:?}");
+    assert_eq!(client.outcomes(&payments).await.unwrap(), [paid, Outcome::Never]);
+    assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [receipt.position()]);
+}
+
+#[tokio::test]
+async fn a_copy_that_comes_too_early_voids_nothing() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let validity = Validity::after(client.head().await.unwrap().plus(20), 1000);
+    let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
+    let early = client.pay(&payment).await;
+    assert!(matches!(early, Err(Error::Early(slot)) if slot == validity.first()), "{early:?}");
+    pass(&client, validity.first()).await;
+    let position = cluster.pinned(1).pay(&payment).await.unwrap().position();
+    assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [position]);
+    assert_eq!(client.outcomes(&[payment]).await.unwrap(), [Outcome::Counted(position)]);
+}
+
+#[tokio::test]
+async fn outcomes_are_found_for_payments_with_no_topic_in_common() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let topics = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"].map(|topic| [topic]);
+    let payments = make(&client, Validity::LONGEST, &topics.each_ref().map(|it| &it[..])).await;
+    let mut expected = vec![Outcome::Open];
+    expected.extend(copy(&client, &payments[1..]).await.into_iter().map(Outcome::Counted));
+    assert_eq!(client.outcomes(&payments).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn a_head_needs_no_download_and_no_particular_validator() {
+    let mut cluster = Cluster::start();
+    (1..4).for_each(|id| cluster.restart_as(id, true));
+    let saved = cluster.pinned(1).submit("before".into()).await.unwrap().position;
+    cluster.stop(0);
+    assert!(cluster.roaming().head().await.unwrap() > saved.slot);
+}
