@@ -46,7 +46,7 @@ def proof(*firsts, count=4):
             "acks": [{**it, "signature": bytes.fromhex(it["signature"])} for it in log["acks"]],
             "slot": log["leaf"]["slot"],
             "header": bytes.fromhex(log["leaf"]["header"]),
-            "contents": {**contents, "root": bytes.fromhex(contents["root"])},
+            "contents": contents | {it: bytes.fromhex(contents[it]) for it in ("root", "topics")},
             "path": [*map(bytes.fromhex, log["path"])],
         },
     }
