@@ -1,7 +1,7 @@
 //! f + 1 order acks on any block, for reads and for the receipts of old positions (rule O3).
 //!
-//! Acks on the newest blocks arrive by themselves. Those on an older one are asked of every peer,
-//! and each peer has one budget for all this validator's requests (rule M5). Clients must not use
+//! Acks on the newest blocks keep coming once asked for. Those on an older one are asked of every
+//! peer, and each peer has one budget for all this validator's requests (rule M5). Clients must not use
 //! that up, or the validator could not catch up with the order. So they take turns at a fixed rate.
 
 use std::num::NonZero;

@@ -289,6 +289,7 @@ impl Instance {
                 (cut.digest(), Some((cut, certificates)))
             }
         };
+        tracing::debug!(instance = %self.number, view = %self.view(), "proposing");
         let proposal = OwnProposal { ballot: self.ballot(cx.me(), cut), fresh };
         self.records.add(cx, &Record::Proposal(proposal.clone()));
         let proposer = self.current.proposer.insert(Proposer::new(proposal));

@@ -94,5 +94,7 @@ fn certify(
     (voter, vote): (ValidatorId, Vote),
 ) -> Option<QuorumCertificate> {
     tally.add(voter, vote);
-    Some(QuorumCertificate { ballot, votes: tally.quorum(cx)? })
+    let votes = tally.quorum(cx)?;
+    tracing::debug!(instance = %ballot.instance, view = %ballot.view, "has a quorum of votes");
+    Some(QuorumCertificate { ballot, votes })
 }

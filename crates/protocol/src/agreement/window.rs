@@ -1,7 +1,7 @@
 //! The instances that are open, and the messages that came too early for them.
 //!
-//! A validator takes part in instance i only once it has block i − W itself and has seen q
-//! validators ack that block or a later one (rule A11), and only beyond its horizon (rule K4).
+//! A validator takes part in instance i only once it has block i − W (rule A11), and only beyond its
+//! horizon (rule K4).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -80,10 +80,9 @@ impl Agreement {
         }
     }
 
-    /// Opens the instances that its `horizon` allows, and the block that a quorum has acked.
-    pub fn open(&mut self, cx: &Context, horizon: BlockNumber, quorum_block: BlockNumber) {
-        self.open =
-            self.head.max(horizon).next()..=self.head.min(quorum_block).plus(cx.env.window());
+    /// Opens the instances that its head and its `horizon` allow.
+    pub fn open(&mut self, cx: &Context, horizon: BlockNumber) {
+        self.open = self.head.max(horizon).next()..=self.head.plus(cx.env.window());
     }
 
     /// Takes no further part in an instance whose decision a peer has proved.

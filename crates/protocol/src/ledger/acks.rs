@@ -25,6 +25,8 @@ pub(super) struct Acks {
     ranked: Vec<BlockNumber>,
     nearby: BTreeMap<BlockNumber, BTreeMap<ValidatorId, Signature>>,
     wanted: BTreeMap<BlockNumber, Wanted>,
+    /// Until when the peers send their acks on all new blocks, since it has asked them for one.
+    subscribed_until: Duration,
 }
 
 struct Wanted {
@@ -49,7 +51,8 @@ impl Wanted {
 impl Acks {
     pub fn new(cx: &Context) -> Self {
         let newest = vec![BlockNumber(0); cx.thresholds().n];
-        Self { ranked: newest.clone(), newest, nearby: BTreeMap::new(), wanted: BTreeMap::new() }
+        let (nearby, wanted, subscribed_until) = Default::default();
+        Self { ranked: newest.clone(), newest, nearby, wanted, subscribed_until }
     }
 
     /// The newest block that `count` validators say they have reached.
@@ -76,7 +79,8 @@ impl Acks {
         }
     }
 
-    /// Starts on the proof of `slot`. Acks for an old block come only when asked for.
+    /// Starts on the proof of `slot`. Acks come by themselves only for a new block, and only to the
+    /// owners of its batches and to subscribers.
     pub fn want(
         &mut self,
         cx: &mut Context,
@@ -97,7 +101,10 @@ impl Acks {
             for (signer, signature) in self.nearby.get(&number).into_iter().flatten() {
                 wanted.add(cx, *signer, *signature);
             }
-            if number < head && wanted.acks.len() <= cx.thresholds().f {
+            let is_told = cx.now() < self.subscribed_until
+                || block.headers.iter().any(|header| header.lane == cx.me());
+            if (number < head || !is_told) && wanted.acks.len() <= cx.thresholds().f {
+                self.subscribed_until = cx.now() + LedgerMessage::SUBSCRIPTION;
                 cx.send_now(cx.thresholds().validators(), LedgerMessage::WantAck(number));
             }
             wanted

@@ -27,8 +27,6 @@ pub(crate) struct Ledger {
     recent: VecDeque<Arc<FullBlock>>,
     pending: BTreeMap<BlockNumber, Pending>,
     acks: Acks,
-    /// The highest block that q validators have been seen to reach.
-    quorum_block: BlockNumber,
     fast_forward: Option<FastForward>,
 }
 
@@ -58,7 +56,6 @@ impl Ledger {
             recent: found.filter(|blocks| !blocks.is_empty()).unwrap_or_else(genesis),
             pending: BTreeMap::new(),
             acks: Acks::new(cx),
-            quorum_block: BlockNumber(0),
             fast_forward: None,
         };
         ledger.acks.on_newest(cx.me(), ledger.number());
@@ -88,10 +85,6 @@ impl Ledger {
         let age = self.number().0.checked_sub(number.0)?;
         let recent = self.recent.iter().rev().nth(usize::try_from(age).ok()?);
         recent.cloned().or_else(|| self.storage.block(number).ok()?)
-    }
-
-    pub fn quorum_block(&self) -> BlockNumber {
-        self.quorum_block
     }
 
     /// The newest block that at least one honest validator has.
@@ -135,8 +128,10 @@ impl Ledger {
     }
 
     pub fn send_newest(&self, cx: &mut Context, to: ValidatorSet) {
-        let block = &self.head().block;
-        cx.send_to(to, LedgerMessage::Newest(block.number, cx.signer.sign(&block.statement())));
+        if !to.is_empty() {
+            let block = &self.head().block;
+            cx.send_to(to, LedgerMessage::Newest(block.number, cx.signer.sign(&block.statement())));
+        }
     }
 
     pub fn handle(
@@ -307,7 +302,6 @@ impl Ledger {
         blocks.iter().for_each(|block| self.apply(cx, block));
         if !blocks.is_empty() {
             cx.promise(&Record::Head(self.number()));
-            self.send_newest(cx, cx.env.everyone());
         }
         blocks
     }
@@ -330,9 +324,8 @@ impl Ledger {
         cx.emit(Event::Block(block.clone()));
     }
 
-    /// Completes proofs, and notes how far a quorum has come.
+    /// Completes proofs.
     pub fn drive(&mut self, cx: &mut Context) {
         self.acks.drive(cx, self.number());
-        self.quorum_block = self.quorum_block.max(self.acks.reached_by(cx.thresholds().q));
     }
 }

@@ -21,7 +21,7 @@ use crate::step::{
     Event, Input, Ordering, Refusal, Step, Storage, Summary, Ticket, Unreadable, VotingState, Write,
 };
 use crate::wire::{
-    Decision, DispersalMessage, Fits, LinkMessage, Message, Record, RecoveryMessage,
+    Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -113,7 +113,7 @@ impl Orderer {
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
-        let Self { cx, recovery, lanes, agreement, ledger, .. } = self;
+        let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
         match message {
             Message::Recovery(message) => self.on_recovery_message(from, message),
             Message::Link(message) => self.on_link_message(from, message),
@@ -121,7 +121,12 @@ impl Orderer {
             _ if recovery.horizon().is_none() => {}
             Message::Dispersal(message) => self.on_dispersal_message(from, message),
             Message::Agreement(message) => agreement.handle(cx, lanes, from, message),
-            Message::Ledger(message) => ledger.handle(cx, lanes, agreement, from, message),
+            Message::Ledger(message) => {
+                if matches!(message, LedgerMessage::WantAck(_)) {
+                    policy.on_ack_wanted(&cx.env, from);
+                }
+                ledger.handle(cx, lanes, agreement, from, message)
+            }
         }
     }
 
@@ -130,7 +135,7 @@ impl Orderer {
         match recovery.handle(cx, lanes, ledger.head(), from, message) {
             Some(Change::Recovered { horizon, generation }) => {
                 // It may have been voting until a moment ago, and must not repeat those votes.
-                agreement.open(cx, horizon, ledger.quorum_block());
+                agreement.open(cx, horizon);
                 owner.leave_generation(cx, generation);
             }
             Some(Change::Missed) => self.resend_to(from),
@@ -235,10 +240,12 @@ impl Orderer {
             let Self { cx, policy, lanes, agreement, ledger, .. } = self;
             let sources = |env: &mut _, has_cut| policy.sources_of_block(env, has_cut);
             let blocks = ledger.advance(cx, lanes, agreement, sources);
+            blocks.iter().for_each(|block| self.on_block(block));
+            let due = self.policy.acks_due(&mut self.cx.env);
+            self.ledger.send_newest(&mut self.cx, due);
             if blocks.is_empty() {
                 return;
             }
-            blocks.iter().for_each(|block| self.on_block(block));
             self.resend_ack = Backoff::new(self.cx.now(), RESEND_AFTER);
             self.unstalled_at = self.cx.now();
         }

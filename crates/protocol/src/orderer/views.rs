@@ -21,7 +21,7 @@ pub(super) struct Views<'a> {
 impl Views<'_> {
     /// Does what is due in every open instance, and hands their decisions to the ledger.
     pub fn drive(&mut self, horizon: BlockNumber) {
-        self.agreement.open(self.cx, horizon, self.ledger.quorum_block());
+        self.agreement.open(self.cx, horizon);
         if self.cx.rules().leader_views > 0 {
             self.watch_leaders();
         }

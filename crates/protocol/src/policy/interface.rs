@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View};
 
+use super::ack_schedule::AckSchedule;
 use super::batch_limit::BatchLimit;
 use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
@@ -29,6 +30,7 @@ pub(crate) struct Policy {
     leader_election: LeaderElection,
     /// Who leads the instances to come. `None` if nobody does, and everybody proposes.
     leaders: Option<ValidatorSet>,
+    acks: AckSchedule,
     catch_up: CatchUp,
 }
 
@@ -52,6 +54,7 @@ impl Policy {
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
             leaders: None,
+            acks: AckSchedule::new(env),
             catch_up: CatchUp::default(),
         }
     }
@@ -60,6 +63,7 @@ impl Policy {
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         self.batch_timer.on_block(env, block);
         self.offers.peers.on_block(env, block);
+        self.acks.on_block(env, block);
         self.catch_up.on_block(block.block.number);
         self.unordered.on_block(block);
     }
@@ -251,8 +255,18 @@ impl Policy {
     }
 }
 
-/// Catching up.
+/// Acks, and catching up.
 impl Policy {
+    /// A peer has asked for an order ack.
+    pub fn on_ack_wanted(&mut self, env: &Env, from: ValidatorId) {
+        self.acks.on_request(env, from);
+    }
+
+    /// Whom to send the ack on the newest block now.
+    pub fn acks_due(&mut self, env: &mut Env) -> ValidatorSet {
+        self.acks.take_due(env)
+    }
+
     /// Whom to ask now for the next block's cut, or if it `has_cut`, for its headers.
     pub fn sources_of_block(&mut self, env: &mut Env, has_cut: bool) -> Option<Vec<ValidatorId>> {
         self.catch_up.sources_of_block(env, &self.links, has_cut)

@@ -15,10 +15,12 @@
 //! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `leader_election` | whom to name as leader |
+//! | `ack_schedule` | whom to send an order ack, and when |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
 //! | [`retrieval`] | the same for downloads, behind an interface of its own |
 //! | `parameters` | the table of all their constants |
 
+mod ack_schedule;
 mod batch_limit;
 mod batch_timer;
 mod catch_up;

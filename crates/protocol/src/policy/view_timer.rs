@@ -51,9 +51,9 @@ impl ViewTimer {
         env.reached(self.next_start)
     }
 
-    /// W instances should evenly span the three round trips that each takes.
+    /// W instances should evenly span the time that each takes: two round trips, and some slack.
     pub fn on_proposed(&mut self, env: &Env, links: &Links) {
-        let spread = 3 * links.quorum_round_trip() / env.rules.window.into();
+        let spread = links.quorum_round_trip() * 5 / 2 / env.rules.window.into();
         self.next_start =
             env.now + self.configured_interval.unwrap_or(spread.max(self.least_interval(env)));
     }
@@ -63,7 +63,9 @@ impl ViewTimer {
     /// liars cannot draw one out, so a leader gets at least as long as those have lately taken.
     pub fn timeout(&self, env: &Env, links: &Links) -> Duration {
         let round_trip = links.quorum_round_trip().max(links.usual_quorum_round_trip());
-        let usual = SLACK + self.least_interval(env) + 3 * round_trip;
+        let slack =
+            SLACK + self.configured_interval.unwrap_or(SLACK_EACH * env.thresholds.n as u32);
+        let usual = slack + 3 * round_trip;
         self.configured_timeout.unwrap_or(usual.max(self.slowest_view(env)))
     }
 

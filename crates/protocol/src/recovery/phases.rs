@@ -50,6 +50,12 @@ pub(crate) enum Change {
     Missed,
 }
 
+/// The last instance that anybody can have taken part in while no quorum was beyond `block`. One W
+/// is the participant's window, and the other that of the quorum which decided its head (rule K4).
+fn horizon_from(cx: &Context, block: BlockNumber) -> BlockNumber {
+    block.plus(2 * cx.env.window())
+}
+
 impl Recovery {
     pub fn new(cx: &mut Context, records: &[Record], blocks_intact: bool) -> Self {
         let (mut horizon, mut restoration) = (None, Restoration::NONE);
@@ -96,7 +102,7 @@ impl Recovery {
     /// Whether it has caught up with the order as its peers knew it when it recovered. Only then
     /// does it touch any lane (rule K5).
     pub fn knows_the_order(&self, cx: &Context, head: BlockNumber) -> bool {
-        self.horizon().is_some_and(|horizon| head.plus(cx.env.window()) >= horizon)
+        self.horizon().is_some_and(|horizon| horizon_from(cx, head) >= horizon)
     }
 
     pub fn restoration(&self) -> Restoration {
@@ -257,7 +263,7 @@ impl Recovery {
         *generation = header.map_or(*generation, |it| it.header.generation);
         answered.insert(from);
         let is_complete = answered.len() >= cx.thresholds().q;
-        let (horizon, generation) = (block.plus(cx.env.window()), *generation);
+        let (horizon, generation) = (horizon_from(cx, *block), *generation);
         self.on_stamp(cx, head, from, self.counter.incarnation(), newest.stamp);
         if !is_complete {
             return None;

@@ -1,5 +1,7 @@
 //! What validators send each other about blocks.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Signature, Thresholds, Tip, codec};
 
@@ -12,7 +14,7 @@ use super::fits::Fits;
 pub enum LedgerMessage {
     /// My order ack on my newest block.
     Newest(BlockNumber, Signature),
-    /// Send me your order ack on this block.
+    /// Send me your order ack on this block, and on each new one for a [while](Self::SUBSCRIPTION).
     WantAck(BlockNumber),
     /// My order ack on a block that you asked about.
     Ack(BlockNumber, Signature),
@@ -41,6 +43,8 @@ pub enum LedgerMessage {
 impl LedgerMessage {
     /// The most decisions that one request brings.
     pub const DECISIONS: u64 = 16;
+    /// For how long after a request for an ack the asker is sent the acks on all new blocks.
+    pub const SUBSCRIPTION: Duration = Duration::from_secs(10);
 }
 
 /// A decided cut with the proof of it, as every block keeps it.

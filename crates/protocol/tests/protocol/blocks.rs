@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Height, Slot, Tip, ValidatorId};
-use tidelog_protocol::wire::{Cut, Decision, LedgerMessage, ViewMessage};
-use tidelog_protocol::{Event, Input};
+use tidelog_protocol::wire::{Cut, Decision, LedgerMessage, Message, ViewMessage};
+use tidelog_protocol::{Event, Input, Outgoing};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -88,7 +88,7 @@ fn a_cut_names_the_leaders_of_the_instance_w_later() {
 }
 
 #[test]
-fn decisions_become_blocks_in_order_and_only_the_newest_is_acked() {
+fn decisions_become_blocks_in_order_and_the_newest_is_acked() {
     let mut solo = Solo::with(with_leaders());
     assert!(blocks(&solo.decide(2, &cut(1), &[])).is_empty());
     let answers = solo.decide(1, &cut(2), &[]);
@@ -243,4 +243,34 @@ fn an_ack_that_was_asked_for_does_not_set_its_signer_back() {
         solo.send(id, LedgerMessage::Ack(FIRST, signature));
     }
     assert_eq!(solo.summary().cluster_block, BlockNumber(3));
+}
+
+#[test]
+fn owners_and_askers_get_an_ack_at_once_and_the_others_only_the_newest_at_intervals() {
+    let mut solo = Solo::with(with_leaders());
+    solo.send(3, LedgerMessage::WantAck(FIRST));
+    let told = |answers: Answers| {
+        let ack = |it: &Outgoing| match it.message {
+            Message::Ledger(LedgerMessage::Newest(number, _)) => Some((number.0, it.to.clone())),
+            _ => None,
+        };
+        Vec::from_iter(answers.sent().filter_map(ack))
+    };
+    for (number, cut) in [(1, cut(1)), (2, cut_at(&[opening(2, 1)])), (3, cut(1))] {
+        solo.send(1, LedgerMessage::Decided(Box::new(decision(number, &cut)), Vec::new()));
+    }
+    let at_once = [(1, set(&OTHERS)), (2, set(&[2, 3])), (3, set(&[3]))];
+    assert_eq!(told(solo.wait(MOMENT / 10)), at_once);
+    assert_eq!(told(solo.wait(MOMENT)), [(3, set(&[1, 2]))]);
+}
+
+#[test]
+fn acks_on_the_newest_block_are_asked_for_unless_they_come_by_themselves() {
+    let mut solo = Solo::with(with_leaders());
+    let asks = |(number, lane): (u64, u16)| {
+        solo.decide(number, &cut_at(&[opening(lane, 1)]), &[]);
+        solo.input(Input::Prove { slot: Slot(number - 1), block: BlockNumber(number) });
+        any!(solo.wait(MOMENT).ledger(), LedgerMessage::WantAck(_))
+    };
+    assert_eq!([(1, 0), (2, 1), (3, 2)].map(asks), [false, true, false]);
 }

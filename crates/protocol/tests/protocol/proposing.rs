@@ -190,18 +190,17 @@ fn a_leader_view_releases_no_coin_share() {
 }
 
 #[test]
-fn an_instance_opens_once_q_have_acked_the_block_w_before_it_and_early_messages_wait() {
+fn an_instance_opens_with_the_block_w_before_it_and_early_messages_wait() {
     let mut solo = Solo::with(with_leaders());
     assert!(!solo.propose_in(5, 2, &cut(1)).has_lock_vote());
     assert!(!solo.propose_in(6, 2, &cut(1)).has_lock_vote());
-    assert!(!solo.decide(1, &cut(2), &[]).has_lock_vote());
-    assert!(!solo.decide(2, &cut(2), &[]).has_lock_vote());
 
-    let mut voted_in = |from, block| {
-        let answers = solo.ack(from, block);
-        find!(answers.agreement(), it if matches!(it.body, ViewMessage::LockVote(_)) => it.instance.0)
+    let voted_in = |block| {
+        let answers = solo.decide(block, &cut(2), &[]);
+        let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::LockVote(_)));
+        Vec::from_iter(votes.map(|it| it.instance.0))
     };
-    assert_eq!([voted_in(1, 2), voted_in(2, 1), voted_in(3, 2)], [None, Some(5), Some(6)]);
+    assert_eq!([1, 2].map(voted_in), [[5], [6]]);
 }
 
 #[test]

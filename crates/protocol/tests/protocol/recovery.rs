@@ -129,15 +129,15 @@ fn it_keeps_a_peers_highest_stamp_through_a_restart_and_shows_it_to_one_that_goe
 }
 
 #[test]
-fn the_horizon_is_w_beyond_the_highest_block_among_q_fresh_answers_of_others() {
+fn the_horizon_is_twice_w_beyond_the_highest_block_among_q_fresh_answers_of_others() {
     let (mut solo, nonce) = wiped();
     assert_eq!(solo.submit(1, &[b"pay alice 10"]).refusal(), Some(Refusal::Recovering));
     for (from, nonce, block) in [(1, nonce, 3), (1, nonce, 50), (3, nonce + 1, 50), (2, nonce, 7)] {
         assert_eq!(answer(&mut solo, from, nonce, at_block(block)), ASKING);
     }
-    assert_eq!(answer(&mut solo, 3, nonce, at_block(5)), abstaining_up_to(11));
+    assert_eq!(answer(&mut solo, 3, nonce, at_block(5)), abstaining_up_to(15));
     solo.restart();
-    assert_eq!(solo.summary().state, abstaining_up_to(11));
+    assert_eq!(solo.summary().state, abstaining_up_to(15));
 }
 
 #[test]
@@ -171,11 +171,11 @@ fn it_answers_with_its_newest_decision_and_the_askers_highest_header_and_stamp()
 #[test]
 fn up_to_its_horizon_it_neither_votes_in_agreement_nor_answers_for_the_newest_block() {
     let mut solo = recovered(2);
-    for head in 1..=6 {
-        assert!(solo.order(&[]).agreement().all(|it| it.instance.0 > 6));
-        assert_eq!(solo.propose_in(head + 1, 1, &cut(1)).has_lock_vote(), head == 6);
+    for head in 1..=10 {
+        assert!(solo.order(&[]).agreement().all(|it| it.instance.0 > 10));
+        assert_eq!(solo.propose_in(head + 1, 1, &cut(1)).has_lock_vote(), head == 10);
         let answers = solo.tell(2, RecoveryMessage::WantNewest(5));
-        assert_eq!(any!(answers.recovery(), RecoveryMessage::Newest(..)), head == 6);
+        assert_eq!(any!(answers.recovery(), RecoveryMessage::Newest(..)), head == 10);
     }
 }
 
@@ -192,7 +192,7 @@ fn a_roll_back_that_shows_while_it_votes_closes_the_open_instances_at_once() {
         let answers = solo.tell(from, RecoveryMessage::Newest(nonce, Box::new(at_block(4))));
         assert_eq!(answers.agreement().count(), 0);
     }
-    assert_eq!(solo.summary().state, abstaining_up_to(8));
+    assert_eq!(solo.summary().state, abstaining_up_to(12));
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn restore(solo: &mut Solo) -> (u64, u64) {
 fn after_a_recovery_it_has_itself_fenced_beyond_the_horizon_and_restores_w_blocks_more() {
     let mut solo = recovered(1);
     solo.order(&[]);
-    assert_eq!(restore(&mut solo), (6, 10));
+    assert_eq!(restore(&mut solo), (10, 14));
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn a_lost_chunk_withdraws_its_vote_and_gets_the_voter_fenced() {
 fn a_forgotten_stamp_starts_no_recovery_once_a_later_fence_has_withdrawn_its_votes() {
     for (is_restored, state) in [(false, ASKING), (true, VotingState::Voting)] {
         let mut solo = recovered(1);
-        (0..5).for_each(|_| _ = solo.order(&[]));
+        (0..9).for_each(|_| _ = solo.order(&[]));
         if is_restored {
             restore(&mut solo);
         }
@@ -284,7 +284,7 @@ fn a_recovery_leaps_over_the_stamp_that_started_it_and_that_starts_no_second_one
     let next = find!(solo.restart().recovery(), RecoveryMessage::Stamp(it) => it.counter);
     assert!(next > Some((1 << 40) + (1 << 24)));
     solo.tell(1, RecoveryMessage::YourStamp(0, forgotten));
-    assert_eq!(solo.summary().state, abstaining_up_to(5));
+    assert_eq!(solo.summary().state, abstaining_up_to(9));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! | does this | though |
 //! | --- | --- |
 //! | sends or keeps a proof | it is not [true](proofs) for the role, view and instance that it is used in |
-//! | speaks in instance i | fewer than q have acked block i − W (A11) |
+//! | speaks in instance i | it lacks block i − W, or fewer than q have had block i − 2W (A11, K4) |
 //! | speaks in a later view | fewer than q have signed a view change in the one before (A8) |
 //! | sends a lock vote | the winner of an earlier view has a commit certificate for another cut, or another proposer has had votes in this leader view |
 //! | sends a lock vote | the cut has a batch that it did not vote for, and that has no quorum of votes (L5) |
@@ -42,8 +42,8 @@ pub(crate) struct Truth {
     rules: Rules,
     coins: HashMap<(BlockNumber, View), Coin>,
     true_aggregates: HashSet<(Statement, Aggregate)>,
-    /// The highest block that each validator has ever acked.
-    acked: Vec<BlockNumber>,
+    /// The highest block that each validator has ever had on its disk.
+    reached: Vec<BlockNumber>,
     instances: BTreeMap<BlockNumber, Instance>,
     /// The headers of the chunks that honest validators have stored, by digest.
     headers: HashMap<Digest, Header>,
@@ -76,7 +76,7 @@ impl Truth {
             rules: keys.verifier.rules(),
             coins: HashMap::new(),
             true_aggregates: HashSet::new(),
-            acked: vec![BlockNumber(0); thresholds.n],
+            reached: vec![BlockNumber(0); thresholds.n],
             instances: BTreeMap::new(),
             headers: HashMap::new(),
             slots: HashMap::new(),
@@ -127,7 +127,6 @@ impl Truth {
         match message {
             Message::Ledger(LedgerMessage::Newest(number, _) | LedgerMessage::Ack(number, _)) => {
                 assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
-                self.acked[who.index()] = self.acked[who.index()].max(*number);
             }
             // A story that speaks for more than f validators can fool the others in any way.
             Message::Agreement(it) if self.signed.given_away().len() <= self.thresholds.f => {
@@ -143,7 +142,7 @@ impl Truth {
     fn flaw(&mut self, sender: &Watched, message: &AgreementMessage) -> Option<&'static str> {
         let (&AgreementMessage { instance, view, ref body }, q) = (message, self.thresholds.q);
         if !self.is_open(sender.id(), instance) {
-            return Some("fewer than q have acked the block that opens the instance");
+            return Some("it or a quorum lacks the block that opens the instance");
         }
         if view > View(0) && self.stopped_in(instance, view.minus(1)).len() < q {
             return Some("fewer than q have left the view before");
@@ -197,13 +196,17 @@ impl Truth {
         self.signed.by(statement).len() >= self.thresholds.q
     }
 
-    /// The speaker counts its own block, though its ack may not have left yet.
     fn is_open(&self, speaker: ValidatorId, instance: BlockNumber) -> bool {
-        let (needed, liars) = (instance.minus(self.rules.window.into()), self.signed.given_away());
-        let counts = |id: &ValidatorId| {
-            self.acked[id.index()] >= needed || *id == speaker || liars.contains(*id)
-        };
-        self.thresholds.validators().filter(counts).count() >= self.thresholds.q
+        let (window, liars) = (u64::from(self.rules.window), self.signed.given_away());
+        let has = |id: ValidatorId, age| self.reached[id.index()] >= instance.minus(age);
+        let counts = |id: &ValidatorId| has(*id, 2 * window) || liars.contains(*id);
+        has(speaker, window)
+            && self.thresholds.validators().filter(counts).count() >= self.thresholds.q
+    }
+
+    /// An honest validator has this block on its disk.
+    pub fn on_head(&mut self, who: ValidatorId, head: BlockNumber) {
+        self.reached[who.index()] = self.reached[who.index()].max(head);
     }
 
     fn stopped_in(&self, instance: BlockNumber, view: View) -> ValidatorSet {
@@ -219,6 +222,7 @@ impl Truth {
             Event::Block(full) => {
                 assert!(self.is_decided(full), "validator {who} takes a false decision: {full:?}");
                 self.on_block(full);
+                self.on_head(who, full.block.number);
             }
             Event::Saved(proof) => assert!(
                 self.are_acks(&proof.block.statement(), &proof.acks),
@@ -252,7 +256,7 @@ impl Truth {
 
     /// Checks that a horizon is counted from an instance that has been decided (rule K4).
     pub fn on_horizon(&self, who: ValidatorId, horizon: BlockNumber) {
-        let from = horizon.minus(self.rules.window.into());
+        let from = horizon.minus(2 * u64::from(self.rules.window));
         let is_decided = self.instances.get(&from).is_some_and(|it| it.decided.is_some());
         assert!(
             from <= self.newest.0 || is_decided,

@@ -243,6 +243,7 @@ impl World {
         if let Some(newest) = newest {
             self.audit.on_block(&newest);
             self.truth.on_block(&newest);
+            self.truth.on_head(setup.signer.id(), newest.block.number);
             self.tell_retriever(host, retrieval::Input::Block(newest));
         }
         self.hosts[host].orderers += 1;

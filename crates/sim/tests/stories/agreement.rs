@@ -1,6 +1,7 @@
 //! Agreement in a whole cluster: lost messages, the window, and a hostile scheduler.
 
 use tidelog_core::{BlockNumber, View};
+use tidelog_protocol::VotingState;
 use tidelog_protocol::wire::{LedgerMessage, ViewMessage};
 use tidelog_sim::{Cluster, Foresight, Packet, Shape};
 
@@ -60,20 +61,29 @@ fn headers_that_a_validator_was_never_sent_are_fetched_from_the_voters() {
 }
 
 #[test]
-fn a_validator_goes_no_further_than_w_beyond_the_block_that_it_has_seen_q_ack() {
-    for window in 1..=4 {
-        let mut shape = asynchronous(4);
-        shape.rules.window = window;
-        let mut cluster = Cluster::of(shape);
-        let is_ack = |it: &LedgerMessage| matches!(it, LedgerMessage::Newest(..));
-        cluster.lose(move |it| it.to.0 == 3 && it.from.0 != 0 && it.ledger().is_some_and(is_ack));
-        cluster.overhear();
-        cluster.run_for_blocks(0, 12).run_until_quiet();
-
-        let sent = cluster.overhear().into_iter().filter(|packet| packet.from.0 == 3);
-        let furthest = sent.filter_map(|packet| Some(packet.agreement()?.instance)).max();
-        assert_eq!(furthest, Some(BlockNumber(window.into())));
+fn a_horizon_covers_all_that_a_validator_said_while_it_alone_had_the_newest_blocks() {
+    let mut shape = Shape::of(4);
+    shape.rules.window = 2;
+    let mut cluster = Cluster::of(shape);
+    // The leader keeps its decisions to itself, and so gets W instances ahead of everybody.
+    cluster.lose(|packet| {
+        let is_commit = packet
+            .agreement()
+            .is_some_and(|it| matches!(it.body, ViewMessage::CommitCertificate(_)));
+        packet.from.0 == 0 && (is_commit || packet.ledger().is_some())
+    });
+    cluster.overhear();
+    for _ in 0..5 {
+        cluster.submit_any(1, 100);
+        cluster.run_for(MOMENT / 2);
     }
+    let sent = cluster.overhear().into_iter().filter(|packet| packet.from.0 == 0);
+    let furthest = sent.filter_map(|packet| Some(packet.agreement()?.instance)).max();
+    assert_eq!((cluster.summary(1).block, furthest), (BlockNumber(0), Some(BlockNumber(4))));
+
+    cluster.hold(|packet| packet.agreement().is_some()).wipe(0).start(0).run_for(SECOND);
+    assert_eq!(cluster.summary(0).state, VotingState::Recovering { horizon: furthest });
+    cluster.release().run_until_quiet();
 }
 
 #[test]

@@ -96,7 +96,7 @@ fn the_horizon_counts_from_the_newest_block_that_a_single_peer_can_prove() {
     cluster.run_for_blocks(0, 1).wipe(3).start(3);
     cluster.run_until("a horizon", |cluster| horizon(cluster, 3).is_some());
     assert_eq!([cluster.summary(1).block, cluster.summary(2).block], [before; 2]);
-    assert_eq!(horizon(&cluster, 3), Some(before.plus(2)));
+    assert_eq!(horizon(&cluster, 3), Some(before.plus(3)));
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn up_to_its_horizon_a_validator_says_nothing_in_agreement_even_after_another_re
     shape.rules.window = 3;
     let mut cluster = Cluster::of(shape);
     cluster.run_for_blocks(0, 2).run_until_quiet().hold(|packet| packet.agreement().is_some());
-    let last = cluster.newest_block().plus(3);
+    let last = cluster.newest_block().plus(6);
     cluster.wipe(3).start(3).overhear();
 
     assert_eq!(horizon(cluster.run_for(SECOND), 3), Some(last));

@@ -101,8 +101,10 @@ pub mod views {
 
     /// Room for disks, processors and jitter, on top of what the round trips explain.
     pub const SLACK: Duration = ms(350);
+    /// The same for each validator.
+    pub const SLACK_EACH: Duration = ms(2);
     /// For each validator, the least time between two blocks. Asynchronous views cost far more.
-    pub const BLOCK_INTERVAL: Duration = ms(2);
+    pub const BLOCK_INTERVAL: Duration = Duration::from_micros(500);
     pub const ASYNCHRONOUS_BLOCK_INTERVAL: Duration = ms(8);
     /// How long a failed leader is first passed over, and a slow asynchronous view remembered. For
     /// half as long after a failure, no better leader is looked for.
@@ -116,6 +118,8 @@ pub mod views {
 pub mod catch_up {
     use super::{Duration, ms};
 
+    /// For each validator, the least time between two acks to a peer that waits for neither.
+    pub const ACK_INTERVAL: Duration = ms(8);
     /// The proof of a missed decision is asked for this often, and anything larger that is missing
     /// after this and a round trip.
     pub const GRACE: Duration = ms(200);
