@@ -32,7 +32,7 @@ pub(super) struct Exchange {
 impl Exchange {
     pub fn open(folder: PathBuf, without: Vec<String>) -> Result<Self, FileError> {
         let roster = Roster::load(&folder)?;
-        let is_member = |name: &String| roster.members.iter().any(|member| member.name == *name);
+        let is_member = |name: &String| roster.members.iter().any(|member| member.name() == name);
         if let Some(stranger) = without.iter().find(|name| !is_member(name)) {
             let problem = format!("it has no member named {stranger}");
             return Err(FileError::new(&folder, problem, "correct --without"));
@@ -56,9 +56,12 @@ impl Exchange {
     pub fn collect<C: Contribution>(&self) -> Result<Vec<Option<C>>, FileError> {
         let (mut contributions, mut lacking) = (Vec::new(), String::new());
         for member in &self.roster.members {
-            match (!self.without.contains(&member.name)).then(|| self.read(member)).transpose() {
+            match (!self.without.iter().any(|name| name == member.name()))
+                .then(|| self.read(member))
+                .transpose()
+            {
                 Ok(contribution) => contributions.push(contribution),
-                Err(why) => lacking += &format!("\n  {}.{} {why}", member.name, C::EXTENSION),
+                Err(why) => lacking += &format!("\n  {}.{} {why}", member.name(), C::EXTENSION),
             }
         }
         let remedy = "get those files, and see that all members hold the same .member files; or \
@@ -87,7 +90,7 @@ impl Exchange {
     }
 
     fn path<C: Contribution>(&self, author: &Enrolled) -> PathBuf {
-        self.folder.join(format!("{}.{}", author.name, C::EXTENSION))
+        self.folder.join(format!("{}.{}", author.name(), C::EXTENSION))
     }
 
     fn namespace<C: Contribution>(&self) -> Vec<u8> {

@@ -6,7 +6,7 @@
 //!
 //! | step | writes | which holds |
 //! | --- | --- | --- |
-//! | [`enrol`] | `NAME.member` | public keys and addresses |
+//! | [`enrol`] | `NAME.member` | public keys, addresses, a contact and a quota |
 //! | [`Founder::deal`] | `NAME.dealing` | a commitment, and a share encrypted to each member |
 //! | [`Founder::check`] | `NAME.approvals` | a signature for each dealing whose share was right |
 //! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |
@@ -27,5 +27,5 @@ mod roster;
 mod steps;
 
 pub use remark::Remark;
-pub use roster::enrol;
+pub use roster::{Application, enrol};
 pub use steps::{Founded, Founder};

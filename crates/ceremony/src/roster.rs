@@ -9,7 +9,8 @@ use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, Member, SecretKeys, Thresholds, read_toml,
+    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Quota, SecretKeys,
+    Thresholds, read_toml,
 };
 
 use super::encryption;
@@ -51,23 +52,47 @@ impl Secrets {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct MemberFile {
+    contact: String,
     peer: String,
     client: String,
     #[serde(with = "fixed")]
     encryption_key: [u8; 32],
     keys: Member,
+    quota: LaneRates,
 }
 
-/// The first step: makes the keys of validator `name` in `folder`, and writes their public half to
+/// What a firm says about its validator, all of which goes into the cluster file.
+#[derive(Clone, Debug)]
+pub struct Application {
+    /// Its name, which also names its files in the ceremony, and whom to call.
+    pub operator: Operator,
+    /// Where it will be.
+    pub addresses: Addresses,
+    /// The rates that it asks for its lane.
+    pub rates: LaneRates,
+}
+
+impl Application {
+    fn check(&self, path: &Path) -> Result<(), FileError> {
+        let refuse =
+            |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
+        self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;
+        self.addresses.check().map_err(|wrong| refuse("is no address", wrong))?;
+        self.rates.over(Quota::for_size(0)).check().map_err(|(key, expected)| {
+            FileError::new(path, format!("`{key}` is out of range"), format!("make it {expected}"))
+        })
+    }
+}
+
+/// The first step: makes the keys of a validator in `folder`, and writes their public half to
 /// `exchange`. Returns the path of that file.
 pub fn enrol(
     folder: &Path,
     exchange: &Path,
-    name: &str,
-    addresses: Addresses,
+    application: Application,
 ) -> Result<PathBuf, FileError> {
-    let path = exchange.join(format!("{name}.member"));
-    check_enrolment(&path, name, &addresses)?;
+    let path = exchange.join(format!("{}.member", application.operator.name));
+    application.check(&path)?;
     if path.try_exists().map_err(|error| cannot_write(&path, error))? {
         let remedy = "choose another name; a firm with several validators needs one for each";
         return Err(FileError::new(&path, "that name is taken", remedy));
@@ -77,50 +102,54 @@ pub fn enrol(
     fs::create_dir_all(folder).map_err(|error| cannot_write(folder, error))?;
     write_secret(&folder.join(SECRETS_FILE), &secrets)?;
 
-    let Addresses { peer, client } = addresses;
+    let Application { operator, addresses: Addresses { peer, client }, rates: quota } = application;
     let encryption_key = encryption::public_key(&secrets.encryption);
-    let file = MemberFile { peer, client, encryption_key, keys: secrets.member() };
+    let file = MemberFile {
+        contact: operator.contact,
+        peer,
+        client,
+        encryption_key,
+        keys: secrets.member(),
+        quota,
+    };
     write_file(&path, toml::to_string(&file).map_err(|error| cannot_write(&path, error))?)?;
     Ok(path)
 }
 
-fn check_enrolment(path: &Path, name: &str, addresses: &Addresses) -> Result<(), FileError> {
-    if name.is_empty() || !name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c)) {
-        return Err(FileError::new(path, "that is no name", "use letters, digits, - and _"));
-    }
-    let refuse = |(key, remedy)| FileError::new(path, format!("`{key}` is no address"), remedy);
-    addresses.check().map_err(refuse)
-}
-
 /// A member whose file has been checked.
 pub(super) struct Enrolled {
-    pub name: String,
-    pub addresses: Addresses,
+    pub application: Application,
     pub keys: Member,
     pub encryption_key: [u8; 32],
     pub identity: PublicKey,
 }
 
 impl Enrolled {
+    pub fn name(&self) -> &str {
+        &self.application.operator.name
+    }
+
     fn load(path: &Path) -> Result<Self, FileError> {
         let ask_again = "ask that member for a new file, or delete it to found without them";
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let MemberFile { peer, client, encryption_key, keys } = read_toml(path, ask_again)
-            .map_err(|error| FileError { remedy: ask_again.into(), ..error })?;
-        let addresses = Addresses { peer, client };
-        check_enrolment(path, &name, &addresses)?;
+        let MemberFile { contact, peer, client, encryption_key, keys, quota: rates } =
+            read_toml(path, ask_again)
+                .map_err(|error| FileError { remedy: ask_again.into(), ..error })?;
+        let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
+        let application = Application { operator, addresses, rates };
+        application.check(path)?;
         let is_sound = keys.is_sound() && encryption::encrypt(&encryption_key, &[], &[]).is_some();
         let identity = PublicKey::decode(keys.signing_key.to_vec()).ok().filter(|_| is_sound);
         let problem = "it has a malformed key or a false proof of possession";
         let identity = identity.ok_or_else(|| FileError::new(path, problem, ask_again))?;
-        Ok(Self { name, addresses, keys, encryption_key, identity })
+        Ok(Self { application, keys, encryption_key, identity })
     }
 }
 
 /// All members, in the order of their signing keys, which is the order of their validator ids.
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
-    /// Covers every name and key.
+    /// Covers every name, contact, quota and key, so that whoever carries the files can change none.
     pub digest: Digest,
 }
 
@@ -145,7 +174,8 @@ impl Roster {
 
         let mut seen = BTreeSet::<&[u8]>::new();
         let mut hasher = Hasher::new(b"tidelog/roster/");
-        for Enrolled { name, keys, encryption_key, .. } in &members {
+        for Enrolled { application, keys, encryption_key, .. } in &members {
+            let Application { operator: operator @ Operator { name, .. }, rates, .. } = application;
             if !seen.insert(&keys.signing_key) || !seen.insert(&keys.voting_key) {
                 let remedy = "find the two .member files with that key, and delete the copy";
                 return Err(FileError::new(
@@ -154,7 +184,7 @@ impl Roster {
                     remedy,
                 ));
             }
-            hasher = hasher.bytes(&codec::encode(&(name, keys, encryption_key)));
+            hasher = hasher.bytes(&codec::encode(&(operator, rates, keys, encryption_key)));
         }
         Ok(Self { digest: hasher.finish(), members })
     }

@@ -3,8 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tidelog_ceremony::{Founded, Founder, enrol};
-use tidelog_core::Addresses;
+use indicatif::{DecimalBytes, HumanCount};
+use tidelog_ceremony::{Application, Founded, Founder, enrol};
+use tidelog_core::{Addresses, LaneRates, Operator, Thresholds};
+
+const DAY_SECONDS: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,8 +28,17 @@ pub struct Args {
 enum Step {
     /// Step 1: make this validator's keys
     Enrol {
-        /// A name for this validator, by which the ceremony's files and messages know it
+        /// A name for this validator, by which all members will know it
         name: String,
+        /// Whom the other members should call about it, such as "Acme Bank, +1 555 0100"
+        #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
+        contact: String,
+        /// Its lane's quota of transactions a second: about twice its busiest second
+        #[arg(long, value_name = "N")]
+        tx_per_s: Option<u64>,
+        /// Its lane's quota of megabytes a second, likewise
+        #[arg(long, value_name = "MB")]
+        mb_per_s: Option<f64>,
         /// Where other validators will reach it
         #[arg(long, value_name = "HOST:PORT")]
         peer: String,
@@ -47,13 +59,18 @@ enum Step {
 pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
     let founder = || Founder::open(&dir, &exchange, without.clone());
     match step {
-        Step::Enrol { name, peer, client } => {
-            hand_over(&enrol(&dir, &exchange, &name, Addresses { peer, client })?, "deal");
+        Step::Enrol { name, contact, tx_per_s, mb_per_s, peer, client } => {
+            let bytes_per_s = mb_per_s.map(|mb| (mb * 1e6).round() as u64);
+            let application = Application {
+                operator: Operator { name, contact },
+                addresses: Addresses { peer, client },
+                rates: LaneRates { transactions_per_s: tx_per_s, bytes_per_s, batches_per_s: None },
+            };
+            hand_over(&enrol(&dir, &exchange, application)?, "deal");
         }
         Step::Deal => {
             let founder = founder()?;
-            let names: Vec<_> = founder.names().collect();
-            eprintln!("The {} members are: {}", names.len(), names.join(", "));
+            introduce(&founder);
             hand_over(&founder.deal()?, "check");
         }
         Step::Check => hand_over(&with_remarks(founder()?, Founder::check)?, "close"),
@@ -71,6 +88,40 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Shows what this member agrees to by dealing: the others, and what their quotas could cost it.
+fn introduce(founder: &Founder) {
+    let (rules, thresholds) = (founder.rules(), Thresholds::of(founder.applications().count()));
+    eprintln!("The {} members, and the quotas of their lanes:", thresholds.n);
+    let width = founder.applications().map(|it| it.operator.name.len()).max().unwrap_or(0);
+    for (id, Application { operator, .. }) in thresholds.validators().zip(founder.applications()) {
+        let (quota, Operator { name, contact }) = (rules.quota(id), operator);
+        let transactions = HumanCount(quota.transactions_per_s).to_string();
+        let mb = quota.bytes_per_s as f64 / 1e6;
+        let row =
+            format!("{:>4}  {name:width$}  {transactions:>9} tx/s  {mb:>6} MB/s  {contact}", id.0);
+        eprintln!("{}", row.trim_end());
+    }
+    let bytes = rules.sum_of_f_largest(thresholds, |quota| quota.bytes_per_s);
+    let transactions = rules.sum_of_f_largest(thresholds, |quota| quota.transactions_per_s);
+    eprintln!(
+        "Up to {} may lie. With the largest quotas, they could add {} and {} transactions to the log \
+         in a day, and reading that takes {:.0} Mbps.",
+        thresholds.f,
+        DecimalBytes(bytes * DAY_SECONDS),
+        HumanCount(transactions * DAY_SECONDS),
+        8.0 * bytes as f64 / 1e6,
+    );
+    let is_default =
+        |it: &&Application| it.rates.bytes_per_s.and(it.rates.transactions_per_s).is_none();
+    if let defaults @ 1.. = founder.applications().filter(is_default).count() {
+        eprintln!(
+            "warning: {defaults} of them have a default rate, which is meant for a very busy member. \
+             Have them enrol again with --tx-per-s and --mb-per-s, or agree on lower quotas in \
+             cluster.toml before you start."
+        );
+    }
 }
 
 /// Takes a step, and says what it found out about members even if it failed.

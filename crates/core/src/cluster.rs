@@ -1,9 +1,10 @@
 //! The cluster file: the committee, and where to reach its members.
 //!
-//! Every validator and every client holds a copy. Addresses are not part of the cluster's identity,
-//! so copies may differ in them, and one can change without a new founding. The file states the
+//! Every validator and every client holds a copy. Names, addresses and quotas are not part of the
+//! cluster's identity, so they can change without a new founding. The file states the
 //! identity too, so that a copy in which a part of it was changed is refused before it is used.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,10 +13,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
-use crate::{Charter, Committee, CommitteeError, Digest, FileError, Member, Rules, read_toml};
+use crate::{
+    Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Quota, Rules,
+    ValidatorId, read_toml,
+};
 
 const VERSION: u32 = 2;
-const FRESH_COPY: &str = "get a fresh copy of the file: only addresses and the quota may be edited";
+const FRESH_COPY: &str =
+    "get a fresh copy of the file: only names, contacts, addresses and quotas may be edited";
 const IF_MISSING: &str = "name the cluster file that you were given, or make a local cluster with \
                           `tidelog dev`";
 
@@ -53,6 +58,30 @@ pub fn is_host_and_port(address: &str) -> bool {
         })
 }
 
+/// Who runs a validator, for the people who run the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Operator {
+    /// What the validator is called, such as "acme-1".
+    pub name: String,
+    /// Whom to call about it, such as "Acme Bank, +1 555 0100". It may be empty.
+    pub contact: String,
+}
+
+impl Operator {
+    /// Names the key that is malformed, and what it should look like. Both come from another firm,
+    /// and are printed to terminals.
+    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+        if !(1..=40).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
+            Err(("name", "use 1 to 40 letters, digits, - and _"))
+        } else if self.contact.chars().count() > 200 || self.contact.contains(char::is_control) {
+            Err(("contact", "write one line of at most 200 characters"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 /// A checked cluster file.
 #[derive(Clone, Debug)]
 pub struct Cluster {
@@ -60,6 +89,8 @@ pub struct Cluster {
     pub committee: Arc<Committee>,
     /// Where they are, in the order of their ids.
     pub addresses: Vec<Addresses>,
+    /// Who runs them, likewise.
+    pub operators: Vec<Operator>,
 }
 
 #[derive(Deserialize)]
@@ -75,14 +106,26 @@ struct ClusterFile {
     epoch: u64,
     #[serde(with = "blob")]
     coin_key: Bytes,
-    rules: Rules,
+    rules: SharedRules,
     validator: Vec<Entry>,
+}
+
+/// The rules, without the rates that the file lists with each validator.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SharedRules {
+    window: u8,
+    leader_views: u8,
+    quota: Quota,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Entry {
     id: usize,
+    name: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    contact: String,
     peer: String,
     client: String,
     #[serde(with = "fixed")]
@@ -91,6 +134,8 @@ struct Entry {
     voting_key: [u8; 96],
     #[serde(with = "fixed")]
     possession: [u8; 48],
+    #[serde(default, skip_serializing_if = "LaneRates::is_empty")]
+    quota: LaneRates,
 }
 
 impl Cluster {
@@ -104,9 +149,21 @@ impl Cluster {
         let ClusterFile { fingerprint, epoch, coin_key, rules, validator, .. } =
             read_toml(path, IF_MISSING)?;
 
-        let (mut members, mut addresses) = (Vec::new(), Vec::new());
+        let SharedRules { window, leader_views, quota: default_quota } = rules;
+        let mut rules = Rules { window, leader_views, default_quota, lane_rates: BTreeMap::new() };
+        let (mut members, mut addresses, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for (place, entry) in validator.into_iter().enumerate() {
-            let Entry { id, peer, client, signing_key, voting_key, possession } = entry;
+            let Entry {
+                id,
+                name,
+                contact,
+                peer,
+                client,
+                signing_key,
+                voting_key,
+                possession,
+                quota,
+            } = entry;
             if id != place {
                 let problem = format!("`id` is {id} where validator {place} should be");
                 return Err(FileError::new(path, problem, "list all validators in order, from 0"));
@@ -115,14 +172,24 @@ impl Cluster {
             reach.check().map_err(|(key, remedy)| {
                 FileError::new(path, format!("`{key}` of validator {id} is no address"), remedy)
             })?;
+            let operator = Operator { name, contact };
+            operator.check().map_err(|(key, remedy)| {
+                FileError::new(path, format!("`{key}` of validator {id} is malformed"), remedy)
+            })?;
+            if !quota.is_empty() {
+                rules.lane_rates.insert(ValidatorId(id as u16), quota);
+            }
             members.push(Member { signing_key, voting_key, possession });
+            operators.push(operator);
             addresses.push(reach);
         }
         let committee = Committee::new(Charter { epoch, rules, members, coin_key });
         let committee = committee.map_err(|error| {
             let remedy = match error {
                 CommitteeError::Rule { key: "window" | "leader_views", .. } => FRESH_COPY,
-                CommitteeError::Rule { .. } => "set it so in every copy of this file",
+                CommitteeError::Rule { .. } | CommitteeError::LaneRate { .. } => {
+                    "set it so in every copy of this file"
+                }
                 _ => FRESH_COPY,
             };
             FileError::new(path, error, remedy)
@@ -132,23 +199,25 @@ impl Cluster {
                            has been changed";
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
-        Ok(Self { committee: Arc::new(committee), addresses })
+        Ok(Self { committee: Arc::new(committee), addresses, operators })
     }
 
     /// The text of its cluster file.
     pub fn to_toml(&self) -> String {
         let Charter { epoch, rules, members, coin_key } = self.committee.charter().clone();
-        let entry = |(id, (member, addresses)): (usize, (Member, Addresses))| {
-            let Member { signing_key, voting_key, possession } = member;
-            let Addresses { peer, client } = addresses;
-            Entry { id, peer, client, signing_key, voting_key, possession }
+        let Rules { window, leader_views, default_quota: quota, lane_rates } = rules;
+        let rules = SharedRules { window, leader_views, quota };
+        let entry = |(id, Member { signing_key, voting_key, possession }): (usize, Member)| {
+            let Addresses { peer, client } = self.addresses[id].clone();
+            let Operator { name, contact } = self.operators[id].clone();
+            let quota = lane_rates.get(&ValidatorId(id as u16)).copied().unwrap_or_default();
+            Entry { id, name, contact, peer, client, signing_key, voting_key, possession, quota }
         };
-        let validator = members.into_iter().zip(self.addresses.clone()).enumerate().map(entry);
-        let validator = validator.collect();
+        let validator = members.into_iter().enumerate().map(entry).collect();
         let fingerprint = self.committee.id();
         let file = ClusterFile { version: VERSION, fingerprint, epoch, coin_key, rules, validator };
         format!(
-            "# A Tidelog cluster. It holds no secret. Only addresses and the quota may be edited.\n\n{}",
+            "# A Tidelog cluster. It holds no secret. Only names, contacts, addresses and quotas may be edited.\n\n{}",
             toml::to_string(&file).expect("the file is made of strings, numbers and tables")
         )
     }

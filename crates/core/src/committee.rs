@@ -9,9 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{blob, fixed};
 #[cfg(feature = "validator")]
 use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
-use crate::{
-    Digest, Hasher, Quota, Rules, Signature, Statement, Thresholds, ValidatorId, Verifier,
-};
+use crate::{Digest, Hasher, Rules, Signature, Statement, Thresholds, ValidatorId, Verifier};
 
 /// One validator's public keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +56,16 @@ pub enum CommitteeError {
     #[error("`{key}` must be {expected}")]
     Rule {
         /// The setting.
+        key: &'static str,
+        /// What it may be.
+        expected: &'static str,
+    },
+    /// A rate of one lane is out of range.
+    #[error("`quota.{key}` of validator {lane} must be {expected}")]
+    LaneRate {
+        /// Whose.
+        lane: ValidatorId,
+        /// The rate.
         key: &'static str,
         /// What it may be.
         expected: &'static str,
@@ -133,13 +141,14 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
     };
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
     require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
-    // The upper limits are far beyond any link, and keep all that is derived from overflowing.
-    let Quota { batches_per_s, bytes_per_s, unordered_bytes } = rules.quota;
-    require((1..=10_000).contains(&batches_per_s), "batches_per_s", "1 to 10000")?;
-    require((1000..=100_000_000_000).contains(&bytes_per_s), "bytes_per_s", "1000 to 10^11")?;
-    require(unordered_bytes <= 100_000_000_000, "unordered_bytes", "at most 10^11")?;
-    let fits = unordered_bytes >= Quota::LEAST_UNORDERED_BYTES;
-    require(fits, "unordered_bytes", "at least 4000000, so that any transaction fits a batch")
+    rules
+        .default_quota
+        .check()
+        .map_err(|(key, expected)| CommitteeError::Rule { key, expected })?;
+    rules.lane_rates.keys().try_for_each(|&lane| {
+        let wrong = |(key, expected)| CommitteeError::LaneRate { lane, key, expected };
+        rules.quota(lane).check().map_err(wrong)
+    })
 }
 
 fn identity(charter: &Charter) -> Digest {
@@ -159,8 +168,8 @@ impl Verifier for Committee {
         Thresholds::of(self.keys.len())
     }
 
-    fn rules(&self) -> Rules {
-        self.charter.rules
+    fn rules(&self) -> &Rules {
+        &self.charter.rules
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {

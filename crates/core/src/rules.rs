@@ -1,8 +1,10 @@
 //! The numbers that all validators of a cluster share.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_BATCH_BYTES, MAX_TRANSACTION_BYTES, ValidatorId, View};
+use crate::{Digest, Hasher, LaneRates, Quota, ValidatorId, View};
 
 /// What follows from the number of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +41,7 @@ impl Thresholds {
 }
 
 /// The settings in the cluster file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
     /// W: how many agreement instances may be open at once. Part of the cluster's identity,
@@ -48,8 +50,13 @@ pub struct Rules {
     /// How many views of each instance have one known proposer and no coin, before the asynchronous
     /// ones: up to 3, or 0 to switch the shortcut off. Part of the identity too.
     pub leader_views: u8,
-    /// What each lane may ask of the others. It can change without changing the identity.
-    pub quota: Quota,
+    /// What a lane may ask of the others, as far as it has no rates of its own. Quotas can change
+    /// without changing the identity.
+    #[serde(rename = "quota")]
+    pub default_quota: Quota,
+    /// The lanes that have rates of their own.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lane_rates: BTreeMap<ValidatorId, LaneRates>,
 }
 
 impl Rules {
@@ -60,44 +67,35 @@ impl Rules {
 
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
-        Self { window: 4, leader_views: 3, quota: Quota::for_size(n) }
+        let (default_quota, lane_rates) = (Quota::for_size(n), BTreeMap::new());
+        Self { window: 4, leader_views: 3, default_quota, lane_rates }
+    }
+
+    /// What `lane` may ask of the others.
+    pub fn quota(&self, lane: ValidatorId) -> Quota {
+        self.lane_rates.get(&lane).map_or(self.default_quota, |own| own.over(self.default_quota))
+    }
+
+    /// A quota that no lane's exceeds, for sizing what all lanes share.
+    pub fn largest_quota(&self) -> Quota {
+        self.lane_rates.keys().map(|lane| self.quota(*lane)).fold(self.default_quota, Quota::max)
+    }
+
+    /// The hash of every lane's quota, by which validators notice that their files differ (rule M2).
+    pub fn quotas_digest(&self, thresholds: Thresholds) -> Digest {
+        let add = |hasher, lane| self.quota(lane).hash_into(hasher);
+        thresholds.validators().fold(Hasher::new(b"tidelog/quotas/"), add).finish()
+    }
+
+    /// The sum of `rate` over the f lanes that have most of it: what liars could add to the log.
+    pub fn sum_of_f_largest(&self, thresholds: Thresholds, rate: impl Fn(Quota) -> u64) -> u64 {
+        let mut rates: Vec<_> = thresholds.validators().map(|id| rate(self.quota(id))).collect();
+        rates.sort_unstable();
+        rates.iter().rev().take(thresholds.f).sum()
     }
 
     /// Whether `view` has one known proposer.
     pub fn has_leader(&self, view: View) -> bool {
         view.0 < self.leader_views.into()
-    }
-}
-
-/// One lane's allowance (rule L7). Bytes are those of whole batches, not of chunks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Quota {
-    /// Batches a second. Twice as many may be waiting to be ordered.
-    pub batches_per_s: u32,
-    /// Bytes a second.
-    pub bytes_per_s: u64,
-    /// Bytes that have votes and are not yet ordered.
-    pub unordered_bytes: u64,
-}
-
-impl Quota {
-    /// With less, the largest submission would not fit a batch.
-    pub const LEAST_UNORDERED_BYTES: u64 = 4 * MAX_TRANSACTION_BYTES as u64;
-
-    /// Every batch costs every validator a signature, so larger committees get fewer each.
-    pub fn for_size(n: usize) -> Self {
-        let batches_per_s = (640 / n.max(1)).clamp(4, 100) as u32;
-        Self { batches_per_s, bytes_per_s: 32_000_000, unordered_bytes: 24_000_000 }
-    }
-
-    /// How many batches of a lane may have votes and not yet be ordered.
-    pub fn unordered_batches(&self) -> usize {
-        (2 * self.batches_per_s as usize).clamp(16, 256)
-    }
-
-    /// At most half the unordered allowance, so that one batch never blocks the next.
-    pub fn largest_batch(&self) -> usize {
-        (self.unordered_bytes / 2).min(MAX_BATCH_BYTES as u64) as usize
     }
 }

@@ -233,13 +233,16 @@ impl Run<'_> {
     fn rules(&self) -> Rules {
         let mut rules = Rules::for_size(self.scenario.nodes.into());
         if let Some(batches_per_s) = self.scenario.limits.lane_batches_per_s {
-            rules.quota.batches_per_s = batches_per_s;
+            rules.default_quota.batches_per_s = batches_per_s;
         }
         if let Some(bytes_per_s) = self.scenario.limits.lane_bytes_per_s {
-            rules.quota.bytes_per_s = bytes_per_s;
+            rules.default_quota.bytes_per_s = bytes_per_s;
+        }
+        if let Some(transactions_per_s) = self.scenario.limits.lane_transactions_per_s {
+            rules.default_quota.transactions_per_s = transactions_per_s;
         }
         if let Some(mb) = self.scenario.limits.chunk_store_mb {
-            self.fit_quota(&mut rules.quota, mb);
+            self.fit_quota(&mut rules.default_quota, mb);
         }
         for (option, given, rule) in [
             ("--window", self.options.window, &mut rules.window),

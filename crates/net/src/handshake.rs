@@ -1,6 +1,6 @@
 //! From a TCP connection to an authenticated stream on a known channel.
 //!
-//! After TLS, the dialer and then the listener each send a hello of 59 bytes:
+//! After TLS, the dialer and then the listener each send a hello of 71 bytes:
 //!
 //! | bytes | content |
 //! | --- | --- |
@@ -8,17 +8,17 @@
 //! | 2 | the wire version, big-endian |
 //! | 32 | the cluster id |
 //! | 1 | the channel: 0 control, 1 chunks, 2 bulk |
-//! | 4 + 8 + 8 | the quota: batches a second, bytes a second and unordered bytes, big-endian |
+//! | 32 | the digest of all lanes' quotas |
 //!
-//! The listener answers even a hello that it refuses, so that both operators learn why. A quota
-//! that differs is reported but not refused, so that it can be changed at one validator after another.
+//! The listener answers even a hello that it refuses, so that both operators learn why. Quotas
+//! that differ are reported but not refused, so that they can be changed at one validator after another.
 
 use std::io;
 use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
-use tidelog_core::{Quota, ValidatorId};
+use tidelog_core::{Digest, ValidatorId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsStream};
@@ -77,17 +77,17 @@ pub(crate) struct Identity {
     pub tls: Tls,
     pub tokens: TokenKeys,
     pub cluster: [u8; 32],
-    pub quota: Quota,
+    pub quotas: Digest,
 }
 
 impl Identity {
-    /// Opens `channel` to `peer`, and learns its quota.
+    /// Opens `channel` to `peer`, and learns the digest of its quotas.
     pub async fn dial(
         &self,
         peer: ValidatorId,
         channel: Channel,
         tcp: TcpStream,
-    ) -> Result<(Quota, Stream), Failure> {
+    ) -> Result<(Digest, Stream), Failure> {
         // The verifier looks only at the key, so the server name is free to carry the token.
         let name = ServerName::try_from(self.tokens.issue(peer, channel));
         let name = name.map_err(io::Error::other)?;
@@ -99,34 +99,26 @@ impl Identity {
         self.greet(&mut stream, channel as u8).await?;
         let answer = Hello::read(&mut stream).await?;
         answer.check(self.cluster).map_err(|mismatch| Failure::Mismatch(peer, mismatch))?;
-        Ok((read_quota(&mut stream).await?, stream))
+        Ok((read_quotas(&mut stream).await?, stream))
     }
 
-    /// Learns who has dialed, for which channel, and its quota.
+    /// Learns who has dialed, for which channel, and the digest of its quotas.
     pub async fn answer(
         &self,
         caller: Caller,
-    ) -> Result<(ValidatorId, Channel, Quota, Stream), Failure> {
+    ) -> Result<(ValidatorId, Channel, Digest, Stream), Failure> {
         let mut stream = caller.0.into_stream(self.tls.server.clone()).await?.into();
         let peer = self.peer_of(&stream)?;
         let hello = Hello::read(&mut stream).await?;
         self.greet(&mut stream, hello.channel).await?;
         let channel =
             hello.check(self.cluster).map_err(|mismatch| Failure::Mismatch(peer, mismatch))?;
-        Ok((peer, channel, read_quota(&mut stream).await?, stream))
+        Ok((peer, channel, read_quotas(&mut stream).await?, stream))
     }
 
     async fn greet(&self, stream: &mut Stream, channel: u8) -> io::Result<()> {
-        let Quota { batches_per_s, bytes_per_s, unordered_bytes } = self.quota;
-        let fields = [
-            &MAGIC[..],
-            &WIRE_VERSION.to_be_bytes(),
-            &self.cluster,
-            &[channel],
-            &batches_per_s.to_be_bytes(),
-            &bytes_per_s.to_be_bytes(),
-            &unordered_bytes.to_be_bytes(),
-        ];
+        let fields =
+            [&MAGIC[..], &WIRE_VERSION.to_be_bytes(), &self.cluster, &[channel], &self.quotas.0];
         stream.write_all(&fields.concat()).await?;
         stream.flush().await
     }
@@ -136,12 +128,10 @@ impl Identity {
     }
 }
 
-async fn read_quota(stream: &mut Stream) -> io::Result<Quota> {
-    Ok(Quota {
-        batches_per_s: stream.read_u32().await?,
-        bytes_per_s: stream.read_u64().await?,
-        unordered_bytes: stream.read_u64().await?,
-    })
+async fn read_quotas(stream: &mut Stream) -> io::Result<Digest> {
+    let mut quotas = Digest::ZERO;
+    stream.read_exact(&mut quotas.0).await?;
+    Ok(quotas)
 }
 
 /// The part of a hello that is the same in every wire version.

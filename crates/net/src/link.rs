@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidelog_core::{Quota, ValidatorId};
+use tidelog_core::{Digest, ValidatorId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::bulletin::Bulletins;
@@ -37,7 +37,7 @@ pub(crate) struct Link {
     pub throttle: Mutex<Throttle>,
     pub meter: Arc<Meter>,
     pub bulletins: Bulletins,
-    /// Whether the peer's last hello had another quota than this validator's.
+    /// Whether the peer's last hello had other quotas than this validator's.
     pub quota_differs: AtomicBool,
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
@@ -82,14 +82,14 @@ impl Link {
         self.warn(format_args!("cannot talk to a peer: {mismatch}"));
     }
 
-    /// The quota sets the largest message and batch, so peers that differ may refuse each other's.
-    pub fn compare_quotas(&self, ours: Quota, theirs: Quota) {
+    /// Quotas set the largest message and batch, so peers that differ may refuse each other's.
+    pub fn compare_quotas(&self, ours: Digest, theirs: Digest) {
         self.quota_differs.store(ours != theirs, Relaxed);
         if ours != theirs && self.channel == Channel::Control {
-            self.warn(format_args!(
-                "a peer has {theirs:?}, and this validator {ours:?}; make `[rules.quota]` the \
-                 same in both cluster files"
-            ));
+            self.warn(
+                "a peer has other quotas than this validator; make `[rules.quota]` and each \
+                 validator's `quota` the same in both cluster files",
+            );
         }
     }
 
@@ -122,7 +122,7 @@ mod tests {
         tracing::subscriber::with_default(subscriber, || {
             for version in 0..5 {
                 link.report(Mismatch::Version(version));
-                link.compare_quotas(Quota::for_size(4), Quota::for_size(100));
+                link.compare_quotas(Digest([1; 32]), Digest([2; 32]));
             }
         });
         let mut text = String::new();

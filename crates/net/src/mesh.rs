@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::{Quota, ValidatorId};
+use tidelog_core::{Digest, ValidatorId};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -39,8 +39,8 @@ pub struct Peer {
 pub struct MeshConfig {
     /// The cluster id, which peers must share.
     pub cluster: [u8; 32],
-    /// The lane quota, which peers should share.
-    pub quota: Quota,
+    /// The digest of all lanes' quotas, which peers should share.
+    pub quotas: Digest,
     /// This validator.
     pub me: ValidatorId,
     /// Its secret key.
@@ -95,7 +95,7 @@ impl Mesh {
         let tls = Tls::new(&config.key, members().map(|(id, peer)| (id, peer.key)))?;
         let tokens = TokenKeys::new(config.me, &config.key, config.peers.iter().map(|it| it.key));
         let identity =
-            Arc::new(Identity { tls, tokens, cluster: config.cluster, quota: config.quota });
+            Arc::new(Identity { tls, tokens, cluster: config.cluster, quotas: config.quotas });
         let (ordering, bulk) = (Arc::<Queues>::default(), Arc::<Queues>::default());
 
         let (mut tasks, pacer) = (JoinSet::new(), Pacer::new(config.peers.len()));

@@ -12,6 +12,7 @@ pub mod ordering;
 mod overview;
 mod peers;
 pub mod port;
+mod quota_use;
 pub mod reading;
 mod reload;
 mod run;

@@ -50,10 +50,16 @@ impl Overview {
     }
 }
 
-/// The status as peers get it. Its text, accusations and figures by channel are left out, being for
+/// The status as peers get it. Its text, accusations and figures by channel or lane are left out, being for
 /// this validator's own operator.
 pub(crate) fn bulletin(status: Status) -> Bytes {
-    Status { detail: String::new(), accused: Vec::new(), channels: Vec::new(), ..status }
-        .encode_to_vec()
-        .into()
+    Status {
+        detail: String::new(),
+        accused: Vec::new(),
+        channels: Vec::new(),
+        quota_used_percent: Vec::new(),
+        ..status
+    }
+    .encode_to_vec()
+    .into()
 }

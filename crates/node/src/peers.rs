@@ -37,7 +37,7 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
     });
     let mesh = MeshConfig {
         cluster: committee.id().0,
-        quota: committee.rules().quota,
+        quotas: committee.rules().quotas_digest(committee.thresholds()),
         me: config.id(),
         key: SigningKey::from_bytes(&config.secrets.signing),
         peers: peers.collect(),
@@ -50,7 +50,7 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
 /// These limits stop floods, and are well above what an honest peer does. The lane quota itself
 /// is the orderer's to enforce (rule L7).
 fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
-    let (thresholds, quota) = (committee.thresholds(), committee.rules().quota);
+    let (thresholds, quota) = (committee.thresholds(), committee.rules().largest_quota());
     let batches_per_s = u64::from(quota.batches_per_s);
     match channel {
         Channel::Control => {

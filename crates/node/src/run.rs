@@ -135,8 +135,12 @@ async fn serve(
     }
     let (mesh, inboxes) = peers::start(config)?;
     let committee = &config.cluster.committee;
-    let (thresholds, vote_only) = (committee.thresholds(), config.file.vote_only);
-    let board = Arc::new(StatusBoard::new(config.id(), thresholds, vote_only, mesh.clone()));
+    let board = Arc::new(StatusBoard::new(
+        config.id(),
+        &config.cluster,
+        config.file.vote_only,
+        mesh.clone(),
+    ));
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().publish());
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
@@ -222,11 +226,12 @@ async fn open_port(
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
     let connections = connection_limit(config.cluster.addresses.len())?;
+    let quota = config.cluster.committee.rules().quota(config.id());
     let watched = board.clone();
     let overview = Box::new(move || watched.overview());
     let status = Arc::new(move || board.status());
     let bind = clients.spawn(async move {
-        Port::bind(address, &settings, connections, status, overview, tamper).await
+        Port::bind(address, &settings, connections, quota, status, overview, tamper).await
     });
     Ok(bind.await.map_err(|_| Error::Crashed)??)
 }
@@ -254,7 +259,12 @@ impl LongLived<'_> {
             store: store.clone(),
         });
         drop(on_its_own_threads);
-        let outlet = Outlet { mesh: self.mesh.clone(), reading: self.reading.inlet(), port };
+        let outlet = Outlet {
+            mesh: self.mesh.clone(),
+            reading: self.reading.inlet(),
+            port,
+            quota_use: board.quota_use.clone(),
+        };
         ordering::begin(orderer, Environment { store, board, peers, clients, outlet })
     }
 

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, State, Status};
-use tidelog_core::{Slot, Thresholds, ValidatorId};
+use tidelog_core::{Cluster, Slot, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
 
 use crate::overview::{self, Overview};
+use crate::quota_use::QuotaUse;
 use crate::reading::Reader;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -35,6 +36,7 @@ pub(crate) struct StatusBoard {
     thresholds: Thresholds,
     vote_only: bool,
     mesh: Mesh,
+    pub quota_use: Arc<QuotaUse>,
     stores: OnceLock<(Arc<Store>, Reader)>,
     notes: Mutex<Notes>,
 }
@@ -57,7 +59,7 @@ struct Notes {
 }
 
 impl StatusBoard {
-    pub fn new(me: ValidatorId, thresholds: Thresholds, vote_only: bool, mesh: Mesh) -> Self {
+    pub fn new(me: ValidatorId, cluster: &Cluster, vote_only: bool, mesh: Mesh) -> Self {
         let notes = Notes {
             summary: None,
             halted: None,
@@ -68,7 +70,15 @@ impl StatusBoard {
             up_bits_per_s: 0,
             down_bits_per_s: 0,
         };
-        Self { me, thresholds, vote_only, mesh, stores: OnceLock::new(), notes: Mutex::new(notes) }
+        Self {
+            me,
+            thresholds: cluster.committee.thresholds(),
+            vote_only,
+            mesh,
+            quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
+            stores: OnceLock::new(),
+            notes: Mutex::new(notes),
+        }
     }
 
     pub fn watch_stores(&self, store: Arc<Store>, reader: Reader) {
@@ -175,6 +185,7 @@ impl StatusBoard {
             quorum: self.thresholds.q as u32,
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
             reloads: notes.reloads.iter().map(|(key, count)| (key.to_string(), *count)).collect(),
+            quota_used_percent: self.quota_use.percent(Instant::now()),
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
@@ -187,7 +198,7 @@ impl StatusBoard {
         details.extend(notes.warnings.values().cloned());
         // Up to f peers may lie about their quota, so only more than f are a warning.
         if self.mesh.peers_with_another_quota() > self.thresholds.f {
-            details.push("`[rules.quota]` in its cluster file is not that of its peers".into());
+            details.push("the quotas in its cluster file are not those of its peers".into());
         }
         if let Some((summary, posted)) = &notes.summary {
             describe_ordering(summary, &mut status, &mut details);

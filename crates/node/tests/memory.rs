@@ -100,7 +100,17 @@ async fn cost(rounds: &[Vec<u8>]) -> usize {
     let config = PortConfig { clients: vec![client], ..PortConfig::default() };
     let (status, overview) = (Arc::new(Default::default), Box::new(|| unreachable!()));
     let address = ([127, 0, 0, 1], 0).into();
-    let port = Port::bind(address, &config, 4096, status, overview, None).await.unwrap();
+    let port = Port::bind(
+        address,
+        &config,
+        4096,
+        tidelog_core::Quota::for_size(4),
+        status,
+        overview,
+        None,
+    )
+    .await
+    .unwrap();
     let (before, mut after) = (HEAP.allocated(), 0);
     let mut sockets = Vec::new();
     for _ in 0..CONNECTIONS {

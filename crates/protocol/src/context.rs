@@ -40,7 +40,7 @@ impl Context {
         now: Duration,
         seed: u64,
     ) -> Self {
-        let env = Env::new(signer.id(), verifier.thresholds(), verifier.rules(), now, seed);
+        let env = Env::new(signer.id(), verifier.thresholds(), verifier.rules().clone(), now, seed);
         let budget = RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1));
         Self {
             request_budgets: vec![budget; env.thresholds.n],
@@ -61,8 +61,8 @@ impl Context {
         self.env.thresholds
     }
 
-    pub fn rules(&self) -> Rules {
-        self.env.rules
+    pub fn rules(&self) -> &Rules {
+        &self.env.rules
     }
 
     pub fn now(&self) -> Duration {

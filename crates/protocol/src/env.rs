@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Rules, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
 
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
 /// the processor time that false signatures can cost. It ends, because the fault may be repaired.
@@ -38,6 +38,10 @@ impl Env {
     /// W, the number of agreement instances that may be open.
     pub fn window(&self) -> u64 {
         self.rules.window.into()
+    }
+
+    pub fn own_quota(&self) -> Quota {
+        self.rules.quota(self.me)
     }
 
     pub fn wake_at(&mut self, time: Duration) {

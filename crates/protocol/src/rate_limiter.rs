@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidelog_core::{Header, Quota};
+
 /// A token bucket that may be overdrawn, so that an amount above the burst passes too, and one that
 /// is known only afterwards can still be charged.
 #[derive(Clone, Copy, Debug)]
@@ -34,5 +36,36 @@ impl RateLimiter {
     pub fn spend(&mut self, now: Duration, amount: usize) {
         let cost = Duration::from_secs_f64(amount as f64 / self.per_second);
         self.paid_until = self.paid_until.max(now) + cost;
+    }
+}
+
+/// Holds a lane to all three rates of its quota (rule L7).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct QuotaLimiter {
+    batches: RateLimiter,
+    transactions: RateLimiter,
+    bytes: RateLimiter,
+}
+
+impl QuotaLimiter {
+    /// Allows this `share` of each rate.
+    pub fn new(quota: Quota, share: f64, burst: Duration) -> Self {
+        let limiter = |per_second: u64| RateLimiter::new(share * per_second as f64, burst);
+        Self {
+            batches: limiter(quota.batches_per_s.into()),
+            transactions: limiter(quota.transactions_per_s),
+            bytes: limiter(quota.bytes_per_s),
+        }
+    }
+
+    /// The earliest time at which another batch may pass.
+    pub fn ready_at(&self) -> Duration {
+        self.batches.ready_at().max(self.transactions.ready_at()).max(self.bytes.ready_at())
+    }
+
+    pub fn spend(&mut self, now: Duration, header: &Header) {
+        self.batches.spend(now, 1);
+        self.transactions.spend(now, header.count as usize);
+        self.bytes.spend(now, header.length as usize);
     }
 }

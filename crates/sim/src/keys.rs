@@ -38,7 +38,8 @@ impl Keys {
         match signatures {
             Signatures::Modelled => {
                 let model = Model { thresholds, rules, secret: scramble(seed) };
-                let signer = |id| Arc::new(ModelSigner { model, id }) as Arc<dyn Signer>;
+                let signer =
+                    |id| Arc::new(ModelSigner { model: model.clone(), id }) as Arc<dyn Signer>;
                 let signers = thresholds.validators().map(signer).collect();
                 Self { verifier: Arc::new(model), signers }
             }
@@ -74,7 +75,7 @@ impl Keys {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Model {
     thresholds: Thresholds,
     rules: Rules,
@@ -120,8 +121,8 @@ impl Verifier for Model {
         self.thresholds
     }
 
-    fn rules(&self) -> Rules {
-        self.rules
+    fn rules(&self) -> &Rules {
+        &self.rules
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {

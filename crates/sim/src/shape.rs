@@ -63,7 +63,8 @@ impl Shape {
     /// Gives each chunk store the least budget that a validator accepts with this quota.
     #[must_use]
     pub fn with_least_chunk_budget(mut self) -> Self {
-        self.chunk_budget = self.settings(ValidatorId(0)).least_chunk_budget(self.rules.quota);
+        self.chunk_budget =
+            self.settings(ValidatorId(0)).least_chunk_budget(self.rules.largest_quota());
         self
     }
 

@@ -24,7 +24,7 @@ use tidelog_core::{Charter, Cluster, Committee, FileError, Hasher, Rules, Valida
 use super::Remark;
 use super::encryption::{self, Encrypted};
 use super::exchange::{Contribution, Exchange};
-use super::roster::{Enrolled, SECRETS_FILE, Secrets};
+use super::roster::{Application, Enrolled, SECRETS_FILE, Secrets};
 use tidelog_node::config::{Listen, NodeFile, read_secret};
 use tidelog_node::found::{create_validator, write_file};
 
@@ -104,9 +104,16 @@ impl Founder {
         Ok(Self { folder: folder.to_owned(), secrets, exchange, me, round, remarks: Vec::new() })
     }
 
-    /// The members' names, in the order of their validator ids.
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.members().iter().map(|member| &*member.name)
+    /// What the members have applied for, in the order of their validator ids.
+    pub fn applications(&self) -> impl Iterator<Item = &Application> {
+        self.members().iter().map(|member| &member.application)
+    }
+
+    /// The settings that the cluster will have.
+    pub fn rules(&self) -> Rules {
+        let lanes = (0..).map(ValidatorId).zip(self.applications().map(|it| it.rates));
+        let lane_rates = lanes.filter(|(_, rates)| !rates.is_empty()).collect();
+        Rules { lane_rates, ..Rules::for_size(self.members().len()) }
     }
 
     /// The second step: deals a share of a fresh secret to each member. Returns the file's path.
@@ -163,11 +170,12 @@ impl Founder {
         let (output, share) = outcome.map_err(|error| failed(&self.exchange, error))?;
 
         let members = self.members().iter().map(|member| member.keys.clone()).collect();
-        let (rules, coin_key) = (Rules::for_size(self.members().len()), output.public().encode());
+        let (rules, coin_key) = (self.rules(), output.public().encode());
         let committee = Committee::new(Charter { epoch: 0, rules, members, coin_key });
         let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
-        let addresses = self.members().iter().map(|member| member.addresses.clone()).collect();
-        let cluster = Cluster { committee, addresses };
+        let (addresses, operators) =
+            self.applications().map(|it| (it.addresses.clone(), it.operator.clone())).unzip();
+        let cluster = Cluster { committee, addresses, operators };
 
         let id = ValidatorId(self.me as u16);
         let coin = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");
@@ -249,7 +257,7 @@ impl Founder {
             return None;
         }
         let disputed = self.members().iter().filter(|m| reveals.position(&m.identity).is_some());
-        let disputed: Vec<_> = disputed.map(|member| &*member.name).collect();
+        let disputed: Vec<_> = disputed.map(Enrolled::name).collect();
         if !disputed.is_empty() {
             self.remark(dealer, format!("was not approved by {}", disputed.join(", ")));
         }
@@ -262,7 +270,7 @@ impl Founder {
             let port = address.rsplit(':').next().and_then(|port| port.parse().ok());
             SocketAddr::from((ip, port.unwrap_or_default()))
         };
-        let addresses = &self.members()[self.me].addresses;
+        let addresses = &self.members()[self.me].application.addresses;
         Listen {
             peers: at(Ipv4Addr::UNSPECIFIED, &addresses.peer),
             clients: at(Ipv4Addr::LOCALHOST, &addresses.client),
@@ -286,7 +294,7 @@ impl Founder {
 
     fn remark(&mut self, member: usize, what: impl Into<String>) {
         self.remarks
-            .push(Remark { member: self.members()[member].name.clone(), what: what.into() });
+            .push(Remark { member: self.members()[member].name().into(), what: what.into() });
     }
 
     fn members(&self) -> &[Enrolled] {

@@ -1,7 +1,7 @@
 //! Seven firms in separate folders. These tests live here because a cheat needs a member's insides.
 
 use tempfile::TempDir;
-use tidelog_core::{Addresses, Digest, Statement, Verifier};
+use tidelog_core::{Addresses, Digest, LaneRates, Operator, Statement, Verifier};
 
 use super::*;
 use crate::enrol;
@@ -17,7 +17,10 @@ impl Ceremony {
         for firm in FIRMS {
             let addresses =
                 Addresses { peer: format!("{firm}:7500"), client: format!("https://{firm}:7400") };
-            let file = enrol(&ceremony.own(firm), &ceremony.exchange(firm), firm, addresses);
+            let operator = Operator { name: firm.into(), contact: format!("call {firm}") };
+            let rates = LaneRates { transactions_per_s: Some(1000), ..LaneRates::default() };
+            let application = Application { operator, addresses, rates };
+            let file = enrol(&ceremony.own(firm), &ceremony.exchange(firm), application);
             ceremony.post(firm, &file.unwrap());
         }
         ceremony
@@ -59,7 +62,7 @@ impl Ceremony {
         let mut dealing =
             founder.exchange.collect::<Dealing>().unwrap().remove(founder.me).unwrap();
         for (member, share) in founder.members().iter().zip(&mut dealing.shares) {
-            if victims.contains(&&*member.name) {
+            if victims.contains(&member.name()) {
                 let context = founder.context(founder.me);
                 *share = encryption::encrypt(&member.encryption_key, &context, &[1; 32]).unwrap();
             }
@@ -154,4 +157,16 @@ fn a_lost_or_forged_file_stops_the_step_until_its_member_is_given_up() {
     assert!(refusal.contains("fir.transcript is missing"), "{refusal}");
     assert!(refusal.contains("yew.transcript is damaged, forged"), "{refusal}");
     ceremony.finish(&["fir", "yew"]);
+}
+
+#[test]
+fn a_contact_or_quota_that_was_changed_on_the_way_stops_the_ceremony() {
+    for (sent, delivered) in [("call oak", "call mallory"), ("per_s = 1000", "per_s = 9000")] {
+        let ceremony = Ceremony::enrolled();
+        let copy = ceremony.exchange("ash").join("oak.member");
+        fs::write(&copy, fs::read_to_string(&copy).unwrap().replace(sent, delivered)).unwrap();
+        ceremony.all(|founder| founder.deal());
+        let refusal = ceremony.founder("ash").check().unwrap_err().problem;
+        assert!(refusal.contains("made for another list of members"), "{refusal}");
+    }
 }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use tidelog_core::{ValidatorId, Verifier};
+
 use crate::harness::Cluster;
 
 #[test]
@@ -14,8 +16,17 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
     for (place, firm) in firms.iter().enumerate() {
         let peer = format!("127.0.0.1:{}", cluster.peer_port(place));
         let client = format!("http://127.0.0.1:{}", cluster.client_port(place));
-        step(&["enrol", firm, "--peer", &peer, "--client", &client], firm);
+        let (contact, mb) = (format!("extension {place}"), (place + 1).to_string());
+        let terms = ["--contact", &contact, "--mb-per-s", &mb, "--tx-per-s", "1000"];
+        step(&[&["enrol", firm, "--peer", &peer, "--client", &client], &terms[..]].concat(), firm);
     }
+    let shown = cluster.run(&["found", "deal", "--dir", "firm-0"], b"").stderr;
+    let shown = String::from_utf8(shown).unwrap();
+    // The two largest quotas are 6 and 7 MB a second.
+    assert!(
+        shown.contains("add 1.12 TB and 172,800,000 transactions to the log in a day"),
+        "{shown}"
+    );
     firms.iter().for_each(|firm| drop(step(&["deal"], firm)));
 
     fs::write(cluster.path("exchange/firm-6.dealing"), [7; 500]).unwrap();
@@ -31,6 +42,10 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
 
     fs::create_dir(cluster.path(".tidelog")).unwrap();
     fs::copy(cluster.path("firm-3/cluster.toml"), cluster.path(".tidelog/cluster.toml")).unwrap();
+    let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
+    let id = file.operators.iter().position(|it| it.name == "firm-4").unwrap();
+    assert_eq!(file.operators[id].contact, "extension 4");
+    assert_eq!(file.committee.rules().quota(ValidatorId(id as u16)).bytes_per_s, 5_000_000);
     for (place, firm) in firms.iter().enumerate() {
         cluster.start_from(place, &format!("{firm}/node.toml"));
     }

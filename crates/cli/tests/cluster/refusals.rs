@@ -95,13 +95,13 @@ fn a_wrong_epoch_is_refused_and_harms_nothing() {
 fn a_validator_with_a_quota_of_its_own_is_told_so_and_its_peers_too() {
     let mut cluster = Cluster::created(4);
     let text = fs::read_to_string(cluster.path(".tidelog/cluster.toml")).unwrap();
-    let odd = text.replace("batches_per_s = 100", "batches_per_s = 50");
+    let odd = text.replace("id = 2\n", "id = 2\nquota = { transactions_per_s = 50 }\n");
     fs::write(cluster.path(".tidelog/odd.toml"), odd).unwrap();
     cluster.edit(".tidelog/node-1/node.toml", "cluster.toml", "odd.toml");
     cluster.start_all();
-    until("its status says so", || cluster.detail(1).contains("`[rules.quota]`"));
+    until("its status says so", || cluster.detail(1).contains("the quotas in its cluster file"));
     for node in 0..4 {
-        until("each has warned", || cluster.logged(node).contains("batches_per_s: 50"));
+        until("each has warned", || cluster.logged(node).contains("a peer has other quotas"));
     }
     assert!(!cluster.detail(0).contains("quota"), "one peer that differs may be a liar");
 }

@@ -136,7 +136,7 @@ fn what_a_reload_cannot_apply_shows_in_the_log_and_the_metrics() {
     fs::write(cluster.path(NODE_0), format!("{original}[ordering]\nview_timeout_ms = 900\n"))
         .unwrap();
     cluster.edit(CLUSTER_FILE, "batches_per_s = 100", "batches_per_s = 99");
-    reload(&cluster, 0, "needs a restart for the change to `ordering`, `rules.quota`");
+    reload(&cluster, 0, "needs a restart for the change to `ordering`, `quota`");
     shows("needs_restart", 1, 1);
 
     fs::write(cluster.path(NODE_0), original).unwrap();

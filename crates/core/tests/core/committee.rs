@@ -57,14 +57,15 @@ fn the_coin_must_be_shared_among_exactly_these_validators() {
 #[test]
 fn settings_are_refused_just_past_their_limits() {
     type Set = fn(&mut Rules, u64);
-    let limits: [(Set, u64, u64); 7] = [
+    let limits: [(Set, u64, u64); 8] = [
         (|rules, to| rules.window = to as u8, 1, 0),
         (|rules, to| rules.window = to as u8, 8, 9),
         (|rules, to| rules.leader_views = to as u8, 3, 4),
-        (|rules, to| rules.quota.batches_per_s = to as u32, 1, 0),
-        (|rules, to| rules.quota.bytes_per_s = to, 1000, 999),
-        (|rules, to| rules.quota.unordered_bytes = to, 4_000_000, 3_999_999),
-        (|rules, to| rules.quota.unordered_bytes = to, 100_000_000_000, 100_000_000_001),
+        (|rules, to| rules.default_quota.batches_per_s = to as u32, 1, 0),
+        (|rules, to| rules.default_quota.transactions_per_s = to, 1, 0),
+        (|rules, to| rules.default_quota.bytes_per_s = to, 1000, 999),
+        (|rules, to| rules.default_quota.unordered_bytes = to, 4_000_000, 3_999_999),
+        (|rules, to| rules.default_quota.unordered_bytes = to, 100_000_000_000, 100_000_000_001),
     ];
     for (set, limit, past) in limits {
         assert_eq!(changed(4, |it| set(&mut it.rules, limit)), Ok(()));
@@ -78,9 +79,36 @@ fn settings_are_refused_just_past_their_limits() {
 fn what_follows_from_the_settings_is_the_same_for_everybody() {
     let rules = Rules::for_size(16);
     assert_eq!([0, 1, 2, 3].map(|view| rules.has_leader(View(view))), [true, true, true, false]);
-    assert_eq!((rules.quota.batches_per_s, rules.quota.unordered_batches()), (40, 80));
-    assert_eq!(rules.quota.largest_batch(), MAX_BATCH_BYTES);
-    assert_eq!(Quota { unordered_bytes: 5_000_000, ..rules.quota }.largest_batch(), 2_500_000);
+    assert_eq!(
+        (rules.default_quota.batches_per_s, rules.default_quota.unordered_batches()),
+        (40, 80)
+    );
+    assert_eq!(rules.default_quota.largest_batch(), MAX_BATCH_BYTES);
+    assert_eq!(
+        Quota { unordered_bytes: 5_000_000, ..rules.default_quota }.largest_batch(),
+        2_500_000
+    );
+}
+
+#[test]
+fn a_lane_has_its_own_rates_and_the_default_for_the_rest() {
+    let (thresholds, usual) = (Thresholds::of(7), Rules::for_size(7));
+    let mut rules = usual.clone();
+    rules.default_quota.bytes_per_s = 1000;
+    let before = rules.quotas_digest(thresholds);
+    for (lane, bytes) in [(1, 5000), (4, 9000), (6, 2000)] {
+        let rates = LaneRates { bytes_per_s: Some(bytes), ..LaneRates::default() };
+        rules.lane_rates.insert(ValidatorId(lane), rates);
+    }
+    assert_eq!(rules.quota(ValidatorId(0)), rules.default_quota);
+    assert_eq!(rules.quota(ValidatorId(1)), Quota { bytes_per_s: 5000, ..usual.default_quota });
+    assert_eq!(rules.largest_quota(), rules.quota(ValidatorId(4)));
+    assert_eq!(rules.sum_of_f_largest(thresholds, |quota| quota.bytes_per_s), 14_000);
+    assert_ne!(rules.quotas_digest(thresholds), before);
+
+    rules.lane_rates.get_mut(&ValidatorId(6)).unwrap().transactions_per_s = Some(0);
+    let refusal = changed(7, |it| it.rules = rules.clone()).unwrap_err().to_string();
+    assert_eq!(refusal, "`quota.transactions_per_s` of validator 6 must be 1 to 10^8");
 }
 
 #[test]

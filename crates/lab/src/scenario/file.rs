@@ -52,6 +52,7 @@ pub struct Limits {
     pub whole_log_mb: Option<u64>,
     pub lane_batches_per_s: Option<u32>,
     pub lane_mb_per_s: Option<Spanned<Amount>>,
+    pub lane_tx_per_s: Option<Spanned<Amount>>,
 }
 
 #[derive(Deserialize)]

@@ -78,6 +78,8 @@ pub struct Limits {
     pub lane_batches_per_s: Option<u32>,
     /// Every lane's quota of bytes.
     pub lane_bytes_per_s: Option<u64>,
+    /// Every lane's quota of transactions.
+    pub lane_transactions_per_s: Option<u64>,
 }
 
 /// An open-loop stream of transactions.

@@ -141,11 +141,13 @@ fn one_way_delays(
 }
 
 fn limits(source: &Source, table: &file::Limits) -> Result<Limits, Mistake> {
+    let lane_tx_per_s = positive_rate(source, &table.lane_tx_per_s)?;
     let lane_mb_per_s = positive_rate(source, &table.lane_mb_per_s)?;
     Ok(Limits {
         chunk_store_mb: table.chunk_store_mb,
         whole_log_mb: table.whole_log_mb,
         lane_batches_per_s: table.lane_batches_per_s,
+        lane_transactions_per_s: lane_tx_per_s.map(|rate| rate.ceil() as u64),
         lane_bytes_per_s: lane_mb_per_s.map(|mb| (mb * 1e6).round() as u64),
     })
 }

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tidelog_core::Quota;
+use tidelog_core::Digest;
 use tidelog_net::{Channel, Event, MeshConfig, Urgency};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -121,9 +121,9 @@ async fn peers_with_different_quotas_connect_and_both_know_of_it() {
     let (socket, address) = listen().await;
     let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
     let usual = config(DIALER, address, GENEROUS);
-    let quota = Quota { unordered_bytes: 5_000_000, ..usual.quota };
+    let quotas = Digest([1; 32]);
     for (config, odd) in
-        [(MeshConfig { quota, ..usual }, 1), (config(DIALER, address, GENEROUS), 0)]
+        [(MeshConfig { quotas, ..usual }, 1), (config(DIALER, address, GENEROUS), 0)]
     {
         let mut dialer = End::dialing(config).await;
         tokio::join!(dialer.connected(), listener.connected());

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use tidelog_core::{Quota, ValidatorId};
+use tidelog_core::{Digest, ValidatorId};
 use tidelog_net::{Channel, Event, Inbox, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
 use tokio::net::TcpListener;
 
@@ -28,7 +28,7 @@ pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfi
     let peer = |number| Peer { key: key(number).verifying_key(), address: address.to_string() };
     MeshConfig {
         cluster: [1; 32],
-        quota: Quota::for_size(3),
+        quotas: Digest::ZERO,
         me,
         key: key(me.0 as u8),
         peers: (0..3).map(peer).collect(),

@@ -64,7 +64,7 @@ impl Config {
 
     /// Nobody votes for a batch beyond the quota, so its lane would stand still behind it.
     pub(crate) fn check_quota_allows(&self, unordered_batch: usize) -> Result<(), FileError> {
-        if unordered_batch <= self.cluster.committee.rules().quota.largest_batch() {
+        if unordered_batch <= self.cluster.committee.rules().quota(self.id()).largest_batch() {
             return Ok(());
         }
         let problem = format!(
@@ -80,7 +80,8 @@ impl Config {
 
     /// Liars could fill a chunk store that is too small for the quota, and so halt the log.
     fn check_chunk_budget(&self) -> Result<(), FileError> {
-        let (settings, quota) = (self.store_settings(), self.cluster.committee.rules().quota);
+        let (settings, quota) =
+            (self.store_settings(), self.cluster.committee.rules().largest_quota());
         if settings.has_room_for(quota) {
             return Ok(());
         }
@@ -114,7 +115,7 @@ impl Config {
         let changed = keys.into_iter().filter(|key| old_file.get(*key) != new_file.get(*key));
         let quota_changed = self.cluster.committee.rules() != new.cluster.committee.rules();
         let keys = changed.filter(|key| !RELOADED.contains(key));
-        keys.chain(quota_changed.then_some("rules.quota")).map(|key| format!("`{key}`")).collect()
+        keys.chain(quota_changed.then_some("quota")).map(|key| format!("`{key}`")).collect()
     }
 
     /// The validator that the keys belong to.

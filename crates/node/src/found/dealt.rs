@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tidelog_core::{
-    Addresses, Cluster, CommitteeError, FileError, Rules, SecretKeys, ValidatorId, deal,
+    Addresses, Cluster, CommitteeError, FileError, Operator, Rules, SecretKeys, ValidatorId, deal,
 };
 
 use super::folder::{create_validator, write_file};
@@ -28,7 +28,12 @@ impl Dealt {
         seed: [u8; 32],
     ) -> Result<Self, CommitteeError> {
         let (committee, secrets) = deal(addresses.len(), rules, &mut ChaCha20Rng::from_seed(seed))?;
-        Ok(Self { cluster: Cluster { committee: Arc::new(committee), addresses }, secrets })
+        let named = |id| Operator { name: format!("node-{id}"), contact: String::new() };
+        let operators = (0..addresses.len()).map(named).collect();
+        Ok(Self {
+            cluster: Cluster { committee: Arc::new(committee), addresses, operators },
+            secrets,
+        })
     }
 
     /// Writes the cluster file.

@@ -1,11 +1,15 @@
 //! Where a step's messages and events go.
 
+use std::sync::Arc;
+use std::time::Instant;
+
 use tidelog_core::codec;
 use tidelog_net::{Channel, Mesh, Outbox, Urgency};
 use tidelog_protocol::wire::Message;
 use tidelog_protocol::{Event, Outgoing, Step};
 use tokio::sync::mpsc;
 
+use crate::quota_use::QuotaUse;
 use crate::reading::Inlet;
 
 /// The mesh, reading and the client port, as ordering sees them. No method waits.
@@ -13,6 +17,7 @@ use crate::reading::Inlet;
 pub(crate) struct Outlet {
     pub mesh: Mesh,
     pub reading: Inlet,
+    pub quota_use: Arc<QuotaUse>,
     /// Each event answers something that the port asked for, and the port bounds that.
     pub port: mpsc::UnboundedSender<Event>,
 }
@@ -32,7 +37,10 @@ impl Outlet {
             after_sync.into_iter().for_each(|outgoing| post(&mut outbox, outgoing));
             for event in events {
                 match event {
-                    Event::Block(block) => self.reading.block(block),
+                    Event::Block(block) => {
+                        self.quota_use.on_ordered(Instant::now(), &block.headers);
+                        self.reading.block(block);
+                    }
                     // The port is gone only when the validator is stopping.
                     event => drop(self.port.send(event)),
                 }

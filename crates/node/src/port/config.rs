@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::Digest;
+use tidelog_core::{Digest, Quota};
 
 /// TLS and the list of clients. Without them, the port is open to all and must be on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,12 +32,31 @@ pub struct ClientEntry {
     pub certificate_sha256: Option<Digest>,
     /// What it may do.
     pub rights: Vec<Right>,
-    /// Submissions above this rate are refused. The proofs in their receipts count too.
+    /// Submissions above this rate are refused. The proofs in their receipts count too. The default
+    /// is three quarters of the lane's quota.
     pub submit_bytes_per_s: Option<u64>,
+    /// The same for the number of transactions.
+    pub submit_transactions_per_s: Option<u64>,
     /// Reads, and receipts of positions, are slowed to this rate. Proofs count too.
     pub read_bytes_per_s: Option<u64>,
     /// How many requests and streams it may have open. The default is 256.
     pub requests: Option<u32>,
+}
+
+impl ClientEntry {
+    /// The same, with a rate of submission even if it names none. One client then cannot take all of
+    /// the `lane`'s quota from the others, or fill the log at that rate, unless it is meant to.
+    pub(super) fn with_default_rates(&self, lane: Quota) -> Self {
+        let or_share = |given: Option<u64>, quota: u64| given.or(Some((3 * quota).div_ceil(4)));
+        Self {
+            submit_bytes_per_s: or_share(self.submit_bytes_per_s, lane.bytes_per_s),
+            submit_transactions_per_s: or_share(
+                self.submit_transactions_per_s,
+                lane.transactions_per_s,
+            ),
+            ..self.clone()
+        }
+    }
 }
 
 /// Something that a client may be allowed to do. Any client may see status and metrics.
@@ -94,7 +113,12 @@ impl PortConfig {
                 return wrong(about("has a certificate, but the port has no TLS"), remedy);
             }
             let requests = client.requests.map(u64::from);
-            if [client.submit_bytes_per_s, client.read_bytes_per_s, requests].contains(&Some(0)) {
+            let rates = [
+                client.submit_bytes_per_s,
+                client.submit_transactions_per_s,
+                client.read_bytes_per_s,
+            ];
+            if rates.contains(&Some(0)) || requests == Some(0) {
                 return wrong(about("has a limit of 0"), "raise it, or take the right away");
             }
         }

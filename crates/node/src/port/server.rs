@@ -16,6 +16,7 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use tidelog_core::Quota;
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
 use tokio::sync::mpsc;
@@ -43,16 +44,17 @@ pub struct Port {
 
 impl Port {
     /// Starts serving at `address`, with as many `connections` as [`connection_limit`](super::connection_limit) allows.
-    /// Until a backend is attached, only probes and status work.
+    /// Clients' default rates follow from the lane's `quota`. Until a backend is attached, only probes and status work.
     pub async fn bind(
         address: SocketAddr,
         config: &PortConfig,
         connections: usize,
+        quota: Quota,
         status: StatusSource,
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
-        let listener = Listener::open(address, config, connections).await?;
+        let listener = Listener::open(address, config, connections, quota).await?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
             metrics: Arc::new(Metrics::new(status.clone())),

@@ -40,6 +40,15 @@ impl Cluster {
     }
 
     pub fn start_at(ip: Ipv4Addr, port: PortConfig, tamper: Option<Arc<dyn Tamper>>) -> Self {
+        Self::start_with(Rules::for_size(4), ip, port, tamper)
+    }
+
+    pub fn start_with(
+        rules: Rules,
+        ip: Ipv4Addr,
+        port: PortConfig,
+        tamper: Option<Arc<dyn Tamper>>,
+    ) -> Self {
         let folder = TempDir::new().unwrap();
         let at = |port: u16| SocketAddr::from((ip, port));
         let listen = |id: u16| Listen { peers: at(17500 + id), clients: at(17400 + id) };
@@ -47,7 +56,7 @@ impl Cluster {
             peer: peers.to_string(),
             client: format!("http://{clients}"),
         });
-        let dealt = Dealt::new(addresses.collect(), Rules::for_size(4), SEED).unwrap();
+        let dealt = Dealt::new(addresses.collect(), rules, SEED).unwrap();
         dealt.write_cluster_file(&folder.path().join("cluster.toml")).unwrap();
         let create = |id| {
             let port = if id == 0 { port.clone() } else { PortConfig::default() };

@@ -37,7 +37,7 @@ pub(super) fn unordered_parent(header: &Header, ordered: BatchId) -> Option<Tip>
 
 impl Certificates {
     pub fn new(cx: &Context, ordered: BatchId) -> Self {
-        let allowance = cx.rules().quota.unordered_batches() + 1;
+        let allowance = cx.rules().largest_quota().unordered_batches() + 1;
         Self { held: BTreeMap::new(), ordered, allowance, end: None }
     }
 

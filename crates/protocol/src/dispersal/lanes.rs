@@ -132,6 +132,9 @@ impl Lanes {
                 lane.certificates.on_fences(cx.thresholds(), &block.fences);
             }
         }
+        for header in &block.headers {
+            self.lanes[header.lane.index()].voter.ordered_rates.spend(cx.now(), header);
+        }
         self.fences.insert(block.block.number, block.fences.clone());
         self.fences.retain(|number, _| number.plus(cx.env.window()) > block.block.number);
         self.version += 1;

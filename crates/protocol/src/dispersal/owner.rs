@@ -100,7 +100,7 @@ impl Owner {
             launched: BatchId { generation, ..BatchId::default() },
         };
         owner.note_passed(cx, head);
-        if owner.tip.is_none() || owner.exceeds(cx.rules().quota) {
+        if owner.tip.is_none() || owner.exceeds(cx.env.own_quota()) {
             owner.leave_generation(cx, generation);
         }
         Ok(owner)
@@ -252,7 +252,7 @@ impl Owner {
         let Some(parent) = self.tip else {
             return self.open_generation(cx, head).map(Launch::Resumed);
         };
-        let quota = cx.rules().quota;
+        let quota = cx.env.own_quota();
         let used: usize = self.live().map(|sealed| sealed.batch.bytes().len()).sum();
         let room = (quota.unordered_bytes as usize).saturating_sub(used).min(quota.largest_batch());
         let least =

@@ -3,6 +3,10 @@
 //! A vote says only that this validator holds its chunk of that one batch, so a voter may skip
 //! batches. An offer beyond the lane's quota waits in a short queue, for time or for a block to
 //! free some. So does one that wants a vote as of a block which has not arrived here.
+//!
+//! A certificate needs only about half of the honest validators. A liar could therefore get nearly
+//! twice its quota, by offering its batches to different halves. So a voter holds a lane to its rates
+//! twice: in what it votes for, and in what blocks order, whoever voted for that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,21 +16,24 @@ use tidelog_core::{
 };
 
 use crate::context::Context;
-use crate::rate_limiter::RateLimiter;
+use crate::rate_limiter::QuotaLimiter;
 use crate::step::Write;
 use crate::wire::{DispersalMessage, Key, Offer, Record, SignedHeader};
 
 /// The most offers that wait in one lane. An honest owner has fewer than this in flight.
 const MOST_WAITING: usize = 8;
-const QUOTA_BURST: Duration = Duration::from_secs(2);
+/// How far ahead of its rates a lane may be. Blocks come in bunches after a stall or a pause, so
+/// what they order gets the longer burst.
+const VOTED_BURST: Duration = Duration::from_secs(2);
+const ORDERED_BURST: Duration = Duration::from_secs(10);
 
 pub(super) struct Voter {
     /// The lane's tip after this validator's newest block.
     pub ordered: Tip,
     votes: BTreeMap<BatchId, Voted>,
     waiting: VecDeque<Waiting>,
-    batch_quota: RateLimiter,
-    byte_quota: RateLimiter,
+    voted_rates: QuotaLimiter,
+    pub ordered_rates: QuotaLimiter,
     /// Whether proof that the owner signed two headers for one height is on disk.
     pub accused: bool,
 }
@@ -46,13 +53,13 @@ struct Waiting {
 
 impl Voter {
     pub fn new(cx: &Context, ordered: Tip) -> Self {
-        let quota = cx.rules().quota;
+        let quota = cx.rules().quota(ordered.lane);
         Self {
             ordered,
             votes: BTreeMap::new(),
             waiting: VecDeque::new(),
-            batch_quota: RateLimiter::new(quota.batches_per_s.into(), QUOTA_BURST),
-            byte_quota: RateLimiter::new(quota.bytes_per_s as f64, QUOTA_BURST),
+            voted_rates: QuotaLimiter::new(quota, 1.0, VOTED_BURST),
+            ordered_rates: QuotaLimiter::new(quota, 1.0, ORDERED_BURST),
             accused: false,
         }
     }
@@ -106,7 +113,7 @@ impl Voter {
             && match header.height.0 {
                 0 => false,
                 1 => header == Header::opening(lane, header.generation),
-                _ => header.length as usize <= cx.rules().quota.largest_batch(),
+                _ => header.length as usize <= cx.rules().quota(lane).largest_batch(),
             };
         let chunk = (well_formed && signed.verify(&*cx.verifier))
             .then(|| chunk.verify(cx.thresholds(), &header, cx.me()))
@@ -172,12 +179,12 @@ impl Voter {
     /// An opening batch needs no allowance, or a lane that is full of forgotten batches could never
     /// void them (rule L8).
     fn within_quota(&self, cx: &mut Context, header: &Header) -> bool {
-        let quota = cx.rules().quota;
+        let quota = cx.rules().quota(header.lane);
         let lengths = self.votes.values().map(|voted| u64::from(voted.signed.header.length));
         let has_allowance = self.votes.len() <= quota.unordered_batches()
             && lengths.sum::<u64>() + u64::from(header.length) <= quota.unordered_bytes;
         (header.height == Height(1) || has_allowance)
-            && cx.env.reached(self.batch_quota.ready_at().max(self.byte_quota.ready_at()))
+            && cx.env.reached(self.voted_rates.ready_at().max(self.ordered_rates.ready_at()))
     }
 
     fn vote(&mut self, cx: &mut Context, offer: Waiting) {
@@ -191,8 +198,7 @@ impl Voter {
                 cx.delete(Key::LaneVote(tip.lane, id));
             }
         }
-        self.batch_quota.spend(cx.now(), 1);
-        self.byte_quota.spend(cx.now(), header.length as usize);
+        self.voted_rates.spend(cx.now(), &header);
         if header.length > 0 {
             cx.write(Write::Chunk(header, offer.chunk.into_chunk()));
         }

@@ -36,7 +36,9 @@ impl Pending {
         headers: &[Header],
     ) {
         let is_next = self.proof.ballot().instance == head.block.number.next();
-        if is_next || self.headers.len() < cx.thresholds().n * cx.rules().quota.unordered_batches()
+        if is_next
+            || self.headers.len()
+                < cx.thresholds().n * cx.rules().largest_quota().unordered_batches()
         {
             let offered: BTreeMap<_, _> = headers.iter().map(|it| (it.tip(), *it)).collect();
             self.gather(head, |tip| offered.get(tip).copied().or_else(|| lanes.header(tip)));

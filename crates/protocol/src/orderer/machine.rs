@@ -283,6 +283,7 @@ impl Ordering for Orderer {
             Input::Message { .. } | Input::Connected(_) => {}
             Input::Bandwidth { uplink, downlinks } => self.policy.on_bandwidth(uplink, &downlinks),
             Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
+                it.policy.on_submitted(&transactions);
                 let room = it.policy.queue_bytes(&it.cx.env);
                 it.owner.pending.submit(now, ticket, session, transactions, room)
             }),

@@ -3,8 +3,14 @@
 //! A batch must not take the own uplink too long. It must also suit the voters' downlinks: a late
 //! certificate lets more pile up for the next batch, whose larger chunks are later still. So the
 //! limit falls when votes are late, and rises when they are not.
+//!
+//! Nor may a batch take long to pay for out of the lane's quota. The queue and the clients' windows
+//! follow from the same limit, so a lane at its quota makes clients wait, and itself keeps moving.
 
 use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::Batch;
 
 use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
@@ -16,6 +22,8 @@ pub(super) struct BatchLimit {
     /// The bytes that the voters take in time.
     voters_take: usize,
     lowered_at: Duration,
+    /// The bytes and the transactions that were submitted of late. Each batch halves both.
+    submitted: (f64, f64),
 }
 
 /// How the dispersal of one batch went.
@@ -28,18 +36,37 @@ pub(super) struct Dispersed {
 
 impl Default for BatchLimit {
     fn default() -> Self {
-        Self { voters_take: LARGEST_BATCH_BYTES, lowered_at: Duration::ZERO }
+        Self { voters_take: LARGEST_BATCH_BYTES, lowered_at: Duration::ZERO, submitted: (0.0, 0.0) }
     }
 }
 
 impl BatchLimit {
     pub fn batch_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
-        uplink_takes(env, uplink).min(self.voters_take)
+        uplink_takes(env, uplink).min(self.quota_takes(env)).min(self.voters_take)
     }
 
     /// How many submitted bytes may wait for a batch: about half a second's worth.
     pub fn queue_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
-        (2 * uplink_takes(env, uplink)).min(4 * self.voters_take)
+        (2 * uplink_takes(env, uplink).min(self.quota_takes(env))).min(4 * self.voters_take)
+    }
+
+    pub fn on_submitted(&mut self, transactions: &[Bytes]) {
+        let bytes: usize = transactions.iter().map(|it| Batch::LENGTH_BYTES + it.len()).sum();
+        self.submitted.0 += bytes as f64;
+        self.submitted.1 += transactions.len() as f64;
+    }
+
+    pub fn on_sealed(&mut self) {
+        self.submitted = (self.submitted.0 / 2.0, self.submitted.1 / 2.0);
+    }
+
+    /// What the quota allows from one batch to the next, in transactions of the recent size.
+    fn quota_takes(&self, env: &Env) -> usize {
+        let (quota, (bytes, transactions)) = (env.own_quota(), self.submitted);
+        let each = if transactions > 0.0 { bytes / transactions } else { f64::INFINITY };
+        let rate = (each * quota.transactions_per_s as f64).min(quota.bytes_per_s as f64);
+        let seconds = batch_time(env).as_secs_f64().max(1.0 / f64::from(quota.batches_per_s));
+        (rate * seconds).ceil() as usize
     }
 
     /// Learns from a batch that has just been certified.
@@ -57,11 +84,13 @@ impl BatchLimit {
     }
 }
 
-/// The largest batch of which the uplink carries a quorum's chunks in time, and the quota allows as much.
+/// The largest batch of which the uplink carries a quorum's chunks in time.
 fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
-    // In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
-    let time = BATCH_TIME.max(EACH_LANE * env.thresholds.n as u32);
-    let bytes = uplink.amount_in(time) * env.thresholds.k / env.thresholds.q;
-    let bytes = bytes.min((env.rules.quota.bytes_per_s as f64 * time.as_secs_f64()) as usize);
+    let bytes = uplink.amount_in(batch_time(env)) * env.thresholds.k / env.thresholds.q;
     bytes.clamp(SMALLEST_LIMIT_BYTES, LARGEST_BATCH_BYTES)
+}
+
+/// In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
+fn batch_time(env: &Env) -> Duration {
+    BATCH_TIME.max(EACH_LANE * env.thresholds.n as u32)
 }

@@ -14,7 +14,7 @@ use tidelog_core::{BatchId, FullBlock, Header};
 use super::links::Links;
 use super::parameters::ordering::batch_timer::*;
 use crate::env::Env;
-use crate::rate_limiter::RateLimiter;
+use crate::rate_limiter::QuotaLimiter;
 
 pub(super) struct BatchTimer {
     configured: Option<Duration>,
@@ -23,13 +23,11 @@ pub(super) struct BatchTimer {
     sealed_at: Option<Duration>,
     /// When each unordered batch was sealed. The lane's quota bounds them.
     unordered: VecDeque<(BatchId, Duration)>,
-    batch_quota: RateLimiter,
-    byte_quota: RateLimiter,
+    quota: QuotaLimiter,
 }
 
 impl BatchTimer {
     pub fn new(env: &Env, configured: Option<Duration>) -> Self {
-        let quota = env.rules.quota;
         Self {
             configured,
             // Until blocks show otherwise, everybody may be about to send.
@@ -37,11 +35,7 @@ impl BatchTimer {
             busy_lanes: env.thresholds.n as u32,
             sealed_at: None,
             unordered: VecDeque::new(),
-            batch_quota: RateLimiter::new(
-                QUOTA_SHARE * f64::from(quota.batches_per_s),
-                QUOTA_BURST,
-            ),
-            byte_quota: RateLimiter::new(QUOTA_SHARE * quota.bytes_per_s as f64, QUOTA_BURST),
+            quota: QuotaLimiter::new(env.own_quota(), QUOTA_SHARE, QUOTA_BURST),
         }
     }
 
@@ -58,8 +52,7 @@ impl BatchTimer {
     pub fn on_sealed(&mut self, env: &Env, header: &Header) {
         self.unordered.push_back((header.id(), env.now));
         self.sealed_at = Some(env.now);
-        self.batch_quota.spend(env.now, 1);
-        self.byte_quota.spend(env.now, header.length as usize);
+        self.quota.spend(env.now, header);
     }
 
     /// Whether to seal now, with `queued` bytes waiting of which a batch takes up to `full`.
@@ -69,7 +62,7 @@ impl BatchTimer {
         let spread = if queued < full { links.quorum_round_trip() * 2 / 5 } else { Duration::ZERO };
         let interval = self.interval(env, links, queued, full).max(spread);
         let paced = self.sealed_at.map_or(Duration::ZERO, |last| last + interval);
-        env.reached(paced.max(self.batch_quota.ready_at()).max(self.byte_quota.ready_at()))
+        env.reached(paced.max(self.quota.ready_at()))
     }
 
     /// How long a submission may wait before it is better off at another validator (rule D5).

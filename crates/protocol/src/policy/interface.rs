@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View};
 
 use super::ack_schedule::AckSchedule;
@@ -99,6 +100,10 @@ impl Policy {
 
 /// The own lane: sealing batches.
 impl Policy {
+    pub fn on_submitted(&mut self, transactions: &[Bytes]) {
+        self.batch_limit.on_submitted(transactions);
+    }
+
     /// How many submitted bytes may wait for a batch.
     pub fn queue_bytes(&self, env: &Env) -> usize {
         self.batch_limit.queue_bytes(env, &self.offers.uplink)
@@ -123,6 +128,7 @@ impl Policy {
 
     pub fn on_sealed(&mut self, env: &Env, header: &Header) {
         self.batch_timer.on_sealed(env, header);
+        self.batch_limit.on_sealed();
     }
 }
 

@@ -35,7 +35,7 @@ impl Unordered {
             // A certificate may have proved false, or a fence may have spoilt it.
             while since.pop_back_if(|last| Some(last.0) > end).is_some() {}
             let is_new = |end: &BatchId| since.back().is_none_or(|last| last.0 < *end);
-            let has_room = since.len() < env.rules.quota.unordered_batches();
+            let has_room = since.len() < env.rules.quota(id).unordered_batches();
             if let Some(end) = end.filter(is_new).filter(|_| has_room) {
                 since.push_back((end, env.now));
             }

@@ -42,7 +42,7 @@ impl Retriever {
     pub fn new(verifier: Arc<dyn Verifier>, signer: Arc<dyn Signer>, retrieved: Slot) -> Self {
         let (me, thresholds) = (signer.id(), verifier.thresholds());
         // An old block was made under the quota of its time, which may have been the highest.
-        let highest = Quota { batches_per_s: u32::MAX, ..verifier.rules().quota };
+        let highest = Quota { batches_per_s: u32::MAX, ..verifier.rules().default_quota };
         let largest_block = Channel::Control.largest_message(thresholds, highest);
         let ack_resend =
             schedule::ACK_RESEND * thresholds.n.max(schedule::ACK_RESEND_LEAST_N) as u32;

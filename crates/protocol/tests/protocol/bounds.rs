@@ -69,7 +69,7 @@ fn one_vote_on_an_opening_is_kept_and_every_vote_on_a_chunk() {
 #[test]
 fn a_later_decision_keeps_the_headers_of_one_full_block_and_the_next_keeps_all() {
     let mut rules = with_leaders();
-    rules.quota.batches_per_s = 8;
+    rules.default_quota.batches_per_s = 8;
     let (mut solo, lane, second) = (Solo::with(rules), chain(1, 1, 100), BlockNumber(2));
     solo.decide(2, &cut_at(&lane[99..]), &lane[70..]);
     for part in [36..70, 20..36] {
@@ -83,8 +83,8 @@ fn a_later_decision_keeps_the_headers_of_one_full_block_and_the_next_keeps_all()
 
 #[test]
 fn an_owner_seals_within_its_quota_and_refuses_what_has_waited_too_long() {
-    let quota = Quota { unordered_bytes: 2000, ..with_leaders().quota };
-    let mut solo = Solo::with(Rules { quota, ..with_leaders() });
+    let quota = Quota { unordered_bytes: 2000, ..with_leaders().default_quota };
+    let mut solo = Solo::with(Rules { default_quota: quota, ..with_leaders() });
     solo.submit(0, &[&[7; 497]]);
     for (ticket, bytes) in [(1, 497), (2, 497), (3, 496), (4, 1)] {
         let transactions = vec![vec![ticket as u8; bytes].into()];
@@ -101,7 +101,7 @@ fn an_owner_seals_within_its_quota_and_refuses_what_has_waited_too_long() {
 
 #[test]
 fn the_largest_honest_messages_fit_their_channels_with_no_more_than_as_much_to_spare() {
-    let quota = with_leaders().quota;
+    let quota = with_leaders().default_quota;
     let (generation, height) = (Generation(u64::MAX), Height(u64::MAX));
     let header = Header { generation, height, length: u32::MAX, count: u32::MAX, ..opening(1, 1) };
     let headers = vec![header; THRESHOLDS.n * 2 * (quota.unordered_batches() + 1)];

@@ -127,7 +127,7 @@ fn a_view_change_certificate_that_is_padded_with_repeats_opens_no_view() {
 #[test]
 fn an_owner_cannot_crowd_its_true_certificate_out_of_the_leaders_memory() {
     let mut solo = Solo::with(with_leaders());
-    let allowance = with_leaders().quota.unordered_batches() as u64;
+    let allowance = with_leaders().default_quota.unordered_batches() as u64;
     let true_one = certificate(opening(1, 1));
     for height in (0..3 * allowance).map(|above| Height(3 + above)) {
         // These have no parents, so nobody ever looks at their votes.

@@ -1,6 +1,6 @@
 //! Voting on the lanes of others (rules L3, L7 to L10 and P6).
 
-use tidelog_core::{BlockNumber, Digest, Header, Height, Statement, ValidatorId};
+use tidelog_core::{BlockNumber, Digest, Header, Height, LaneRates, Statement, ValidatorId};
 use tidelog_protocol::Write;
 use tidelog_protocol::wire::{DispersalMessage, Offer, SignedHeader};
 
@@ -74,7 +74,7 @@ fn a_false_offer_gets_no_vote_and_its_sender_is_ignored() {
 #[test]
 fn the_largest_batch_is_half_the_allowance() {
     let mut rules = asynchronous();
-    rules.quota.unordered_bytes = 2000;
+    rules.default_quota.unordered_bytes = 2000;
     let mut solo = Solo::with(rules);
     assert!(solo.offer(&opening(1, 1).tip(), &[7; 997]).1.has_lane_vote());
     assert!(!solo.offer(&opening(2, 1).tip(), &[7; 998]).1.has_lane_vote());
@@ -136,9 +136,27 @@ fn a_block_frees_the_allowance_and_nothing_up_to_its_tip_gets_a_vote() {
 }
 
 #[test]
+fn an_offer_beyond_its_lanes_own_rate_of_transactions_waits_for_its_vote() {
+    let mut rules = asynchronous();
+    let rates = LaneRates { transactions_per_s: Some(1), ..LaneRates::default() };
+    rules.lane_rates.insert(ValidatorId(1), rates);
+    let mut solo = Solo::with(rules);
+    let mut votes_in = |lane| {
+        let mut tip = opening(lane, 1).tip();
+        [0; 4].map(|_| {
+            let (header, answers) = solo.offer(&tip, b"x");
+            tip = header.tip();
+            answers.has_lane_vote()
+        })
+    };
+    assert_eq!([votes_in(2), votes_in(1)], [[true; 4], [true, true, true, false]]);
+    assert!(solo.wait(10 * MOMENT).has_lane_vote());
+}
+
+#[test]
 fn an_offer_beyond_the_rate_waits_for_its_vote() {
     let mut rules = asynchronous();
-    rules.quota.bytes_per_s = 1000;
+    rules.default_quota.bytes_per_s = 1000;
     let mut solo = Solo::with(rules);
     // Two seconds' worth may go at once, so this overdraws the quota by one second.
     let (first, answers) = solo.offer(&opening(1, 1).tip(), &[7; 2997]);
@@ -189,7 +207,7 @@ fn eight_offers_wait_and_the_lowest_makes_way() {
 #[test]
 fn a_lane_gets_votes_up_to_its_allowance_and_a_new_generation_needs_none() {
     let mut rules = with_leaders();
-    rules.quota.unordered_bytes = 4_000_000;
+    rules.default_quota.unordered_bytes = 4_000_000;
     let mut solo = Solo::with(rules);
     let mut tip = opening(1, 1).tip();
     let votes = [999_997, 999_997, 999_997, 999_997, 1].map(|bytes| {
@@ -205,7 +223,7 @@ fn a_lane_gets_votes_up_to_its_allowance_and_a_new_generation_needs_none() {
         tip = header.tip();
         answers.has_lane_vote().then_some(())
     });
-    assert_eq!(batches.take(1000).count(), with_leaders().quota.unordered_batches() + 1);
+    assert_eq!(batches.take(1000).count(), with_leaders().default_quota.unordered_batches() + 1);
 
     assert!(solo.make_offer(empty_offer(opening(1, 2))).has_lane_vote());
     assert!(solo.make_offer(empty_offer(opening(2, 2))).has_lane_vote());

@@ -271,7 +271,8 @@ fn a_lowered_quota_ends_the_generation_only_if_the_lane_is_beyond_it() {
             assert!(any!(solo.submit(ticket, &[&[ticket as u8]]).0.events, Event::Accepted { .. }));
         }
         let mut rules = with_leaders();
-        (rules.quota.batches_per_s, rules.quota.unordered_bytes) = (8, allowed_bytes);
+        (rules.default_quota.batches_per_s, rules.default_quota.unordered_bytes) =
+            (8, allowed_bytes);
         let before = solo.summary().generation;
         solo.restart_with(rules);
         assert_eq!(solo.summary().generation > before, ends, "{batches} {allowed_bytes}");

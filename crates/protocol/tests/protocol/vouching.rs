@@ -95,10 +95,10 @@ fn proposed_height(answers: &Answers) -> Option<usize> {
 #[test]
 fn a_cut_rests_on_one_allowance_of_a_lane_and_one_more_is_kept_only_if_it_is_verified() {
     let mut rules = with_leaders();
-    rules.quota.batches_per_s = 8;
+    rules.default_quota.batches_per_s = 8;
     let lane = chain(1, 1, 40);
     for (from, expected) in [(1, &[18][..]), (2, &[18, 35])] {
-        let (mut solo, mut proposed) = (Solo::with(rules), Vec::new());
+        let (mut solo, mut proposed) = (Solo::with(rules.clone()), Vec::new());
         for header in &lane[1..] {
             solo.send(from, DispersalMessage::Certified(certificate(*header)));
         }

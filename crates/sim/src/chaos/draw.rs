@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::ValidatorId;
+use tidelog_core::{LaneRates, ValidatorId};
 use tidelog_store::ReadFault;
 
 use super::nemesis::Theme;
@@ -38,18 +38,28 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
     shape.rules.window = one_of(rng, [1, 1, 2, 2, 3, 4]);
     shape.rules.leader_views = one_of(rng, [0, 0, 1, 2, 3, 3]);
     shape.tuning.view_timeout_ms = one_of(rng, [None, None, Some(0), Some(150)]);
-    shape.rules.quota.batches_per_s = one_of(rng, [4, 8, shape.rules.quota.batches_per_s]);
-    shape.rules.quota.unordered_bytes = 4_000_000;
+    shape.rules.default_quota.batches_per_s =
+        one_of(rng, [4, 8, shape.rules.default_quota.batches_per_s]);
+    shape.rules.default_quota.unordered_bytes = 4_000_000;
     shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
     if rng.random_ratio(1, 3) && !real {
-        shape.rules.quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
-        shape.rules.quota.batches_per_s = shape.rules.quota.batches_per_s.min(20);
+        shape.rules.default_quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
+        shape.rules.default_quota.batches_per_s = shape.rules.default_quota.batches_per_s.min(20);
         shape.log_budget = one_of(rng, [None, Some(32_000)]);
         // Liars that squat take their full share of it. A validator refuses to start with less.
         shape = shape.with_least_chunk_budget();
     }
     let vote_only = one_of(rng, [0, 0, 0, 0, 0, 0, 1, f, f + 1, shape.n]);
     shape.vote_only = shape.thresholds().validators().sample(rng, vote_only);
+    if rng.random_ratio(1, 3) {
+        let tight = |transactions| LaneRates {
+            transactions_per_s: Some(transactions),
+            ..LaneRates::default()
+        };
+        let member = ValidatorId(rng.random_range(0..shape.n as u16));
+        shape.rules.lane_rates.insert(member, LaneRates { bytes_per_s: Some(50_000), ..tight(5) });
+        shape.rules.lane_rates.extend(shape.liars.iter().map(|liar| (*liar, tight(100))));
+    }
     shape
 }
 
@@ -119,6 +129,8 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         (bad_encoding, 0.2 * noise),
         (Lie::Miscode { batches_per_s, batch_bytes }, 0.25 * noise),
         (squat, 0.15 * noise),
+        // Beyond the default quota, there would be too much to simulate.
+        (Lie::ExceedQuota, if shape.rules.lane_rates.is_empty() { 0.0 } else { 0.3 * noise }),
         (Lie::Reveal, 0.3),
         (Lie::Withhold, 0.25),
         (Lie::BadChunks, 0.25),

@@ -131,8 +131,8 @@ impl Cluster {
     /// Stops all validators, and starts them with another quota in their cluster files.
     pub fn restart_with(&mut self, quota: Quota) -> &mut Self {
         let shape = &mut self.world.shape;
-        shape.rules.quota = quota;
-        self.world.keys = Keys::deal(shape.signatures, shape.n, shape.rules, shape.seed);
+        shape.rules.default_quota = quota;
+        self.world.keys = Keys::deal(shape.signatures, shape.n, shape.rules.clone(), shape.seed);
         (0..self.world.hosts.len() as u16).fold(self, |cluster, id| cluster.kill(id).start(id))
     }
 

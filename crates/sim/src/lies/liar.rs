@@ -146,16 +146,17 @@ impl Liar {
                     Box::new(Takeover::new(Aim::Miscode, batches_per_s, batch_bytes, generation))
                 }
                 &Lie::Squat { batch_bytes, bare_quorum } => {
-                    let quota = self.cx.setup.verifier.rules().quota;
+                    let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
                     let (aim, rate) = (Aim::Squat { bare_quorum }, quota.batches_per_s.into());
                     Box::new(Takeover::new(aim, rate, batch_bytes, generation))
                 }
                 Lie::Junk => {
-                    let quota = self.cx.setup.verifier.rules().quota;
-                    // Few batches can be in flight, so only large ones fill the quota.
-                    let rate = quota.batches_per_s.min(8);
-                    let batch_bytes = (quota.bytes_per_s / u64::from(rate)) as usize;
-                    Box::new(Takeover::new(Aim::Junk, rate.into(), batch_bytes, generation))
+                    let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
+                    Box::new(Takeover::junk(quota, generation))
+                }
+                Lie::ExceedQuota => {
+                    let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
+                    Box::new(Takeover::exceed_quota(quota, generation))
                 }
                 Lie::HideDecision => Box::new(HideDecision::default()),
                 Lie::SlowLeader => Box::new(SlowLeader::new()),

@@ -17,6 +17,7 @@
 //! | `false-reports` | gives no vote, misreports links and progress | claims to have every batch whole | stamps that report congestion |
 //! | `leech` | requests for blocks | requests for the newest batches | stamps that grant any rate |
 //! | `junk` | valid batches at its full quota | | |
+//! | `exceed-quota` | tiny transactions beyond it, to different voters in turn | | |
 //! | `squat` | gathers votes, and keeps the certificates back | | |
 //! | `reveal` | shows those certificates | | |
 //! | `cheat-clients` | | | false receipts, stale reads, dropped submissions |
@@ -106,6 +107,9 @@ pub enum Lie {
     Leech,
     /// Fills its quota with valid batches.
     Junk,
+    /// Offers more tiny transactions than its quota allows, each batch to the next bare quorum, so
+    /// that no voter sees them all.
+    ExceedQuota,
     /// Fills its lane's allowance with valid batches, and keeps their certificates to itself.
     Squat {
         /// The size of each.
@@ -137,6 +141,7 @@ impl Lie {
             Self::FalseReports => "false-reports",
             Self::Leech => "leech",
             Self::Junk => "junk",
+            Self::ExceedQuota => "exceed-quota",
             Self::Squat { .. } => "squat",
             Self::Reveal => "reveal",
             Self::CheatClients => "cheat-clients",

@@ -1,6 +1,6 @@
 //! The lies that make batches of their own. Those of `bad-encoding` fit their root and are no
 //! codeword, and those of `miscode` have any flaws. Those of `squat` gather votes and are not ordered,
-//! unless `reveal` shows their certificates later. Those of `junk` are valid, and get ordered.
+//! unless `reveal` shows their certificates later. Those of `junk` and `exceed-quota` are valid, and get ordered.
 //!
 //! The strategy takes over the liar's lane, in a generation of its own, and keeps to no quota. A
 //! voter queues only a few offers, so a longer chain would be dropped unseen: when it is that far
@@ -14,7 +14,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Chunk, Digest, Encoding, Generation, Header,
-    MAX_TRANSACTION_BYTES, Statement, Tip, ValidatorId, ValidatorSet, Vote,
+    MAX_TRANSACTION_BYTES, Quota, Statement, Tip, ValidatorId, ValidatorSet, Vote,
 };
 use tidelog_protocol::wire::{
     AvailabilityCertificate, DispersalMessage, Message, Offer, SignedHeader,
@@ -25,8 +25,8 @@ use super::liar::{Context, Strategy};
 use super::miscoding::{Flaws, Miscoding, misframe};
 
 const MOST_IN_FLIGHT: usize = 4;
-/// The size of a transaction of `junk`.
-const JUNK_BYTES: usize = 100;
+/// Few batches can be in flight, so `junk` fills its quota with this many large ones a second.
+const JUNK_BATCHES_PER_S: u32 = 8;
 const MOST_WITHHELD: usize = 256;
 /// Few, because scenarios count the batches that are invalid.
 const MENDED_EVERY: u64 = 16;
@@ -41,8 +41,8 @@ pub(super) enum Aim {
     BadEncoding,
     /// The same with any flaws.
     Miscode,
-    /// They are valid and made of short transactions, and their certificates go to everybody.
-    Junk,
+    /// They are valid and made of transactions of this size, and their certificates go to everybody.
+    Junk { transaction_bytes: usize, rotate_voters: bool },
     /// They are valid, and their certificates stay in the liars' pool.
     Squat { bare_quorum: bool },
 }
@@ -89,6 +89,24 @@ impl Takeover {
         }
     }
 
+    /// Fills the quota of bytes, with transactions so short that it fills theirs too.
+    pub fn junk(quota: Quota, generation: Generation) -> Self {
+        let with_length = quota.bytes_per_s.div_ceil(quota.transactions_per_s) as usize;
+        let transaction_bytes =
+            with_length.saturating_sub(Batch::LENGTH_BYTES).clamp(1, MAX_TRANSACTION_BYTES);
+        let rate = quota.batches_per_s.min(JUNK_BATCHES_PER_S);
+        let aim = Aim::Junk { transaction_bytes, rotate_voters: false };
+        Self::new(aim, rate.into(), (quota.bytes_per_s / u64::from(rate)) as usize, generation)
+    }
+
+    /// Offers three times its quota of transactions, of one byte each.
+    pub fn exceed_quota(quota: Quota, generation: Generation) -> Self {
+        let rate = quota.batches_per_s.min(JUNK_BATCHES_PER_S);
+        let count = (3 * quota.transactions_per_s).div_ceil(rate.into()) as usize;
+        let aim = Aim::Junk { transaction_bytes: 1, rotate_voters: true };
+        Self::new(aim, rate.into(), count * (Batch::LENGTH_BYTES + 1), generation)
+    }
+
     fn seal(&mut self, cx: &mut Context) {
         let parent = self.tip.unwrap_or_else(|| {
             // The silenced orderer will open the next generation for itself.
@@ -96,10 +114,17 @@ impl Takeover {
             self.voters = self.choose_voters(cx);
             Header::opening(cx.me, self.generation).tip()
         });
-        let largest = cx.setup.verifier.rules().quota.largest_batch() - 64;
-        let length = self.batch_bytes.min(largest).saturating_sub(Batch::LENGTH_BYTES);
-        let each = if self.aim == Aim::Junk { JUNK_BYTES } else { MAX_TRANSACTION_BYTES };
-        let mut bytes = vec![0_u8; (length - length / (each + 1) * Batch::LENGTH_BYTES).max(1)];
+        let largest = cx.setup.verifier.rules().quota(cx.me).largest_batch() - 64;
+        let length = self.batch_bytes.min(largest);
+        let each = match self.aim {
+            Aim::Junk { transaction_bytes, .. } => transaction_bytes,
+            _ => MAX_TRANSACTION_BYTES,
+        };
+        if matches!(self.aim, Aim::Junk { rotate_voters: true, .. }) {
+            self.voters = self.choose_voters(cx);
+        }
+        let table = length.div_ceil(each + Batch::LENGTH_BYTES) * Batch::LENGTH_BYTES;
+        let mut bytes = vec![0_u8; length.saturating_sub(table).max(1)];
         cx.rng.fill(&mut bytes[..]);
         let mut batch = Batch::of(bytes.chunks(each)).expect("sizes within limits");
         if self.aim == Aim::Miscode && cx.rng.random_ratio(1, 3) {
@@ -119,9 +144,17 @@ impl Takeover {
         // Accomplices whose keys it lacks must be asked for their votes like anybody else.
         let mut honest: Vec<_> =
             cx.peers().filter(|peer| !cx.pool.lock().signers.contains_key(peer)).collect();
-        if self.aim == (Aim::Squat { bare_quorum: true }) {
-            let needed = honest.len() - cx.thresholds.f;
-            honest = honest.into_iter().sample(&mut cx.rng, needed);
+        let needed = honest.len() - cx.thresholds.f;
+        match self.aim {
+            Aim::Squat { bare_quorum: true } => {
+                honest = honest.into_iter().sample(&mut cx.rng, needed)
+            }
+            Aim::Junk { rotate_voters: true, .. } => {
+                let first = self.tip.map_or(0, |tip| tip.height.0 as usize * needed) % honest.len();
+                honest.rotate_left(first);
+                honest.truncate(needed);
+            }
+            _ => {}
         }
         honest.into_iter().collect()
     }
@@ -138,7 +171,7 @@ impl Takeover {
                 Flaws { spoiled: [spoiled].into_iter().collect(), ..Flaws::default() }
             }
             Aim::Miscode => Flaws::draw(cx.thresholds, &mut cx.rng),
-            Aim::Junk | Aim::Squat { .. } => {
+            Aim::Junk { .. } | Aim::Squat { .. } => {
                 let coding = Encoding::of(cx.thresholds, batch.bytes());
                 let chunks = self.voters.iter().map(|voter| (voter, coding.chunk(voter)));
                 return (header(coding.commitment()), chunks.collect());

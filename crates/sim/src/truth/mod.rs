@@ -73,7 +73,7 @@ impl Truth {
             signed,
             keys: keys.clone(),
             thresholds,
-            rules: keys.verifier.rules(),
+            rules: keys.verifier.rules().clone(),
             coins: HashMap::new(),
             true_aggregates: HashSet::new(),
             reached: vec![BlockNumber(0); thresholds.n],

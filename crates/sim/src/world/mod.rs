@@ -71,7 +71,7 @@ pub(crate) struct World {
 impl World {
     pub fn new(shape: Shape) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(shape.seed);
-        let keys = Keys::deal(shape.signatures, shape.n, shape.rules, shape.seed);
+        let keys = Keys::deal(shape.signatures, shape.n, shape.rules.clone(), shape.seed);
         let ids = shape.thresholds().validators().chain(shape.twins.iter().copied());
         let liars = Misbehaviour::new(shape.seed);
         let truth = Truth::new(&keys, &shape.liars);

@@ -17,7 +17,8 @@ impl World {
         if self.shape.signatures == Signatures::Real {
             let bytes = codec::encode(&message);
             let thresholds = self.keys.verifier.thresholds();
-            let largest = message.channel().largest_message(thresholds, self.shape.rules.quota);
+            let largest =
+                message.channel().largest_message(thresholds, self.shape.rules.largest_quota());
             assert!(bytes.len() <= largest, "a message is too large");
             message = codec::decode(&bytes).expect("a message survives the wire");
         }

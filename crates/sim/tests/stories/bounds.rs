@@ -29,8 +29,8 @@ fn squat(cluster: &mut Cluster, liar: u16, voters: std::ops::Range<u16>) {
 #[test]
 fn liars_cannot_fill_the_smallest_chunk_store_that_is_accepted() {
     let mut shape = Shape::of(7).with_liar(5).with_liar(6);
-    shape.rules.quota.batches_per_s = 8;
-    shape.rules.quota.unordered_bytes = 16 * BATCH_BYTES as u64;
+    shape.rules.default_quota.batches_per_s = 8;
+    shape.rules.default_quota.unordered_bytes = 16 * BATCH_BYTES as u64;
     let mut cluster = Cluster::of(shape.with_least_chunk_budget());
     cluster.kill(5).kill(6);
     [5, 6].into_iter().for_each(|liar| squat(&mut cluster, liar, 0..5));
@@ -97,8 +97,8 @@ fn full_batches_keep_to_the_configured_interval() {
 #[test]
 fn a_slow_sync_does_not_close_the_smallest_chunk_store_for_good() {
     let mut shape = Shape::of(4).with_liar(3);
-    shape.rules.quota.batches_per_s = 8;
-    shape.rules.quota.unordered_bytes = 320_000;
+    shape.rules.default_quota.batches_per_s = 8;
+    shape.rules.default_quota.unordered_bytes = 320_000;
     let mut cluster = Cluster::of(shape.with_least_chunk_budget());
     cluster.run_for_blocks(3, 2).run_until_quiet().slow_disk(0, 20 * SECOND);
     // The others go on ordering, so each lane's allowance is freed and used again within one

@@ -97,7 +97,7 @@ fn a_leech_starves_nobody() {
 #[test]
 fn junk_is_ordered_as_valid_batches_up_to_the_quota() {
     let mut shape = Shape::of(4).with_liar(0);
-    shape.rules.quota.bytes_per_s = 40_000;
+    shape.rules.default_quota.bytes_per_s = 40_000;
     let mut cluster = Cluster::of(shape);
     cluster.lie(0, [Lie::Junk]).run_for(5 * SECOND).run_for_blocks(2, 5).kill(0).run_until_quiet();
     assert!(cluster.read_everything().ordered().0 >= 40 && cluster.invalid_slots().is_empty());
@@ -126,7 +126,8 @@ fn replaying_works_with_real_keys_and_gets_the_liar_ignored() {
 #[test]
 fn a_squatter_in_the_smallest_chunk_store_leaves_room_for_the_others() {
     let mut shape = Shape::of(4).with_liar(0);
-    (shape.rules.quota.unordered_bytes, shape.rules.quota.batches_per_s) = (200_000, 20);
+    (shape.rules.default_quota.unordered_bytes, shape.rules.default_quota.batches_per_s) =
+        (200_000, 20);
     let mut cluster = Cluster::of(shape.with_least_chunk_budget());
     cluster.lie(0, [Lie::Squat { batch_bytes: 20_000, bare_quorum: false }]).run_for(5 * SECOND);
     assert!(cluster.summary(1).unordered_chunk_bytes >= 100_000);
@@ -156,7 +157,7 @@ fn twins_fork_their_lane_and_not_the_log() {
 #[test]
 fn neither_memory_nor_disk_grows_with_the_length_of_a_flood() {
     let mut shape = Shape::of(4).with_liar(0);
-    shape.rules.quota.batches_per_s = 8;
+    shape.rules.default_quota.batches_per_s = 8;
     let mut cluster = Cluster::of(shape);
     cluster
         .run_for_blocks(1, 5)

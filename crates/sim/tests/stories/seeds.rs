@@ -5,7 +5,7 @@ use tidelog_sim::{Tally, play, play_all, rehearse};
 
 /// How many kinds of each the seeds draw.
 const FAULTS: usize = 22;
-const LIES: usize = 15;
+const LIES: usize = 16;
 
 fn assert_passed(tally: &Tally) {
     println!("{tally}");

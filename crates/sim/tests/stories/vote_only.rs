@@ -11,7 +11,8 @@ use crate::SECOND;
 /// `n` validators with small chunk stores, of which the first `count` only vote.
 fn with_vote_only(n: usize, count: u16) -> Cluster {
     let mut shape = Shape::of(n);
-    (shape.rules.quota.unordered_bytes, shape.rules.quota.batches_per_s) = (48_000, 20);
+    (shape.rules.default_quota.unordered_bytes, shape.rules.default_quota.batches_per_s) =
+        (48_000, 20);
     shape.vote_only = (0..count).map(ValidatorId).collect();
     Cluster::of(shape.with_least_chunk_budget())
 }

@@ -10,6 +10,7 @@ use axum::Router;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
+use tidelog_core::Quota;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -29,8 +30,9 @@ impl Listener {
         address: SocketAddr,
         config: &PortConfig,
         connections: usize,
+        quota: Quota,
     ) -> Result<Self, PortError> {
-        let access = Arc::new(AccessList::new(config, connections)?);
+        let access = Arc::new(AccessList::new(config, connections, quota)?);
         let failed = |error| PortError::Listen(address, error);
         let tcp = TcpListener::bind(address).await.map_err(failed)?;
         let descriptors = Arc::new(Semaphore::new(connections));

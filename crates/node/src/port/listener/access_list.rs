@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, header};
 use parking_lot::Mutex;
-use tidelog_core::Digest;
+use tidelog_core::{Digest, Quota};
 
 use super::client::Client;
 use super::connection::Connection;
@@ -36,6 +36,8 @@ enum Credential {
 
 pub struct AccessList {
     connections: usize,
+    /// That of this validator's lane.
+    quota: Quota,
     state: Mutex<State>,
 }
 
@@ -60,8 +62,8 @@ struct Recognised {
 impl AccessList {
     /// It takes a certificate that clients will reject, since a validator must be able to restart
     /// and vote after its certificate has expired.
-    pub fn new(config: &PortConfig, connections: usize) -> Result<Self, PortError> {
-        let access = Self { connections, state: Mutex::default() };
+    pub fn new(config: &PortConfig, connections: usize, quota: Quota) -> Result<Self, PortError> {
+        let access = Self { connections, quota, state: Mutex::default() };
         access.apply(config, tls::load(config)?).map(|()| access)
     }
 
@@ -80,7 +82,9 @@ impl AccessList {
 
     fn apply(&self, config: &PortConfig, tls: Option<Tls>) -> Result<(), PortError> {
         let shares = Shares::new(self.connections, config.clients.len())?;
-        let listed = config.clients.iter().filter_map(|entry| {
+        let entries: Vec<_> =
+            config.clients.iter().map(|it| it.with_default_rates(self.quota)).collect();
+        let listed = entries.iter().filter_map(|entry| {
             let token = entry.token_sha256.map(Credential::Token);
             Some((token.or(entry.certificate_sha256.map(Credential::Certificate))?, Some(entry)))
         });

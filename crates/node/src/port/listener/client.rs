@@ -144,9 +144,10 @@ impl Permit {
         let over = |what| self.client.busy(what);
         let room = unanswered.clone().try_acquire_many_owned(count);
         let room = room.map_err(|_| over("has too many transactions waiting"))?;
-        if let Some(rate) = self.client.entry().submit_bytes_per_s
-            && !submit_rate.try_spend(time_for(bytes, rate))
-        {
+        let entry = self.client.entry();
+        let for_bytes = entry.submit_bytes_per_s.map(|rate| time_for(bytes, rate));
+        let for_count = entry.submit_transactions_per_s.map(|rate| time_for(count as usize, rate));
+        if for_bytes.max(for_count).is_some_and(|cost| !submit_rate.try_spend(cost)) {
             return Err(over("is above its rate of submission"));
         }
         Ok(room)
@@ -189,6 +190,6 @@ impl Permit {
     }
 }
 
-fn time_for(bytes: usize, bytes_per_s: u64) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / bytes_per_s.max(1) as f64)
+fn time_for(amount: usize, per_s: u64) -> Duration {
+    Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64)
 }

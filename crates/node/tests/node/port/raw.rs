@@ -31,7 +31,16 @@ pub fn listing(clients: impl IntoIterator<Item = ClientEntry>) -> PortConfig {
 /// A port of 64 connections, which answers probes and `/v1/status`.
 pub async fn small_port(config: &PortConfig) -> Result<Port, PortError> {
     let (status, overview) = (Arc::new(Default::default), Box::new(|| unreachable!()));
-    Port::bind(([127, 0, 0, 1], 0).into(), config, 64, status, overview, None).await
+    Port::bind(
+        ([127, 0, 0, 1], 0).into(),
+        config,
+        64,
+        tidelog_core::Quota::for_size(4),
+        status,
+        overview,
+        None,
+    )
+    .await
 }
 
 /// An HTTP/2 connection, whose requests carry `token`.

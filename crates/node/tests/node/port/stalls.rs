@@ -192,7 +192,9 @@ async fn input_that_no_handler_takes_is_read_only_while_its_client_has_room() {
 
 #[tokio::test]
 async fn scattered_retries_cost_more_than_one_run_of_as_many_transactions() {
-    let (mut cluster, address) = start(client("intern"), 0).await;
+    // With the default rate, that limit would be met first.
+    let intern = ClientEntry { submit_transactions_per_s: Some(u64::MAX), ..client("intern") };
+    let (mut cluster, address) = start(intern, 0).await;
     (1..4).for_each(|id| cluster.stop(id));
     // Each is a retry of the first, and so needs a notice and a Merkle path of its own.
     let request = SubmitRequest { transactions: vec!["x".into(); 300_000], ..Default::default() };

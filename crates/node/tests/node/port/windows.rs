@@ -5,7 +5,7 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{SubmitRequest, SubmitResponse, Window};
-use tidelog_core::ValidatorId;
+use tidelog_core::{Rules, ValidatorId};
 use tidelog_node::port::ClientEntry;
 use tonic::{Request, Streaming};
 
@@ -86,4 +86,28 @@ async fn a_window_is_no_wider_than_its_client_may_send() {
     let cluster = Cluster::start_at(own_address(), listing([teller]), None);
     let window = Stream::open(&cluster).await.window(|it| it.spare_bytes > 0).await;
     assert_eq!((window.bytes, window.spare_bytes), (500, 500));
+}
+
+#[tokio::test]
+async fn a_client_that_names_no_rates_still_has_them() {
+    let limits: [fn(&mut Rules); 2] = [
+        |rules| rules.default_quota.transactions_per_s = 4,
+        |rules| rules.default_quota.bytes_per_s = 1000,
+    ];
+    for limit in limits {
+        let mut rules = Rules::for_size(4);
+        limit(&mut rules);
+        let cluster = Cluster::start_with(rules, own_address(), listing([client("teller")]), None);
+        let mut stream = Stream::open(&cluster).await;
+        // The first overdraws either rate by a minute.
+        stream.send(0, (0..200).map(|number| vec![number; 250].into()).collect());
+        stream.send(200, payments(0..1));
+        let reason = loop {
+            match soon(stream.answers.message()).await.unwrap().unwrap().outcome {
+                Some(Outcome::Refused(it)) if it.numbers.unwrap().first == 200 => break it.reason,
+                _ => {}
+            }
+        };
+        assert!(reason.contains("above its rate"), "{reason}");
+    }
 }

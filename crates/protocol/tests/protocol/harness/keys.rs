@@ -66,8 +66,8 @@ impl Verifier for WithRules {
         KEYS.committee.thresholds()
     }
 
-    fn rules(&self) -> Rules {
-        self.0
+    fn rules(&self) -> &Rules {
+        &self.0
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {

@@ -1,0 +1,57 @@
+//! Rule L7: each lane is held to its own rates, and an honest one at its quota keeps moving.
+
+use std::time::Duration;
+
+use tidelog_core::{LaneRates, Slot, ValidatorId};
+use tidelog_sim::lies::Lie;
+use tidelog_sim::{Cluster, Shape};
+
+use crate::{MOMENT, SECOND};
+
+fn with_transactions_per_s(mut shape: Shape, lane: u16, rate: u64) -> Shape {
+    let rates = LaneRates { transactions_per_s: Some(rate), ..LaneRates::default() };
+    shape.rules.lane_rates.insert(ValidatorId(lane), rates);
+    shape
+}
+
+/// How many transactions of `lane` are in the blocks of validator 3.
+fn transactions_of(cluster: &Cluster, lane: u16) -> u32 {
+    let blocks = cluster.stores(3).store().blocks();
+    let header = |slot| blocks.containing(Slot(slot)).unwrap()?.header(Slot(slot)).copied();
+    let headers = (0..cluster.summary(3).ordered.0).filter_map(header);
+    headers.filter(|header| header.lane.0 == lane).map(|header| header.count).sum()
+}
+
+#[test]
+fn liars_that_offer_tiny_transactions_to_different_voters_get_only_their_own_quotas() {
+    let shape = Shape::of(7).with_liar(0).with_liar(1);
+    let mut cluster =
+        Cluster::of(with_transactions_per_s(with_transactions_per_s(shape, 0, 200), 1, 800));
+    cluster.lie(0, [Lie::ExceedQuota]).lie(1, [Lie::ExceedQuota]).run_for(60 * SECOND);
+    for (lane, rate) in [(0, 200), (1, 800)] {
+        // Ten seconds of burst, and a few batches that were on their way.
+        let seconds_worth = transactions_of(&cluster, lane) / rate;
+        assert!((60..=73).contains(&seconds_worth), "lane {lane} got {seconds_worth} s of quota");
+    }
+    let payment = cluster.submit_any(2, 100);
+    cluster.run_until("a payment to be saved", |cluster| cluster.is_saved(payment));
+}
+
+#[test]
+fn an_owner_that_is_offered_ten_times_its_quota_uses_it_and_saves_promptly_what_it_takes() {
+    let mut cluster = Cluster::of(with_transactions_per_s(Shape::of(4), 0, 100));
+    let mut requests = Vec::new();
+    for _ in 0..200 {
+        requests.push(Vec::from_iter((0..100).map(|_| cluster.submit_any(0, 16))));
+        cluster.run_for(MOMENT);
+        // Those of two seconds ago.
+        for request in requests.iter().rev().nth(20).into_iter().flatten() {
+            let outcome = cluster.outcome(*request);
+            assert!(outcome.refused.is_some() || outcome.saved.is_some(), "{outcome:?}");
+        }
+    }
+    let seconds_worth = Duration::from_secs((transactions_of(&cluster, 0) / 100).into());
+    assert!((17 * SECOND..=20 * SECOND).contains(&seconds_worth), "{seconds_worth:?}");
+    // The clients' windows follow from this limit, and would otherwise let in far too much.
+    assert!(cluster.summary(0).queue_limit_bytes <= 100 * 19);
+}
