@@ -9,7 +9,8 @@ use crate::Owner;
 /// The result of anything that reads or writes.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a store could not do what was asked. Damage is not among these: it is repaired.
+/// Why a store could not do what was asked. Damage is among these only for a
+/// [`RecordLog`](crate::RecordLog): a validator's is repaired.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum Error {
@@ -48,6 +49,9 @@ pub enum Error {
 
     #[error("the entry for slot {0} does not belong at that place in the whole log")]
     Misplaced(Slot),
+
+    #[error("{0} is missing or damaged, and what was synced to it cannot be read")]
+    Damaged(String),
 }
 
 fn remedy(cause: &io::Error) -> &'static str {

@@ -13,7 +13,8 @@ mod table;
 
 pub(crate) use frame::{Draft, Frame, Scan};
 pub(crate) use segment::Segment;
-pub(crate) use series::{Location, Manifest, Series, segment_path};
+pub use series::Location;
+pub(crate) use series::{Manifest, Series, segment_path};
 pub(crate) use table::Table;
 
 /// The version of everything that this crate writes.

@@ -11,26 +11,31 @@ use crate::{Result, disk::Files};
 
 /// Where a frame lies in a series. Later frames compare greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Location {
+pub struct Location {
+    /// The number of its segment.
     pub segment: u32,
-    pub offset: u32,
-    pub size: u32,
+    pub(crate) offset: u32,
+    pub(crate) size: u32,
 }
 
 impl Location {
     /// What the frame holds, unless it is damaged or gone. Takes no lock.
-    pub fn read<T: DeserializeOwned>(self, files: &Files, folder: &str) -> Result<Option<T>> {
+    pub(crate) fn read<T: DeserializeOwned>(
+        self,
+        files: &Files,
+        folder: &str,
+    ) -> Result<Option<T>> {
         let path = segment_path(folder, self.segment);
         let bytes = files.read(&path, self.offset.into(), self.size as usize)?;
         Ok(Frame::parse(&path, self.offset.into(), &bytes).and_then(|frame| frame.value()))
     }
 
-    pub fn report_damage(self, files: &Files, folder: &str) {
+    pub(crate) fn report_damage(self, files: &Files, folder: &str) {
         files.report_damage(&segment_path(folder, self.segment));
     }
 
     /// All good frames of one segment, decoded one at a time. Damage among the others is reported.
-    pub fn scan<T: DeserializeOwned>(
+    pub(crate) fn scan<T: DeserializeOwned>(
         files: &Files,
         folder: &str,
         segment: u32,
