@@ -4,9 +4,11 @@
 //! on a line of its own, the remedy.
 
 mod access;
+mod daemon;
 mod dev;
 mod found;
 mod fsck;
+mod gateway;
 mod node;
 mod read;
 mod status;
@@ -32,6 +34,8 @@ enum Command {
     Dev(dev::Args),
     /// Run one validator
     Node(node::Args),
+    /// Run the daemon through which applications pay exactly once, and read
+    Gateway(gateway::Args),
     /// Submit transactions, and wait until they are saved
     Submit(submit::Args),
     /// Check a receipt against the cluster file, offline
@@ -67,6 +71,7 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
+        Command::Gateway(args) => block_on(gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),

@@ -133,6 +133,15 @@ impl Client {
             .into_inner())
     }
 
+    /// A clone with connections of its own. Readers that are not polled fill their connection's
+    /// flow-control window, and would hold up the receipts of a pipeline that shared it.
+    pub fn separate(&self) -> Self {
+        let mut clone = self.clone();
+        clone.validators.connections =
+            self.validators.connections.iter().map(Connection::separate).collect();
+        clone
+    }
+
     /// What this client and its clones have exchanged with each validator so far, by id.
     pub fn traffic(&self) -> Vec<Traffic> {
         self.validators.connections.iter().map(Connection::traffic).collect()

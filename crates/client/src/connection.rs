@@ -63,6 +63,7 @@ impl Interceptor for Bearer {
 }
 
 /// The way to one validator.
+#[derive(Clone)]
 pub(crate) struct Connection {
     endpoint: Endpoint,
     /// Where to connect to.
@@ -106,6 +107,11 @@ impl Connection {
         let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
         let (shared, sent_bytes, received_bytes) = Default::default();
         Ok(Self { endpoint, uri, tls, bearer: Bearer(token), shared, sent_bytes, received_bytes })
+    }
+
+    /// The same way, without the lasting connection. Its traffic is counted together with this one's.
+    pub fn separate(&self) -> Self {
+        Self { shared: OnceLock::new(), ..self.clone() }
     }
 
     /// What has crossed all its connections so far.

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use futures::channel::mpsc as feed;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
 use tidelog_core::{Position, ValidatorId, Verifier};
@@ -47,6 +48,10 @@ pub struct Driver {
     serial: u64,
     tasks: JoinSet<()>,
     denied_by: BTreeSet<ValidatorId>,
+    /// The unsaved transactions that some validator was sent and has not refused.
+    sent: RangeSet<u64>,
+    /// Those that were sent again after that.
+    resent: RangeSet<u64>,
     saved: mpsc::UnboundedSender<Result<Saved, Error>>,
     trouble: Arc<Mutex<Option<Error>>>,
 }
@@ -71,6 +76,8 @@ impl Driver {
             serial: 0,
             tasks: JoinSet::new(),
             denied_by: BTreeSet::new(),
+            sent: RangeSet::new(),
+            resent: RangeSet::new(),
             saved,
             trouble,
         }
@@ -113,6 +120,10 @@ impl Driver {
             }
             Command::Send(validator, run) => {
                 let Some(stream) = self.streams.get(&validator) else { return };
+                if self.sent.overlaps(&run.numbers()) {
+                    self.resent.insert(run.numbers());
+                }
+                self.sent.insert(run.numbers());
                 let _ = stream.requests.unbounded_send(SubmitRequest {
                     first: run.numbers().start,
                     transactions: run.transactions().to_vec(),
@@ -181,7 +192,11 @@ impl Driver {
     ) -> Result<(), Lie> {
         match outcome {
             Outcome::Refused(refused) => {
-                self.router.refused(validator, present(refused.numbers, "numbers")?.range());
+                let numbers = present(refused.numbers, "numbers")?.range();
+                if self.router.owed(validator, numbers.clone()).is_some() {
+                    self.sent.remove(numbers.clone());
+                }
+                self.router.refused(validator, numbers);
                 *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
             }
             Outcome::Window(window) => {
@@ -235,7 +250,11 @@ impl Driver {
             let which = claims.partition_point(|claim| claim.numbers.end <= numbers.start);
             let index = claims[which].index + (numbers.start - claims[which].numbers.start) as u32;
             let (position, evidence) = (Position { slot, index }, evidence[which].clone());
-            let _ = self.saved.send(Ok(Saved { numbers, position, validator, run, evidence }));
+            let resent = self.resent.overlaps(&numbers);
+            self.sent.remove(numbers.clone());
+            self.resent.remove(numbers.clone());
+            let saved = Saved { numbers, position, validator, resent, run, evidence };
+            let _ = self.saved.send(Ok(saved));
         }
     }
 }

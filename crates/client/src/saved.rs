@@ -26,6 +26,9 @@ pub struct Saved {
     pub position: Position,
     /// The validator that proved it.
     pub validator: ValidatorId,
+    /// Whether the pipeline may have left another copy in the log, by sending them more than once. A
+    /// liar can make copies in any case.
+    pub resent: bool,
     pub(crate) run: Run,
     pub(crate) evidence: Arc<Evidence>,
 }
@@ -50,6 +53,14 @@ impl Saved {
             Evidence::Pages { .. } => Receipts::Pages,
             Evidence::Compact { .. } => Receipts::Compact,
         }
+    }
+
+    /// One proof for all of `transactions()[offsets]`, from which `PageProof::verify` can cut their
+    /// receipts later. Compact receipts have none.
+    pub fn joint_proof(&self, offsets: Range<usize>) -> Option<Proof> {
+        let Evidence::Pages { order, pages } = &*self.evidence else { return None };
+        let pages = pages.prove(offsets.map(|offset| self.position.index + offset as u32))?;
+        Some(Proof::Pages { order: (**order).clone(), pages })
     }
 
     /// A receipt for `transactions()[offset]` that stands on its own.

@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// Only turns a hang into a failure. No test depends on how fast anything is.
-const TIMEOUT: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// Below the ports that the kernel hands out by itself.
 const PORTS: std::ops::Range<u16> = 10_000..30_000;
 const PORT_BLOCK: u16 = 50;

@@ -4,6 +4,7 @@ mod commands;
 mod crashes;
 mod exhaustion;
 mod founding;
+mod gateway;
 mod harness;
 mod outsiders;
 mod read_errors;

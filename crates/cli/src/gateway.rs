@@ -1,0 +1,106 @@
+//! `tidelog gateway`: the daemon through which a firm's applications pay and read.
+
+use std::fs;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tidelog_client::Options;
+use tidelog_core::Validity;
+use tidelog_gateway::outbox::Limits;
+use tidelog_gateway::{Config, Gateway, Listen, Settings};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::access::Access;
+use crate::daemon::Daemon;
+
+const MB: u64 = 1_000_000;
+/// What is stamped and not yet saved. The rest of what is pending does not age.
+const PIPELINE_BYTES: u32 = 32 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+    /// Where applications reach it. Off loopback it needs --listen-identity and --listen-token-file
+    #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
+    listen: SocketAddr,
+    /// The folder of its outbox, which remembers every key
+    #[arg(long)]
+    dir: PathBuf,
+    /// A PEM file that holds the certificate chain and the key with which it serves TLS
+    #[arg(long, value_name = "FILE")]
+    listen_identity: Option<PathBuf>,
+    /// A file that holds the token that applications must present
+    #[arg(long, value_name = "FILE")]
+    listen_token_file: Option<PathBuf>,
+    /// The disk for its records. When they reach it, the oldest keys are forgotten
+    #[arg(long, default_value_t = 10_000, value_name = "MB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(64..))]
+    disk_mb: u32,
+    /// No key is forgotten sooner; new payments are refused instead
+    #[arg(long, default_value_t = 24, value_name = "HOURS")]
+    keep_hours: u32,
+    /// The memory for payments that have no outcome yet
+    #[arg(long, default_value_t = 128, value_name = "MB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pending_mb: u32,
+    /// For how many slots a payment is valid, from when it is first sent
+    #[arg(long, default_value_t = Validity::LONGEST, value_name = "SLOTS")]
+    lifetime: u16,
+    /// How long to look for the first copy of a payment that was sent twice
+    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
+    search_seconds: u32,
+    #[command(flatten)]
+    daemon: Daemon,
+}
+
+fn resolve(address: &str) -> io::Result<SocketAddr> {
+    // Where `localhost` has two addresses, applications that name 127.0.0.1 must find it too.
+    let addresses = std::net::ToSocketAddrs::to_socket_addrs(address)?;
+    addresses.min_by_key(SocketAddr::is_ipv6).ok_or(io::ErrorKind::AddrNotAvailable.into())
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    args.daemon.start(args.access.json)?;
+    let stop = tidelog_node::stop_signal()?;
+    // A file that reaches the limit on its size is then an error of the disk, like any other.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    // There is nothing to reload, and no reason to end.
+    let _hangups = signal(SignalKind::hangup())?;
+    let mut descriptors = getrlimit(Resource::Nofile);
+    descriptors.current = descriptors.maximum;
+    let _ = setrlimit(Resource::Nofile, descriptors);
+
+    let cluster = args.access.load()?;
+    let options = Options { pipeline_bytes: PIPELINE_BYTES, ..Options::default() };
+    let client = args.access.client(&cluster, options)?;
+    let read = |path: PathBuf| {
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let tls_pem = args.listen_identity.map(read).transpose()?;
+    let token = args.listen_token_file.map(read).transpose()?.map(|it| it.trim().to_owned());
+    let scheme = if tls_pem.is_some() { "https" } else { "http" };
+    let config = Config {
+        folder: args.dir,
+        listen: Listen { address: args.listen, tls_pem, token },
+        limits: Limits {
+            pending_bytes: u64::from(args.pending_mb) * MB,
+            disk_bytes: u64::from(args.disk_mb) * MB,
+            keep: Duration::from_hours(args.keep_hours.into()),
+        },
+        settings: Settings {
+            lifetime: args.lifetime,
+            search: Duration::from_secs(args.search_seconds.into()),
+        },
+    };
+    let gateway = Gateway::open(&cluster.committee, client, config).await?;
+    let _ = writeln!(io::stdout(), "The gateway serves at {scheme}://{}", gateway.address());
+    tokio::select! {
+        () = stop => Ok(()),
+        never = gateway.serve() => match never {},
+    }
+}

@@ -1,0 +1,72 @@
+//! A gateway that was killed after sending: what the log holds decides, however long it was down.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::json;
+use tidelog_core::{Payment, Validity};
+use tidelog_gateway::outbox::{Limits, Outbox};
+use tidelog_store::FolderDisk;
+
+use super::harness::*;
+use crate::harness::Cluster;
+
+const KEYS: [&str; 5] = ["0", "1", "2", "3", "4"];
+
+/// Leaves the outbox as a gateway would that is killed just as it sends [`KEYS`], and returns those.
+async fn killed_while_sending(cluster: &Cluster, lifetime: u16) -> Vec<Payment> {
+    let folder = cluster.path("outbox");
+    let disk = Arc::new(FolderDisk::open(&folder).unwrap());
+    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
+    let opened = Outbox::open(disk, &folder.join("index"), committee(cluster).id(), limits);
+    let mut outbox = opened.unwrap();
+    let drafts = KEYS.map(|key| outbox.identity().draft(key, &[], key.as_bytes()).unwrap());
+    outbox.accept(&drafts, 0).unwrap();
+    let head = direct(cluster, 1).head().await.unwrap();
+    let payments = outbox.stamp(Validity::after(head, lifetime)).unwrap();
+    outbox.sync().unwrap();
+    payments
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_that_is_in_the_log_twice_is_answered_with_the_copy_that_readers_see() {
+    let cluster = Cluster::running(4);
+    let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
+    let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
+
+    let (_gateway, app) = start(&cluster, &[]);
+    let mut answers = Vec::new();
+    for (key, payment) in KEYS.into_iter().zip(payments) {
+        let answer = app.pay(key, "", key).await;
+        assert_eq!(proven(&committee(&cluster), &answer), payment);
+        answers.push((position(&answer), key.to_owned()));
+    }
+    assert_eq!(answers[2].0, first.position);
+    assert_eq!(copies(&cluster, 1).await["2"].len(), 2);
+    answers.sort();
+    assert_eq!(app.log(0, "").await, answers);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn past_their_expiry_payments_that_had_arrived_are_saved_and_the_others_expire_for_good() {
+    let cluster = Cluster::running(4);
+    let payments = killed_while_sending(&cluster, 20).await;
+    let elsewhere = direct(&cluster, 1);
+    let arrived = elsewhere.submit(payments[2].bytes().clone()).await.unwrap().position;
+    let (mut slot, expiry) = (arrived.slot, payments[0].validity().expiry);
+    while slot <= expiry {
+        slot = elsewhere.submit(slot.to_string().into()).await.unwrap().position.slot;
+    }
+
+    for _ in 0..2 {
+        let (_gateway, app) = start(&cluster, &[]);
+        let answer = app.pay("2", "", "2").await;
+        assert_eq!(position(&answer), arrived);
+        assert_eq!(proven(&committee(&cluster), &answer), payments[2]);
+        for key in ["0", "1", "3", "4"] {
+            assert_eq!(insist(app.post(key, "", key)).await.0, 410);
+            assert_eq!(app.state(key).await, json!({"state": "expired"}));
+        }
+        assert_eq!(app.log(expiry.next().0 + 1, "").await, []);
+    }
+}

@@ -1,0 +1,60 @@
+//! The gRPC service.
+
+use futures::{TryStreamExt, stream};
+use serde_json::Value;
+use tidelog_gateway::api::*;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+
+use super::harness::{position, start};
+use crate::harness::Cluster;
+
+fn payment(key: &str, data: &str) -> Payment {
+    Payment { key: key.into(), data: data.to_owned().into(), topics: vec![format!("to {data}")] }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_request_is_answered_in_order_and_as_over_http() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let follow = ReadRequest { topic: "to bob".into(), follow: true, ..ReadRequest::default() };
+    let mut follower = app.grpc().read(follow).await.unwrap().into_inner();
+
+    let requests = [
+        vec![payment("1", "alice"), payment("", "alice"), payment("2", "bob")],
+        vec![],
+        vec![payment("1", "bob"), payment("2", "bob")],
+    ];
+    let requests = stream::iter(requests.map(|payments| SubmitRequest { payments }));
+    let responses = app.grpc().submit(requests).await.unwrap().into_inner();
+    let responses: Vec<_> = responses.map_ok(|it| it.outcomes).try_collect().await.unwrap();
+    let states = responses.iter().map(|it| Vec::from_iter(it.iter().map(Outcome::state)));
+    let (saved, invalid, conflict) = (State::Saved, State::Invalid, State::Conflict);
+    assert!(states.eq([vec![saved, invalid, saved], vec![], vec![conflict, saved]]));
+    let bob = &responses[0][2];
+    assert_eq!(bob, &responses[2][1]);
+
+    let over_http = app.pay("2", "?topic=to%20bob", "bob").await;
+    assert_eq!((position(&over_http).slot.0, position(&over_http).index), (bob.slot, bob.index));
+    let ask = |key: &str| TransactionRequest { key: key.into() };
+    let known = app.grpc().get_transaction(ask("2")).await.unwrap().into_inner();
+    assert_eq!(known.outcome.as_ref(), Some(bob));
+    assert_eq!(serde_json::from_str::<Value>(&known.receipt).unwrap(), over_http["receipt"]);
+    cluster.piped(&["verify", "-"], known.receipt.as_bytes());
+    let unknown = app.grpc().get_transaction(ask("3")).await.unwrap_err();
+    assert_eq!(unknown.code(), tonic::Code::NotFound);
+
+    let followed = loop {
+        if let Some(entry) = follower.message().await.unwrap().unwrap().entries.pop() {
+            break entry;
+        }
+    };
+    assert_eq!((followed.slot, followed.index), (bob.slot, bob.index));
+    let pages = app.grpc().read(ReadRequest { current: true, ..ReadRequest::default() }).await;
+    let entries = pages.unwrap().into_inner().map_ok(|page| page.entries).try_concat().await;
+    assert!(entries.unwrap().iter().map(|entry| &entry.data).eq(["alice", "bob"]));
+
+    let health = HealthClient::new(app.channel()).check(HealthCheckRequest::default()).await;
+    assert_eq!(health.unwrap().get_ref().status(), ServingStatus::Serving);
+}

@@ -1,0 +1,9 @@
+//! `tidelog gateway` as applications see it, checked against the log itself.
+
+mod crashes;
+mod expiry;
+mod grpc;
+mod harness;
+mod http;
+mod liars;
+mod refusals;

@@ -1,0 +1,78 @@
+//! What the gateway refuses to start with, whom it refuses to serve, and what it does on a full disk.
+
+use std::fs;
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use tidelog_gateway::api::TransactionRequest;
+
+use super::harness::*;
+use crate::harness::Cluster;
+
+#[test]
+fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused() {
+    let cluster = Cluster::created(4);
+    let refusal =
+        |flags: &[&str]| cluster.refusal(&[&["gateway", "--dir", "outbox"], flags].concat());
+    let (gateway, _) = start(&cluster, &[]);
+    assert!(refusal(&["--listen", "127.0.0.1:0"]).contains("another process holds"));
+    drop(gateway);
+    cluster.ok(&["dev", "--no-run", "--dir", "other"]);
+    let foreign = refusal(&["--listen", "127.0.0.1:0", "--cluster", "other/cluster.toml"]);
+    assert!(foreign.contains("the outbox belongs to cluster"));
+
+    fs::write(cluster.path("token"), "secret\n").unwrap();
+    fs::write(cluster.path("empty"), "\n").unwrap();
+    for flags in [&[][..], &["--listen-token-file", "token"], &["--listen-identity", "token"]] {
+        assert!(
+            refusal(&[&["--listen", "0.0.0.0:0"], flags].concat()).contains("others can reach")
+        );
+    }
+    assert!(refusal(&["--listen-token-file", "empty"]).contains("token is empty"));
+    assert!(refusal(&["--lifetime", "0"]).contains("a lifetime must be"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_a_token_only_probes_are_answered_without_it() {
+    let cluster = Cluster::running(4);
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(cluster.path("tls.pem"), made.cert.pem() + &made.signing_key.serialize_pem())
+        .unwrap();
+    fs::write(cluster.path("token"), "secret\n").unwrap();
+    let flags = ["--listen-token-file", "token", "--listen-identity", "tls.pem"];
+    let (_gateway, mut app) = start(&cluster, &flags);
+    let trusted = [reqwest::Certificate::from_pem(made.cert.pem().as_bytes()).unwrap()];
+    app.http = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build().unwrap();
+
+    assert_eq!(send(app.get("/livez")).await.0, 200);
+    let wrong = app.post("1", "", "x").bearer_auth("guess");
+    for request in [app.post("1", "", "x"), wrong, app.get("/v1/log"), app.get("/metrics")] {
+        assert_eq!(send(request).await.0, 401);
+    }
+    assert_eq!(insist(app.post("1", "", "y").bearer_auth("secret")).await.0, 200);
+
+    let (_gateway, app) = start_in(&cluster, "other", 1, &flags[..2]);
+    let denied = app.grpc().get_transaction(TransactionRequest::default()).await.unwrap_err();
+    assert_eq!(denied.code(), tonic::Code::Unauthenticated);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_full_disk_nothing_is_sent_and_afterwards_it_goes_on_by_itself() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    let before = app.pay("before", "", "10").await;
+    let (process, usual) = (Some(Pid::from_child(&gateway.0)), getrlimit(Resource::Fsize));
+    prlimit(process, Resource::Fsize, Rlimit { current: Some(100_000), ..usual }).unwrap();
+
+    let large = "x".repeat(200_000);
+    for _ in 0..3 {
+        let (status, problem) = send(app.post("during", "", large.clone())).await;
+        assert_eq!(status, 503, "{problem}");
+    }
+    assert!(copies(&cluster, 1).await.keys().eq(["before"]));
+    assert!(logged(&cluster).contains("the outbox is halted"));
+
+    prlimit(process, Resource::Fsize, usual).unwrap();
+    app.pay("during", "", &large).await;
+    assert_eq!(app.pay("before", "", "10").await, before);
+    assert_eq!(app.log(0, "").await.len(), 2);
+}

@@ -1,0 +1,105 @@
+//! What `/metrics` shows. All names start with `tidelog_gateway_`.
+
+use std::sync::Arc;
+
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::outbox::{Condition, Limits};
+
+/// Clones share their values.
+#[derive(Clone)]
+pub struct Metrics {
+    registry: Arc<Registry>,
+    pub accepted: Counter,
+    pub recognised: Counter,
+    pub conflicts: Counter,
+    pub refused: Counter,
+    pub saved: Counter,
+    pub expired: Counter,
+    pub searched: Counter,
+    pub entries_read: Counter,
+    pub answer_seconds: Histogram,
+    halted: Gauge,
+    pending: Gauge,
+    pending_bytes: Gauge,
+    disk_bytes: Gauge,
+    oldest_time: Gauge,
+}
+
+impl Metrics {
+    pub fn new(limits: Limits) -> Self {
+        let mut registry = Registry::with_prefix("tidelog_gateway");
+        let mut family = |name, help| {
+            let family = Family::<[(&str, &str); 1], Counter>::default();
+            registry.register(name, help, family.clone());
+            move |outcome| family.get_or_create(&[("outcome", outcome)]).clone()
+        };
+        let help =
+            "Payments from applications: accepted, recognised as a retry, in conflict or refused";
+        let payments = family("payments", help);
+        let settled = family("settled", "Payments that were found to be saved, or to have expired");
+
+        let mut counter = |name, help| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        };
+        let searched = counter("searched", "Payments that were looked for in the log");
+        let entries_read = counter("entries_read", "Verified entries sent to applications");
+
+        let mut gauge = |name, help| {
+            let gauge = Gauge::<i64>::default();
+            registry.register(name, help, gauge.clone());
+            gauge
+        };
+        let halted = gauge("halted", "1 while the outbox's disk fails");
+        let pending = gauge("pending", "Payments without an outcome");
+        let pending_bytes = gauge("pending_bytes", "Their memory");
+        gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
+        let disk_bytes = gauge("disk_bytes", "The outbox's records, without the index");
+        gauge("disk_limit_bytes", "The limit of that").set(limits.disk_bytes as i64);
+        let help = "When the keys that will be forgotten next were settled, or 0";
+        let oldest_time = gauge("oldest_keys_timestamp_seconds", help);
+        gauge("keep_seconds", "The least that a key is remembered")
+            .set(limits.keep.as_secs() as i64);
+
+        let answer_seconds = Histogram::new(exponential_buckets(0.01, 2.0, 14));
+        let help = "From taking a request to the outcomes of all its payments";
+        registry.register("answer_seconds", help, answer_seconds.clone());
+        Self {
+            registry: Arc::new(registry),
+            accepted: payments("accepted"),
+            recognised: payments("recognised"),
+            conflicts: payments("conflict"),
+            refused: payments("refused"),
+            saved: settled("saved"),
+            expired: settled("expired"),
+            searched,
+            entries_read,
+            answer_seconds,
+            halted,
+            pending,
+            pending_bytes,
+            disk_bytes,
+            oldest_time,
+        }
+    }
+
+    pub fn render(&self, outbox: &Condition) -> String {
+        self.halted.set(outbox.is_err().into());
+        if let Ok(usage) = outbox {
+            self.pending.set(usage.pending as i64);
+            self.pending_bytes.set(usage.pending_bytes as i64);
+            self.disk_bytes.set(usage.disk_bytes as i64);
+            self.oldest_time.set(usage.oldest_time.unwrap_or(0) as i64);
+        }
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &self.registry).expect("a string has room");
+        text
+    }
+}

@@ -1,0 +1,106 @@
+//! Whose outbox a folder is, and the envelopes that this gateway makes.
+//!
+//! Each folder draws a random name, which every payment carries as one more topic. It keeps two
+//! firms' payments apart when their keys and data are the same, and it lets the gateway find its own
+//! payments in the log without downloading the others.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Digest, Payment, PaymentError, Slot, Validity};
+use tidelog_store::{Disk, RecordLog};
+
+use crate::{Error, Refusal};
+
+const FOLDER: &str = "identity";
+/// The layout of all records in the folder.
+const FORMAT: u32 = 1;
+/// Starts a gateway's own topic. No text in UTF-8 has this byte, so no application's topic does.
+const OWN_TOPIC: u8 = 0xff;
+/// What stands in an envelope until it is stamped.
+const UNSTAMPED: Validity = Validity { expiry: Slot(0), lifetime: 1 };
+
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// What is written once, when a folder becomes an outbox.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    format: u32,
+    cluster: Digest,
+    pub(super) name: u64,
+}
+
+impl Identity {
+    /// The identity of the outbox on `disk`, which is created if there is none. `logs` are the folders
+    /// of its records: with one of them missing, keys would be forgotten unnoticed.
+    pub(super) fn claim(
+        disk: &Arc<dyn Disk>,
+        cluster: Digest,
+        logs: [&'static str; 2],
+    ) -> Result<Self, Error> {
+        let open = |folder| RecordLog::open(disk.clone(), folder, u64::MAX);
+        let missing = |folder: &str| Err(tidelog_store::Error::Damaged(folder.into()).into());
+        let mut own = open(FOLDER)?;
+        if let Some((_, found)) = own.scan::<Self>(0)?.pop() {
+            if found.format != FORMAT {
+                return Err(Error::Format(found.format));
+            }
+            if found.cluster != cluster {
+                return Err(Error::Foreign { found: found.cluster, expected: cluster });
+            }
+            for folder in logs {
+                if !RecordLog::exists(disk.clone(), folder)? {
+                    return missing(folder);
+                }
+            }
+            return Ok(found);
+        }
+        for folder in logs {
+            let log = open(folder)?;
+            if log.segments() != (0..=0) || !log.scan::<()>(0)?.is_empty() {
+                return missing(FOLDER);
+            }
+        }
+        let new = Self { format: FORMAT, cluster, name: rand::random() };
+        own.push(&new)?;
+        own.sync()?;
+        Ok(new)
+    }
+
+    /// Checks what an application asks for, and puts it in an envelope.
+    pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
+        let most_topics = Payment::MAX_TOPICS - 1;
+        let invalid = |problem: String| Err(Refusal::Invalid(problem));
+        if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+            return invalid(format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes"));
+        }
+        if topics.len() > most_topics {
+            return invalid(format!("a payment may have up to {most_topics} topics"));
+        }
+        if data.is_empty() {
+            return invalid("a payment must have at least one byte of data".into());
+        }
+        let mut own = [OWN_TOPIC; 9];
+        own[1..].copy_from_slice(&self.name.to_be_bytes());
+        let topics = topics.iter().map(String::as_bytes).chain([&own[..]]);
+        match Payment::new(UNSTAMPED, key.as_bytes(), topics, data) {
+            Ok(payment) => Ok(Draft(payment)),
+            Err(PaymentError::Size(_)) => Err(Refusal::TooLarge),
+            Err(error) => invalid(error.to_string()),
+        }
+    }
+}
+
+/// A payment that has no validity yet, and so must not be sent.
+#[derive(Clone, Debug)]
+pub struct Draft(pub(super) Payment);
+
+impl Draft {
+    /// Whether what is true of `earlier` answers this too: it has the same data, and every topic
+    /// that this names.
+    pub(super) fn repeats(&self, earlier: &Payment) -> bool {
+        let has = |topic| earlier.topics().any(|it| it == topic);
+        self.0.key() == earlier.key() && self.0.data() == earlier.data() && self.0.topics().all(has)
+    }
+}

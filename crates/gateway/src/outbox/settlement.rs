@@ -1,0 +1,83 @@
+//! The final word on some payments, as it is kept on the disk.
+//!
+//! A receipt has about 10 KB, but payments that lie side by side in a batch share one proof. So that
+//! is stored once, and each receipt is cut from it when somebody asks.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidelog_client::Saved;
+use tidelog_core::{Position, Proof, Receipt, Thresholds};
+
+/// What has become of a payment, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// It counts, and has a valid copy at this position.
+    Saved(Position),
+    /// The log has passed its expiry without a valid copy.
+    Expired,
+}
+
+/// Payments that are saved at consecutive positions, or that have all expired.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settlement {
+    pub(super) envelopes: Vec<Bytes>,
+    /// The position of the first, and the verified proof of them all.
+    saved: Option<(Position, Proof)>,
+}
+
+impl Settlement {
+    /// For payments of which it is proved that they never count.
+    pub fn expired(envelopes: Vec<Bytes>) -> Self {
+        Self { envelopes, saved: None }
+    }
+
+    /// For the payment of a verified receipt.
+    pub fn of_receipt(receipt: Receipt) -> Self {
+        let saved = Some((receipt.position(), receipt.proof));
+        Self { envelopes: vec![receipt.transaction], saved }
+    }
+
+    /// For the payments at `offsets` in `saved`: one, unless a validator sent compact receipts.
+    pub fn of_saved(saved: &Saved, offsets: Range<usize>) -> Vec<Self> {
+        let Some(proof) = saved.joint_proof(offsets.clone()) else {
+            return offsets.map(|offset| Self::of_receipt(saved.receipt(offset))).collect();
+        };
+        let first = shifted(saved.position, offsets.start);
+        vec![Self {
+            envelopes: saved.transactions()[offsets].to_vec(),
+            saved: Some((first, proof)),
+        }]
+    }
+
+    /// How many payments it is about.
+    pub fn count(&self) -> usize {
+        self.envelopes.len()
+    }
+
+    /// The outcome of the payment at `offset`.
+    pub fn outcome(&self, offset: usize) -> Outcome {
+        let saved = |(first, _): &(Position, _)| Outcome::Saved(shifted(*first, offset));
+        self.saved.as_ref().map_or(Outcome::Expired, saved)
+    }
+
+    /// The receipt of the payment at `offset`, if it is saved. It is the same at every call.
+    pub fn receipt(&self, thresholds: Thresholds, offset: usize) -> Option<Receipt> {
+        let (first, proof) = self.saved.as_ref()?;
+        let Position { slot, index } = shifted(*first, offset);
+        let proof = match proof {
+            Proof::Pages { order, pages } if self.envelopes.len() > 1 => {
+                let all = (first.index..).zip(self.envelopes.iter().map(|bytes| &bytes[..]));
+                let pages = pages.verify(thresholds, &order.header, all).ok()?.prove([index])?;
+                Proof::Pages { order: order.clone(), pages }
+            }
+            single => single.clone(),
+        };
+        Some(Receipt { slot, index, transaction: self.envelopes.get(offset)?.clone(), proof })
+    }
+}
+
+pub(crate) fn shifted(first: Position, offset: usize) -> Position {
+    Position { index: first.index + offset as u32, ..first }
+}

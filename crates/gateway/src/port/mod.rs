@@ -1,0 +1,19 @@
+//! The port that applications use: HTTP and gRPC on one socket.
+
+mod grpc;
+mod health;
+mod http;
+mod listener;
+mod shared;
+
+use std::sync::Arc;
+
+pub use self::listener::Listen;
+pub(crate) use self::listener::Listener;
+pub(crate) use self::shared::Shared;
+use crate::Refusal;
+
+pub(crate) fn routes(shared: Shared) -> axum::Router {
+    let shared = Arc::new(shared);
+    http::routes(shared.clone()).merge(grpc::routes(shared)).fallback(async || Refusal::UnknownPath)
+}

@@ -1,0 +1,47 @@
+//! What all requests use.
+
+use std::time::Duration;
+
+use tidelog_client::Client;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Refusal;
+use crate::payments::Payments;
+use crate::reads::Reads;
+
+/// The bytes of HTTP bodies that are on their way to the outbox.
+const BODY_BYTES: usize = 32 << 20;
+/// Open streams of submissions. Each can hold a request that waits for room.
+const STREAMS: usize = 64;
+/// How long a probe waits for the cluster to order something.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Shared {
+    pub payments: Payments,
+    pub reads: Reads,
+    pub bodies: Semaphore,
+    pub streams: std::sync::Arc<Semaphore>,
+    /// The one that pays, so that it and the probes share what they know of the head.
+    client: Client,
+}
+
+impl Shared {
+    pub fn new(payments: Payments, client: Client) -> Self {
+        Self {
+            payments,
+            reads: Reads::new(client.separate()),
+            bodies: Semaphore::new(BODY_BYTES),
+            streams: Semaphore::new(STREAMS).into(),
+            client,
+        }
+    }
+
+    /// Succeeds if the outbox works, and there is proof that the log has moved in the last seconds.
+    pub async fn readiness(&self) -> Result<(), Refusal> {
+        self.payments.outbox.condition().borrow().clone().map_err(Refusal::Halted)?;
+        let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
+        head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Verified reads, cut into pages of whole batches: what HTTP and gRPC have in common.
+//!
+//! To return each payment once, a reader must know the copies in the slots before its start. So when a
+//! read ends its cursor is kept, and an application that asks for the next page does not cause those
+//! slots to be downloaded again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidelog_client::{Client, Entry, EntryReader, Select};
+use tidelog_core::{Payment, Slot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Refusal;
+
+/// Reads in progress.
+const READS: usize = 64;
+/// Cursors that are kept between reads, and the payments that they may remember between them. The
+/// newest is kept in any case.
+const KEPT: usize = 64;
+const KEPT_PAYMENTS: usize = 4_000_000;
+/// A page ends with the batch that takes it past this.
+const PAGE_BYTES: usize = 8 << 20;
+
+/// Entries of consecutive slots.
+pub struct Page {
+    pub entries: Vec<Entry>,
+    pub next: Slot,
+    pub retrieved: Slot,
+    pub current: bool,
+}
+
+#[derive(Clone)]
+pub struct Reads {
+    pub client: Client,
+    open: Arc<Semaphore>,
+    kept: Arc<Mutex<VecDeque<Cursor>>>,
+}
+
+pub struct Cursor {
+    reader: EntryReader,
+    topic: Option<Bytes>,
+    /// The first slot that no page has had.
+    from: Slot,
+    /// What the reader has returned from there on.
+    ahead: Page,
+}
+
+impl Reads {
+    pub fn new(client: Client) -> Self {
+        Self { client, open: Arc::new(Semaphore::new(READS)), kept: Arc::default() }
+    }
+
+    /// To be held for as long as a read lasts.
+    pub fn permit(&self) -> Result<OwnedSemaphorePermit, Refusal> {
+        self.open.clone().try_acquire_owned().map_err(|_| Refusal::Busy)
+    }
+
+    /// A cursor for `select`: one that was kept, if one fits.
+    pub fn resume(&self, select: Select) -> Result<Cursor, Refusal> {
+        // Entries that were read ahead could fill a page before anything shows it to be current.
+        let fits = |cursor: &Cursor| {
+            (cursor.from, &cursor.topic) == (select.from, &select.topic)
+                && (!select.current || cursor.ahead.entries.is_empty())
+        };
+        let mut kept = self.kept.lock();
+        let Some(mut cursor) = kept.iter().position(fits).and_then(|at| kept.remove(at)) else {
+            return Cursor::new(&self.client, select);
+        };
+        cursor.reader.resume(select.follow, select.current);
+        cursor.ahead.current = false;
+        Ok(cursor)
+    }
+
+    pub fn keep(&self, mut cursor: Cursor) {
+        // This closes its stream, which would hold up the others of its connection.
+        cursor.reader.resume(false, false);
+        let mut kept = self.kept.lock();
+        kept.truncate(KEPT - 1);
+        let mut payments = 0;
+        kept.retain(|older| {
+            payments += older.reader.remembered();
+            payments + cursor.reader.remembered() <= KEPT_PAYMENTS
+        });
+        kept.push_front(cursor);
+    }
+}
+
+impl Cursor {
+    pub fn new(client: &Client, select: Select) -> Result<Self, Refusal> {
+        let Select { from, ref topic, .. } = select;
+        let checked = topic.as_deref().map_or(Ok(()), Payment::check_topic);
+        checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let ahead = Page { entries: Vec::new(), next: from, retrieved: from, current: false };
+        Ok(Self { topic: topic.clone(), from, ahead, reader: client.entries(select) })
+    }
+
+    /// Reads on, and returns false at the end. Cancelling this loses nothing.
+    pub async fn advance(&mut self) -> Result<bool, Refusal> {
+        let Some(more) = self.reader.next().await.transpose()? else { return Ok(false) };
+        let ahead = &mut self.ahead;
+        ahead.entries.extend(more.entries);
+        (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
+        Ok(true)
+    }
+
+    /// Whether it has read more than a page of `limit` entries can take.
+    pub fn overflows(&self, limit: u64) -> bool {
+        self.page_length(limit) < self.ahead.entries.len()
+    }
+
+    /// Whether it has read past the slot that it was at.
+    pub fn has_advanced(&self) -> bool {
+        self.from < self.ahead.next
+    }
+
+    /// The next page of about `limit` entries, from what has been read.
+    pub fn page(&mut self, limit: u64) -> Page {
+        let entries = self.ahead.entries.drain(..self.page_length(limit)).collect();
+        self.from = self.ahead.entries.first().map_or(self.ahead.next, |it| it.position.slot);
+        Page { entries, next: self.from, ..self.ahead }
+    }
+
+    fn page_length(&self, limit: u64) -> usize {
+        let (mut length, mut bytes) = (0, 0);
+        for batch in self.ahead.entries.chunk_by(|a, b| a.position.slot == b.position.slot) {
+            if length as u64 >= limit || bytes >= PAGE_BYTES {
+                break;
+            }
+            length += batch.len();
+            bytes += batch.iter().map(|entry| entry.transaction.len()).sum::<usize>();
+        }
+        length
+    }
+}
+
+/// The topics of `entry` that are text, which leaves out those that gateways add for themselves.
+pub fn topics(entry: &Entry) -> Vec<String> {
+    let topics = entry.payment.iter().flat_map(Payment::topics);
+    topics.filter_map(|topic| str::from_utf8(topic).ok()).map(String::from).collect()
+}

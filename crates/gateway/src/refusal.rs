@@ -1,0 +1,102 @@
+//! Every way in which the gateway says no to an application, and how HTTP and gRPC each spell it.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+use tidelog_core::MAX_TRANSACTION_BYTES;
+use tonic::Code;
+
+/// Why a request gets no answer. Each message says what to do.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages are the documentation")]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 31 more")]
+    TooLarge,
+    #[error("this key belongs to a payment with other data or topics; give each its own key")]
+    Conflict,
+    #[error("this payment has expired, and will never count; to try again, use a new key")]
+    Expired,
+    #[error("this gateway knows no payment with that key")]
+    UnknownKey,
+    #[error("there is no such path; docs/gateway.md lists them")]
+    UnknownPath,
+    #[error("this path does not take that method")]
+    Method,
+    #[error("this gateway needs the header `Authorization: Bearer TOKEN`, with its token")]
+    NoToken,
+    #[error("a gateway without a token must be addressed as localhost, or by its IP address")]
+    ForeignHost,
+    #[error("the gateway has as much in progress as it can hold; try again shortly")]
+    Busy,
+    #[error(
+        "the outbox is full of keys that are too young to forget; try again later, or restart the \
+         gateway with a higher --disk-mb or a lower --keep-hours"
+    )]
+    Full,
+    #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
+    Halted(String),
+    #[error("this key is taken, but its record cannot be read: {0}")]
+    Unreadable(String),
+    #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
+    Cluster(String),
+    #[error(
+        "the payment is still pending, so its outcome is unknown; a retry with the same key is safe"
+    )]
+    Timeout,
+}
+
+impl Refusal {
+    fn codes(&self) -> (StatusCode, Code) {
+        match self {
+            Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
+            Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
+            Self::Expired => (StatusCode::GONE, Code::Aborted),
+            Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
+            Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
+            Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
+            Self::ForeignHost => (StatusCode::FORBIDDEN, Code::PermissionDenied),
+            Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
+            Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
+            Self::Halted(_) | Self::Cluster(_) => {
+                (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable)
+            }
+            Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+        }
+    }
+}
+
+impl From<tidelog_client::Error> for Refusal {
+    fn from(error: tidelog_client::Error) -> Self {
+        Self::Cluster(error.to_string())
+    }
+}
+
+impl From<Refusal> for tonic::Status {
+    fn from(refusal: Refusal) -> Self {
+        Self::new(refusal.codes().1, refusal.to_string())
+    }
+}
+
+/// An RFC 9457 problem document.
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = self.codes().0;
+        let problem = json!({
+            "type": "about:blank",
+            "title": status.canonical_reason(),
+            "status": status.as_u16(),
+            "detail": self.to_string(),
+        });
+        let advice = match status.as_u16() {
+            401 => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+            429 | 503 | 504 => Some([(header::RETRY_AFTER, "1")]),
+            _ => None,
+        };
+        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+        (status, content_type, advice, Json(problem)).into_response()
+    }
+}

@@ -1,0 +1,8 @@
+//! The outbox on a disk in memory that loses power, fails and fills up. The whole gateway is tested
+//! with real processes in `crates/cli/tests/cluster/gateway`.
+
+mod damage;
+mod faults;
+mod fixture;
+mod keys;
+mod limits;
