@@ -1,32 +1,29 @@
-//! `tidelog dev`: a whole cluster on this machine, a process for each validator.
+//! `tidelog dev`: a whole cluster on this machine, a process for each validator, and a gateway.
 //!
-//! Validator I serves clients on port base + I and peers on port base + n + I. One that dies is left
-//! dead, so that the user can watch the others carry on. SIGHUP is passed on to them all.
+//! Validator I serves clients on port base + I and peers on port base + n + I, and the gateway is on
+//! base + 2n. A process that dies is left dead, so that the user can watch the others carry on. SIGHUP
+//! is passed on to them all.
+
+mod children;
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Rules, ValidatorId, Verifier};
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::Dealt;
 use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::process::{ChildStdin, Command};
 use tokio::signal::unix::{self, SignalKind, signal};
-use tokio::sync::watch;
-use tokio::task::JoinSet;
 
+use self::children::{Child, Children};
 use crate::access::DEFAULT_CLUSTER_FILE;
 
 const DEFAULT_NODES: u16 = 4;
 const DEFAULT_BASE_PORT: u16 = 7400;
-/// How long validators get to stop before they are killed.
-const GRACE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +33,7 @@ pub struct Args {
     /// The folder for the cluster's files and data
     #[arg(long, default_value = ".tidelog")]
     dir: PathBuf,
-    /// The first of the ports, of which each validator takes two [default: 7400]
+    /// The first of the ports, of which each validator takes two and the gateway one [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Only write the files
@@ -53,8 +50,26 @@ impl Args {
         self.dir.join(format!("node-{id}"))
     }
 
-    fn node_command(&self, id: impl std::fmt::Display) -> String {
-        format!("{} node --config {}/node-{id}/node.toml", program(), self.dir.display())
+    fn validator(&self, id: impl std::fmt::Display) -> Child {
+        let config = self.dir.join(format!("node-{id}/node.toml"));
+        Child {
+            name: format!("validator {id}"),
+            arguments: vec!["node".into(), "--config".into(), config.into()],
+            pid_file: self.dir.join(format!("node-{id}.pid")),
+        }
+    }
+
+    fn gateway(&self, cluster: &Cluster) -> Option<Child> {
+        let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
+        let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
+        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway").into());
+        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder)];
+        let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
+        Some(Child {
+            name: "the gateway".into(),
+            arguments: ["gateway".into()].into_iter().chain(flags).collect(),
+            pid_file: self.dir.join("gateway.pid"),
+        })
     }
 }
 
@@ -63,17 +78,17 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = if args.cluster_file().try_exists()? { reopen(&args)? } else { create(&args)? };
     if args.no_run {
         println!("{}", args.cluster_file().display());
-        eprintln!("Run validator I with: {}", args.node_command("I"));
+        eprintln!("Run validator I with: {}", args.validator("I").command(&program()));
         return Ok(());
     }
     let stop = tidelog_node::stop_signal()?;
-    let mut validators = Validators::default();
+    let mut children = Children::default();
     let outcome = tokio::select! {
         biased;
         () = stop => Ok(()),
-        outcome = supervise(&args, &cluster, &mut validators, hangups) => outcome,
+        outcome = supervise(&args, &cluster, &mut children, hangups) => outcome,
     };
-    validators.stop().await;
+    children.stop().await;
     outcome
 }
 
@@ -81,9 +96,9 @@ fn create(args: &Args) -> Result<Cluster> {
     let n = args.nodes.unwrap_or(DEFAULT_NODES);
     let base = args.base_port.unwrap_or(DEFAULT_BASE_PORT);
     ensure!(
-        base.checked_add(2 * n - 1).is_some(),
+        base.checked_add(2 * n).is_some(),
         "{n} validators need {} ports from {base} on\nremedy: choose a lower --base-port",
-        2 * n
+        2 * n + 1
     );
     let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
     let listen = |id| Listen { clients: at(base + id), peers: at(base + n + id) };
@@ -112,35 +127,42 @@ fn reopen(args: &Args) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// Starts the validators, and returns only if they cannot start or have all ended, or if the
+/// Starts the processes, and returns only if a validator cannot start or all have ended, or if the
 /// terminal is closed.
 async fn supervise(
     args: &Args,
     cluster: &Cluster,
-    validators: &mut Validators,
+    children: &mut Children,
     mut hangups: unix::Signal,
 ) -> Result<()> {
     for id in cluster.committee.thresholds().validators() {
-        validators.start(id, &args.folder(id).join("node.toml"))?;
+        children.start(args.validator(id))?;
     }
     tokio::select! {
         ready = until_voting(cluster) => ready?,
-        Some((id, status)) = validators.next_exit() => {
-            bail!("validator {id} could not start ({status}), for the reason above")
+        Some((Child { name, .. }, status)) = children.next_exit() => {
+            bail!("{name} could not start ({status}), for the reason above")
         }
     }
-    greet(args, cluster);
+    // The validators are of use without it, so a gateway that cannot start is only reported.
+    let mut gateway_said = None;
+    if let Some(gateway) = args.gateway(cluster) {
+        gateway_said = BufReader::new(children.start(gateway)?).lines().next_line().await?;
+    }
+    greet(args, cluster, gateway_said);
+    let mut validators = cluster.addresses.len();
     loop {
         tokio::select! {
-            exit = validators.next_exit() => {
-                let (id, status) = exit.context("every validator has ended")?;
-                let command = args.node_command(id);
-                eprintln!("validator {id} ended ({status}). Restart it with: {command}");
+            Some((child, status)) = children.next_exit() => {
+                let (name, command) = (&child.name, child.command(&program()));
+                eprintln!("{name} ended ({status}). Restart it with: {command}");
+                validators -= usize::from(child.arguments[0] == "node");
+                ensure!(validators > 0, "every validator has ended");
             }
             _ = hangups.recv() => {
                 // A terminal that closes sends SIGHUP too, and then this cannot be written.
                 writeln!(io::stderr(), "SIGHUP: the validators reload their configuration")?;
-                validators.reload.send_replace(());
+                children.hang_up();
             }
         }
     }
@@ -163,10 +185,13 @@ async fn until_voting(cluster: &Cluster) -> Result<()> {
     Ok(())
 }
 
-fn greet(args: &Args, cluster: &Cluster) {
+fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     let (tidelog, file) = (program(), args.cluster_file());
     println!("{n} validators are running. The first serves clients at {first}");
+    if let Some(said) = gateway_said {
+        println!("{said}, for applications; docs/tutorial.md starts there");
+    }
     println!("Try this in another terminal, in this folder:\n");
     if file != Path::new(DEFAULT_CLUSTER_FILE) {
         println!("  export TIDELOG_CLUSTER={}", file.display());
@@ -181,61 +206,4 @@ fn greet(args: &Args, cluster: &Cluster) {
 /// This program as it was called, which is not on the PATH after `cargo run`.
 fn program() -> String {
     std::env::args_os().next().unwrap_or_default().to_string_lossy().into_owned()
-}
-
-/// The child processes. Dropping this kills them.
-#[derive(Default)]
-struct Validators {
-    /// A validator stops when its input closes, which also happens if this process is killed.
-    inputs: Vec<ChildStdin>,
-    exits: JoinSet<Option<(ValidatorId, ExitStatus)>>,
-    /// Tells the task of each child to send it SIGHUP.
-    reload: watch::Sender<()>,
-}
-
-impl Validators {
-    fn start(&mut self, id: ValidatorId, config: &Path) -> Result<()> {
-        let mut child = Command::new(std::env::current_exe()?)
-            .args(["node", "--config"])
-            .arg(config)
-            .arg("--stop-with-input")
-            .env("TIDELOG_LOG", std::env::var("TIDELOG_LOG").as_deref().unwrap_or("warn"))
-            .stdin(Stdio::piped())
-            .stdout(Stdio::null())
-            .stderr(Stdio::piped())
-            .kill_on_drop(true)
-            .spawn()
-            .with_context(|| format!("cannot start validator {id}"))?;
-        self.inputs.extend(child.stdin.take());
-        let mut reload = self.reload.subscribe();
-        self.exits.spawn(async move {
-            let mut log = BufReader::new(child.stderr.take()?).lines();
-            // The id stays this child's until it has been waited for.
-            let process = Pid::from_raw(child.id()?.cast_signed())?;
-            loop {
-                tokio::select! {
-                    line = log.next_line() => {
-                        let Ok(Some(line)) = line else { break };
-                        let _ = writeln!(io::stderr(), "validator {id}: {line}");
-                    }
-                    Ok(()) = reload.changed() => {
-                        let _ = kill_process(process, Signal::HUP);
-                    }
-                }
-            }
-            Some((id, child.wait().await.ok()?))
-        });
-        Ok(())
-    }
-
-    async fn next_exit(&mut self) -> Option<(ValidatorId, ExitStatus)> {
-        self.exits.join_next().await?.ok()?
-    }
-
-    async fn stop(mut self) {
-        self.inputs.clear();
-        let all_end = async { while self.exits.join_next().await.is_some() {} };
-        let _ = tokio::time::timeout(GRACE, all_end).await;
-        self.exits.shutdown().await;
-    }
 }
