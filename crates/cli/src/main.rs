@@ -6,6 +6,7 @@
 mod access;
 mod daemon;
 mod dev;
+mod export;
 mod found;
 mod fsck;
 mod gateway;
@@ -42,6 +43,8 @@ enum Command {
     Verify(verify::Args),
     /// Print verified entries of the log
     Read(read::Args),
+    /// Copy the log into PostgreSQL, with each payment once
+    Export(export::Args),
     /// Show what every validator says about itself
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party
@@ -76,6 +79,7 @@ fn run(command: Command) -> Result<()> {
         Command::Verify(args) => verify::run(args),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
+        Command::Export(args) => block_on(export::run(args)),
         Command::Found(args) => found::run(args),
         Command::Fsck(args) => fsck::run(args),
         Command::Completions { shell } => {

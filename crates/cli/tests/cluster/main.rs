@@ -3,6 +3,7 @@
 mod commands;
 mod crashes;
 mod exhaustion;
+mod export;
 mod founding;
 mod gateway;
 mod harness;

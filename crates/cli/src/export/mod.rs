@@ -1,0 +1,191 @@
+//! `tidelog export`: copies the verified log into PostgreSQL, with each payment once.
+//!
+//! The exporter keeps nothing of its own. It takes its position from the database each time that it
+//! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
+//! write is under way it gathers the next. `docs/export.md` is the user's guide.
+
+mod database;
+mod table;
+
+use std::io::{self, Write};
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::stream::{self, LocalBoxStream, StreamExt};
+use serde_json::json;
+use tidelog_client::{Client, Entries, Error, Options, Select};
+use tidelog_core::{Slot, Validity};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::access::{self, Access};
+use database::{Database, is_passing};
+use table::{Names, Rows, Source, Table};
+
+/// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
+const GATHERING: Duration = Duration::from_millis(100);
+/// It stops gathering at this size. With the write under way, that bounds the memory.
+const WRITE_BYTES: usize = 16 << 20;
+/// With nothing to write, the position is still looked at this often: a restore may have moved it back.
+const IDLE_CHECK: Duration = Duration::from_secs(2);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    database: Database,
+    /// The table for the rows. It is created, and so is NAME_position
+    #[arg(long, default_value = "tidelog", value_name = "[SCHEMA.]NAME")]
+    table: Names,
+    /// Export only the payments with this topic
+    #[arg(long)]
+    topic: Option<String>,
+    /// Where a new table begins [default: 0]
+    #[arg(long, value_name = "SLOT")]
+    from: Option<u64>,
+    /// Go on for ever and outlast failures, instead of ending with all that was saved before now
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { database, table: names, topic, from, follow, access } = args;
+    let cluster = access.load()?;
+    let options = Options { failover: access.node.is_none(), ..Options::default() };
+    let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
+    let table = Table { names: &names, source: &source };
+    let mut export = Export { client: access.client(&cluster, options)?, table, follow, rows: 0 };
+
+    let (mut has_connected, mut reported) = (false, String::new());
+    let next = loop {
+        let (passing, error) = match database.connect().await {
+            Ok(mut connection) => {
+                has_connected = true;
+                reported.clear();
+                match export.over(&mut connection).await {
+                    Ok(next) => break next,
+                    Err(error) => (is_passing(&error), error),
+                }
+            }
+            // Settings that have worked are not to blame: a password may be being changed, say.
+            Err(error) => (has_connected || is_passing(&error), error),
+        };
+        if !(follow && passing) {
+            return Err(database::with_remedy(error));
+        }
+        if reported != format!("{error:#}") {
+            reported = format!("{error:#}");
+            say(&format!("waiting for the database: {reported}"));
+        }
+        sleep(RECONNECT_PAUSE).await;
+    };
+    let line = if access.json {
+        json!({"rows": export.rows, "next": next}).to_string()
+    } else {
+        format!(
+            "exported {} rows; {} holds the log up to before slot {next}",
+            export.rows, names.rows
+        )
+    };
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
+struct Export<'a> {
+    client: Client,
+    table: Table<'a>,
+    follow: bool,
+    /// How many this process knows that it has written.
+    rows: u64,
+}
+
+impl Export<'_> {
+    /// Exports until the log ends or something fails, and returns the table's position.
+    async fn over(&mut self, connection: &mut tokio_postgres::Client) -> Result<Slot> {
+        let from = self.table.open(connection).await?;
+        if self.follow {
+            say(&format!("exporting to {} from slot {from}", self.table.names.rows));
+        }
+        let mut feed = self.feed(from);
+        loop {
+            let start = Instant::now();
+            let (rows, last) = feed.take();
+            let mut write = pin!(self.table.append(connection, &rows));
+            let written = loop {
+                tokio::select! {
+                    written = &mut write => break written?,
+                    gathered = feed.gather(), if feed.wants_more() => gathered?,
+                }
+            };
+            self.rows += written.rows;
+            // If another exporter is only a little ahead, reading on is cheaper than starting anew,
+            // which has to look back for earlier copies of payments.
+            let near = rows.next..rows.next.plus(Validity::LONGEST.into());
+            if !near.contains(&written.next) {
+                say(&format!("the table's position has moved to slot {}", written.next));
+                feed = self.feed(written.next);
+            } else if last {
+                return Ok(written.next);
+            }
+            while feed.wants_more() {
+                let wait = if feed.rows.next > feed.rows.from { GATHERING } else { IDLE_CHECK };
+                tokio::select! {
+                    () = sleep_until(start + wait) => break,
+                    gathered = feed.gather() => gathered?,
+                }
+            }
+        }
+    }
+
+    fn feed(&self, from: Slot) -> Feed {
+        let topic = self.table.source.topic.clone().map(Into::into);
+        let select =
+            Select { from, topic, follow: self.follow, current: !self.follow, verify: true };
+        let rows = Rows { from, next: from, entries: Vec::new() };
+        let pages = stream::unfold(self.client.entries(select), async |mut reader| {
+            Some((reader.next().await?, reader))
+        });
+        Feed { pages: pages.boxed_local(), rows, bytes: 0, ended: false }
+    }
+}
+
+/// A read, and what it has brought since the last write began.
+struct Feed {
+    /// As a stream, a wait for a page outlives being interrupted by a write. Otherwise the reader's
+    /// timeout would start anew each time, and it would never leave a frozen validator.
+    pages: LocalBoxStream<'static, Result<Entries, Error>>,
+    rows: Rows,
+    bytes: usize,
+    ended: bool,
+}
+
+impl Feed {
+    fn wants_more(&self) -> bool {
+        !self.ended && self.bytes < WRITE_BYTES
+    }
+
+    async fn gather(&mut self) -> Result<()> {
+        let Some(page) = self.pages.next().await.transpose().map_err(access::with_remedy)? else {
+            self.ended = true;
+            return Ok(());
+        };
+        self.bytes +=
+            page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
+        self.rows.entries.extend(page.entries);
+        self.rows.next = page.next;
+        Ok(())
+    }
+
+    /// What has been gathered, and whether that is the end.
+    fn take(&mut self) -> (Rows, bool) {
+        let empty = Rows { from: self.rows.next, entries: Vec::new(), ..self.rows };
+        self.bytes = 0;
+        (std::mem::replace(&mut self.rows, empty), self.ended)
+    }
+}
+
+/// A closed standard error is no reason to stop.
+fn say(line: &str) {
+    let _ = writeln!(io::stderr(), "{line}");
+}

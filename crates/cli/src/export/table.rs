@@ -1,0 +1,192 @@
+//! The two tables: NAME has a row for each entry, and NAME_position one row that says how far those go.
+//!
+//! **NAME holds exactly the entries of the slots from `first_slot` to before `next_slot`**, but for those that
+//! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
+//! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
+
+use std::pin::pin;
+use std::str::FromStr;
+
+use anyhow::{Result, bail, ensure};
+use tidelog_client::Entry;
+use tidelog_core::{Digest, Slot};
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, Transaction};
+
+use crate::read::printable;
+
+const SUFFIX: &str = "_position";
+/// PostgreSQL cuts a longer name short, without an error.
+const MAX_NAME_BYTES: usize = 63;
+/// The advisory lock under which tables are created: "tidelog" in ASCII.
+const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
+const COLUMNS: [Type; 6] =
+    [Type::INT8, Type::INT4, Type::BYTEA, Type::BYTEA_ARRAY, Type::INT8, Type::BYTEA];
+
+/// The names of the two tables, quoted for SQL.
+#[derive(Clone)]
+pub struct Names {
+    pub rows: String,
+    position: String,
+}
+
+impl FromStr for Names {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let most = MAX_NAME_BYTES - SUFFIX.len();
+        let plain = |part: &str| {
+            (1..=most).contains(&part.len())
+                && part.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        };
+        if !name.splitn(2, '.').all(plain) {
+            return Err(format!(
+                "write NAME or SCHEMA.NAME, each with up to {most} of a-z, 0-9 and _"
+            ));
+        }
+        let name = name.replace('.', "\".\"");
+        Ok(Self { rows: format!("\"{name}\""), position: format!("\"{name}{SUFFIX}\"") })
+    }
+}
+
+/// What a table is a copy of.
+pub struct Source {
+    pub cluster: Digest,
+    pub topic: Option<String>,
+    /// If it is left open, a new table begins at slot 0, and an old one where it did.
+    pub first: Option<Slot>,
+}
+
+/// All entries of the slots from `from` to before `next`.
+pub struct Rows {
+    pub from: Slot,
+    pub next: Slot,
+    pub entries: Vec<Entry>,
+}
+
+/// What a write found and did.
+pub struct Written {
+    /// The table's position afterwards.
+    pub next: Slot,
+    pub rows: u64,
+}
+
+pub struct Table<'a> {
+    pub names: &'a Names,
+    pub source: &'a Source,
+}
+
+impl Table<'_> {
+    /// Creates the tables if neither exists, and returns the position.
+    pub async fn open(&self, client: &mut Client) -> Result<Slot> {
+        let Names { rows, position } = self.names;
+        let transaction = client.transaction().await?;
+        transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
+        let exist = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL";
+        let exist = transaction.query_one(exist, &[rows, position]).await?;
+        match (exist.try_get(0)?, exist.try_get(1)?) {
+            (true, true) => {}
+            (false, false) => self.create(&transaction).await?,
+            (true, false) => bail!(
+                "the table {rows} exists, but {position} does not, so it is unknown what it holds\n\
+                 remedy: name another with --table, or drop it"
+            ),
+            (false, true) => bail!(
+                "the table {rows} is gone, but {position} is still there\n\
+                 remedy: restore it, or drop that too to export everything again"
+            ),
+        }
+        // Waiting for another exporter's write must not hold up those of other tables.
+        transaction.commit().await?;
+        self.lock_position(&client.transaction().await?).await
+    }
+
+    async fn create(&self, transaction: &Transaction<'_>) -> Result<()> {
+        let (Names { rows, position }, Source { cluster, topic, first }) =
+            (self.names, self.source);
+        let tables = format!(
+            "CREATE TABLE {rows} (
+                 slot bigint, index integer, key bytea, topics bytea[], expiry bigint, data bytea NOT NULL,
+                 PRIMARY KEY (slot, index));
+             CREATE TABLE {position} (
+                 cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
+                 moved_at timestamptz NOT NULL)"
+        );
+        transaction.batch_execute(&tables).await?;
+        let first = i64::try_from(first.unwrap_or_default().0)?;
+        let insert = format!("INSERT INTO {position} VALUES ($1, $2, $3, $3, now())");
+        transaction.execute(&insert, &[&cluster.to_string(), topic, &first]).await?;
+        Ok(())
+    }
+
+    /// Adds those of `rows` that the table lacks, unless that would leave a gap.
+    pub async fn append(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
+        let transaction = client.transaction().await?;
+        let next = self.lock_position(&transaction).await?;
+        if !(rows.from..rows.next).contains(&next) {
+            return Ok(Written { next, rows: 0 });
+        }
+        let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
+        let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new).await? };
+        let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);
+        transaction.execute_typed(&update, &[(&i64::try_from(rows.next.0)?, Type::INT8)]).await?;
+        transaction.commit().await?;
+        Ok(Written { next: rows.next, rows: copied })
+    }
+
+    async fn copy(&self, transaction: &Transaction<'_>, entries: &[Entry]) -> Result<u64> {
+        let rows = &self.names.rows;
+        let copy =
+            format!("COPY {rows} (slot, index, key, topics, expiry, data) FROM STDIN BINARY");
+        let mut writer = pin!(BinaryCopyInWriter::new(transaction.copy_in(&copy).await?, &COLUMNS));
+        for entry in entries {
+            let (slot, index) =
+                (i64::try_from(entry.position.slot.0)?, i32::try_from(entry.position.index)?);
+            let payment = entry.payment.as_ref();
+            let key = payment.map(|it| it.key());
+            let topics = payment.map(|it| Vec::from_iter(it.topics()));
+            // That of a payment which counts is near its slot.
+            let expiry = payment.map(|it| i64::try_from(it.validity().expiry.0)).transpose()?;
+            writer
+                .as_mut()
+                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..]])
+                .await?;
+        }
+        Ok(writer.finish().await?)
+    }
+
+    /// The next slot. The source is checked each time, since the table may have been replaced meanwhile.
+    async fn lock_position(&self, transaction: &Transaction<'_>) -> Result<Slot> {
+        let (Names { rows, position }, source) = (self.names, self.source);
+        let select =
+            format!("SELECT cluster, topic, first_slot, next_slot FROM {position} FOR UPDATE");
+        let [row] = &transaction.query_typed(&select, &[]).await?[..] else {
+            bail!(
+                "{position} must have exactly one row\nremedy: restore it, or drop it and {rows}"
+            );
+        };
+        let slot = |column| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
+        let (cluster, topic): (&str, Option<&str>) = (row.try_get(0)?, row.try_get(1)?);
+        ensure!(
+            cluster == source.cluster.to_string(),
+            "the table {rows} is a copy of another cluster, whose fingerprint is {cluster}\n\
+             remedy: name that cluster's file with --cluster, or another table with --table"
+        );
+        ensure!(
+            topic == source.topic.as_deref(),
+            "the table {rows} holds {}\nremedy: ask for the same, or name another table with --table",
+            topic.map_or("the whole log".into(), |it| format!(
+                "only the topic {}",
+                printable(it.as_bytes())
+            ))
+        );
+        let first = slot(2)?;
+        ensure!(
+            source.first.is_none_or(|it| it == first),
+            "the table {rows} begins at slot {first}\n\
+             remedy: leave --from out, or name another table with --table"
+        );
+        slot(3)
+    }
+}

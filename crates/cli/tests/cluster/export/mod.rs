@@ -1,0 +1,209 @@
+//! `tidelog export`, into a real PostgreSQL server. `checks/all` installs one.
+
+mod access;
+mod load;
+mod postgres;
+
+use std::fs::{self, File};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use tidelog_core::{Payment, Slot, Validity};
+
+use crate::harness::{Cluster, Process, until};
+use load::{Load, ROWS, block_on, client, expected, save};
+use postgres::Postgres;
+
+/// An exporter that follows.
+struct Exporter<'a> {
+    process: Process,
+    cluster: &'a Cluster,
+}
+
+impl<'a> Exporter<'a> {
+    fn start(cluster: &'a Cluster, postgres: &Postgres, args: &[&str]) -> Self {
+        let log =
+            File::options().create(true).append(true).open(cluster.path("export.log")).unwrap();
+        let mut command =
+            cluster.command(&["export", "--follow", "--database", &postgres.address()]);
+        Self { process: Process(command.args(args).stderr(log).spawn().unwrap()), cluster }
+    }
+
+    fn logged(&self) -> String {
+        fs::read_to_string(self.cluster.path("export.log")).unwrap()
+    }
+
+    fn assert_running(&mut self) {
+        assert!(self.process.0.try_wait().unwrap().is_none(), "it has ended:\n{}", self.logged());
+    }
+
+    fn until_beyond(&mut self, postgres: &Postgres, table: &str, slot: u64) {
+        until("the table has grown", || {
+            self.assert_running();
+            postgres.next_slot(table).is_some_and(|next| next > slot)
+        });
+    }
+}
+
+fn export(cluster: &Cluster, postgres: &Postgres, args: &[&str]) -> String {
+    cluster.ok(&[&["export", "--database", &postgres.address()], args].concat())
+}
+
+fn refusal(cluster: &Cluster, postgres: &Postgres, args: &[&str]) -> String {
+    cluster.refusal(&[&["export", "--database", &postgres.address()], args].concat())
+}
+
+fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
+    let found = postgres.query(&format!("{ROWS} {table} ORDER BY slot, index"));
+    for (found, expected) in found.lines().zip(expected) {
+        assert_eq!(found, expected, "in {table}");
+    }
+    assert_eq!(found.lines().count(), expected.len(), "the number of rows in {table}");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn each_payment_has_one_row_whenever_the_exporters_and_the_server_are_killed() {
+    let cluster = Cluster::running(4);
+    let mut postgres = Postgres::created(cluster.spare_port());
+    // So a crash also loses writes that were confirmed, as a failover to a standby does.
+    postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
+    postgres.start();
+    export(&cluster, &postgres, &[]);
+    // These make most kills fall after the COPY, or into the commit.
+    postgres.query(
+        "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.03); RETURN NULL; END';
+         CREATE TRIGGER dawdle AFTER INSERT ON tidelog EXECUTE FUNCTION dawdle();
+         CREATE CONSTRAINT TRIGGER dawdle AFTER UPDATE ON tidelog_position INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION dawdle();
+         CHECKPOINT",
+    );
+    let load = Load::start(&cluster);
+    let roles: [(&str, &[&str]); 3] = [
+        ("tidelog", &[]),
+        ("tidelog", &["--node", "3"]),
+        ("alice", &["--table", "alice", "--topic", "alice", "--from", "20"]),
+    ];
+    let mut exporters = roles.map(|(_, args)| Exporter::start(&cluster, &postgres, args));
+    for round in 0..40 {
+        let victim = round % 4;
+        let table = roles[victim % 3].0;
+        exporters[victim % 3].until_beyond(
+            &postgres,
+            table,
+            postgres.next_slot(table).unwrap_or(0),
+        );
+        std::thread::sleep(Duration::from_millis(rand::random_range(0..200)));
+        if let Some(exporter) = exporters.get_mut(victim) {
+            exporter.assert_running();
+            exporter.process.signal(Signal::KILL);
+            *exporter = Exporter::start(&cluster, &postgres, roles[victim].1);
+        } else {
+            postgres.kill();
+            postgres.start();
+        }
+    }
+    load.finish();
+
+    let (all, alice) = (expected(&cluster, 0, None), expected(&cluster, 20, Some("alice")));
+    println!(
+        "{} rows, without {} copies and {} late payments",
+        all.rows.len(),
+        all.copies,
+        all.late
+    );
+    assert!(alice.copies > 0 && alice.late > 0);
+    for (exporter, table, expected) in [(0, "tidelog", all), (2, "alice", alice)] {
+        exporters[exporter].until_beyond(&postgres, table, expected.next - 1);
+        assert_rows(&postgres, table, &expected.rows);
+    }
+    exporters.iter_mut().for_each(Exporter::assert_running);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_copy_of_a_payment_that_an_earlier_run_exported_gets_no_row() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let payment =
+        Payment::new(Validity::after(Slot(0), 1000), b"key", ["bob"], b"\0'\\\xff").unwrap();
+    let submit = |node| {
+        block_on(async {
+            save(&client(&cluster, node)(), vec![payment.bytes().clone(), "plain".into()]).await
+        })
+    };
+    submit(1);
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 2 rows"));
+    submit(2);
+    assert!(export(&cluster, &postgres, &["--json"]).contains(r#""rows":1"#));
+    assert_eq!(
+        postgres.query("SELECT key, topics[1], data FROM tidelog ORDER BY slot, index"),
+        "\\x6b6579|\\x626f62|\\x00275cff\n||\\x706c61696e\n||\\x706c61696e"
+    );
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn it_waits_for_a_database_that_is_not_up_and_refills_one_that_is_restored() {
+    let cluster = Cluster::running(4);
+    let mut postgres = Postgres::created(cluster.spare_port());
+    assert!(refusal(&cluster, &postgres, &[]).contains("make sure that it runs"));
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it has tried", || exporter.logged().contains("waiting for the database"));
+    postgres.start();
+    for text in ["first", "second"] {
+        cluster.submit(1, text);
+    }
+    let all = expected(&cluster, 0, None);
+    exporter.until_beyond(&postgres, "tidelog", all.next - 1);
+
+    // The log is idle, and the connection stays.
+    postgres.query("UPDATE tidelog_position SET next_slot = 0; DELETE FROM tidelog");
+    exporter.until_beyond(&postgres, "tidelog", all.next - 1);
+    assert_rows(&postgres, "tidelog", &all.rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn it_leaves_a_frozen_validator_and_waits_for_its_only_one() {
+    let mut cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let mut pinned = cluster.command(&["export", "--follow", "--node", "0", "--table", "pinned"]);
+    let _pinned = Process(pinned.env("TIDELOG_DATABASE", postgres.address()).spawn().unwrap());
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    let load = Load::start(&cluster);
+    exporter.until_beyond(&postgres, "tidelog", 10);
+    cluster.signal(0, Signal::STOP);
+    exporter.until_beyond(&postgres, "tidelog", expected(&cluster, 0, None).next + 10);
+    drop(exporter);
+
+    cluster.kill(0);
+    cluster.start(0);
+    load.finish();
+    let all = expected(&cluster, 0, None);
+    until("it has caught up", || postgres.next_slot("pinned") >= Some(all.next));
+    assert_rows(&postgres, "pinned", &all.rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_table_of_anything_else_is_refused_and_left_alone() {
+    let (cluster, other) = (Cluster::running(4), Cluster::created(4));
+    let postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    export(&cluster, &postgres, &[]);
+    let contents = || postgres.query("SELECT * FROM tidelog, tidelog_position");
+    let before = contents();
+    assert!(refusal(&other, &postgres, &["--follow"]).contains("a copy of another cluster"));
+    assert!(refusal(&cluster, &postgres, &["--topic", "bob"]).contains("holds the whole log"));
+    assert!(refusal(&cluster, &postgres, &["--from", "5"]).contains("begins at slot 0"));
+    assert_eq!(contents(), before);
+
+    postgres.query("CREATE SCHEMA bank; CREATE TABLE bank.accounts (); DROP TABLE tidelog");
+    assert!(
+        refusal(&cluster, &postgres, &["--table", "bank.accounts"])
+            .contains("unknown what it holds")
+    );
+    assert!(refusal(&cluster, &postgres, &[]).contains("is gone"));
+    assert!(export(&cluster, &postgres, &["--table", "bank.order"]).starts_with("exported 1 rows"));
+}
