@@ -72,3 +72,31 @@ longer trusted again until it had answered a duplicate.
 0.1 cut a peer's share of the batches when its chunks were queued, and let it grow again: one more loop for each peer.
 Now a peer's stamps carry its own estimate of its downlink, and the share follows from that and the log's rate. Peers are
 ranked by how soon their *votes* come, and not their pongs, so a liar cannot look near without voting.
+
+## Thin links among 128
+
+All of the above was found at n = 16. At 128 `real-third-slow-128` still had a p99 of 20 s. A 10 Mbps validator there spends
+4.8 Mbps on its chunks and about 3 on small packets to 127 peers, so it has little slack, and its queue holds 62 KB.
+
+Earlier steps, each from a run at 128 in the model: a thin uplink may seal batches of the usual size, since each costs 110 KB
+whatever it holds; it skips the offers that nobody needs; and chunks that wait in sockets count as a queue. Taking out the
+batch timer's response to a late order halved the rate, to 72,300 tx/s. We had also guessed that a validator need not tell its
+own queue from its peers'. That was wrong: many peers can have one at once, so a brief queue is now forgotten.
+
+To see packets, we built a copy a quarter the size on one machine with the kernel's TCP: 32 validators that keep the intervals
+of 128, 11 of them falling to 2.5 Mbps. Each row is one or two runs on a busy machine, and adds to the one above.
+
+| change | p99, s | the worst thin node after 10 s | what the packets showed |
+| --- | ---: | ---: | --- |
+| none | 7.1, 6.6 | 9.9, 6.4 | 8% of *votes* were resent. One ping or certificate to everybody fills the queue by itself. |
+| bursts are spread out (B4) | 5.4 | 4.6 | Now 0.7%. The allowance for broadcasts in the queue's estimate could go. |
+| the other links at 24 Mbps, so that they are full too | 7.3 | 10.9 | Old credit kept the downlink overflowing for 8 s. |
+| credit is taken back, offers give way to a queue, and lateness that all votes share counts against nobody | 4.1 | 6.5 | Before, an owner with a queue of its own found all its fast voters overdue, and turned to the thin ones. |
+| growth speeds up gradually | 5.6, 4.9 | 5.1, 4.5 | The worst reader's share of its link rose from about 0.5 to 0.7, and resent data fell from 7 to 4%. |
+
+The p99 of equal runs differs by a second or more, mostly by whether the leader is among the thin. Two things failed.
+Growing boldly back to the last limit, as CUBIC does, overshot after every collapse (5.8 and 5.2 s, shares of 0.56 and 0.45).
+Taking credit back whenever the estimate *halved* made ordinary dips feed on themselves.
+
+**The model tests are not robust.** They pass with their own seed. With 16 other seeds, 3 of the 24 fail at times (5, 4 and
+10 of 16): 6 to 11 s after a collapse the estimate can still be a third of the link, or hold a queue of 80 ms.

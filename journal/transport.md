@@ -14,7 +14,7 @@ those: its priorities act within one connection, and a link is shared by 127.
 **TCP** has three connections a peer, and chooses BBR for each. An answer waits outside the socket until
 the reader gives credit. A socket that holds a backlog is slowed to a trickle.
 
-**QUIC** is the prototype at `QUIC_COMMIT`, on quinn 0.11 with the same raw public keys.
+**QUIC** is the prototype at 01d78ea, on quinn 0.11 with the same raw public keys.
 
 - One connection a peer. Control goes first, then chunks, requests and answers.
 - Each answer has a stream of its own. It is reset when the reader cancels, and when TCP's socket would be

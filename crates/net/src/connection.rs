@@ -136,7 +136,11 @@ impl Connection<'_> {
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, End> {
         let Link { peer, channel, ref pacer, ref queue, .. } = *self.link;
         loop {
-            let frames = queue.take().await;
+            queue.due().await;
+            if channel != Channel::Bulk {
+                pacer.turn(queue.bytes(), channel == Channel::Chunks).await;
+            }
+            let frames = queue.take();
             let total: usize = frames.iter().map(|(_, body)| 4 + body.len()).sum();
             // Allocated for each write, so that an idle connection holds no buffer.
             let mut gathered = Vec::with_capacity((4 + Stamp::BYTES + total).min(WRITE_BYTES));

@@ -110,10 +110,14 @@ impl SendQueue {
         self.writer.notify_one();
     }
 
-    /// Waits until a message is due, and takes all that are there.
-    pub async fn take(&self) -> Vec<(Kind, Bytes)> {
+    /// Waits until a message is due.
+    pub async fn due(&self) {
         self.holds(Urgency::Lazy).await;
         let _ = tokio::time::timeout(LAZY_WAIT, self.holds(Urgency::Prompt)).await;
+    }
+
+    /// Takes all the messages that are there.
+    pub fn take(&self) -> Vec<(Kind, Bytes)> {
         let mut state = self.state.lock();
         state.urgency = None;
         mem::take(&mut state.messages)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::pacing::{Pacing, Stamp};
 
@@ -29,6 +29,14 @@ impl Pacer {
     pub fn with<T>(&self, call: impl FnOnce(&mut Pacing, Duration) -> T) -> T {
         let mut machine = self.machine.lock();
         call(&mut machine, self.start.elapsed())
+    }
+
+    /// Waits until so many `bytes` of control messages or chunks may leave.
+    pub async fn turn(&self, bytes: usize, is_chunk: bool) {
+        let (now, start) = self.with(|it, now| (now, it.book(now, bytes, is_chunk)));
+        if start > now {
+            sleep_until(self.start + start).await;
+        }
     }
 
     /// Asks for a poll.

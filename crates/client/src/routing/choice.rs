@@ -96,7 +96,13 @@ impl Choice {
     ) -> Option<(usize, usize)> {
         let home = state.routes[HOME].window.filter(|_| !is_homeless(state, now));
         let at_home = home.map_or(u64::MAX, |it| it.link_bytes_per_s);
-        let least = self.usual_link(state, now).min(at_home) / THIN;
+        let usual = self.usual_link(state, now) / THIN;
+        // The first that it meets may be as thin as home, and as busy with its own clients.
+        let is_merely_full = home.is_some() && state.routes[HOME].overtaken.is_none();
+        let least = match self.sampled {
+            u64::MAX if is_merely_full && !needs_probe(state, now) => at_home.saturating_mul(THIN),
+            _ => usual.min(at_home.saturating_mul(THIN)),
+        };
         let spares = state.routes.iter().enumerate().skip(1).filter(|(_, route)| {
             let thick = route.window.is_some_and(|it| it.link_bytes_per_s >= least);
             thick && route.is_working(now) && !route.is_banned(now) && !route.owes_part_of(run)

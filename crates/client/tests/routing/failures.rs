@@ -53,6 +53,15 @@ fn a_gateway_with_no_home_avoids_thin_links() {
 }
 
 #[test]
+fn a_gateway_on_a_thin_link_looks_past_others_like_it() {
+    let mut world = World::roaming(16);
+    world.validators[..6].iter_mut().for_each(|validator| validator.per_second = 1000);
+    world.validators[6..].iter_mut().for_each(|validator| validator.per_second = 20_000);
+    world.offer(1300, 30);
+    assert!(world.validators[1..6].iter().all(|validator| validator.received == 0));
+}
+
+#[test]
 fn a_spare_that_was_lost_is_used_again_when_it_is_back() {
     let mut world = World::roaming(4);
     world.home().manner = Manner::Dead;

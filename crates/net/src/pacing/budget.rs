@@ -1,7 +1,7 @@
 //! Spending one direction of the link (rule B4).
 //!
-//! Votes and chunks never wait here, but they are charged, and a download waits until they are paid
-//! for. Clients and other programs on the link are not seen at all. They show as a queue, and so as
+//! Votes wait only for earlier votes, chunks for votes and chunks, and a download until all of those
+//! are paid for. Clients and other programs on the link are not seen at all. They show as a queue, and so as
 //! a lower estimate.
 
 use std::fmt;
@@ -18,6 +18,9 @@ pub(super) struct Budget {
     pub rate: f64,
     /// When all that was spent so far will have passed the link.
     paid_until: Duration,
+    /// When the votes that have had their turn will have passed it, and those and the chunks.
+    votes_until: Duration,
+    chunks_until: Duration,
     /// When downloads have a turn even so.
     owed_at: Duration,
     /// What was sent unasked, and what has come through the link.
@@ -34,6 +37,8 @@ impl Budget {
             capacity: Capacity::new(),
             rate: UNTESTED,
             paid_until: Duration::ZERO,
+            votes_until: Duration::ZERO,
+            chunks_until: Duration::ZERO,
             owed_at: Duration::ZERO,
             unasked: Rate::default(),
             delivered: Rate::default(),
@@ -50,7 +55,7 @@ impl Budget {
             .downloads
             .iter()
             .map(|it| it.per_second)
-            .filter(|rate| *rate > SLOWEST_SOCKET / 4.0);
+            .filter(|rate| *rate > SLOWEST_SOCKET / 2.0);
         self.all_downloads = under_way.fold((0.0, 0), |(sum, count), rate| (sum + rate, count + 1));
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
         self.rate = self.capacity.usable();
@@ -59,9 +64,30 @@ impl Budget {
     /// Charges bytes that did not wait for a turn.
     pub fn charge(&mut self, now: Duration, bytes: usize) {
         self.unasked.add(bytes);
+        self.owe(now, bytes);
+    }
+
+    /// Makes downloads wait for so many bytes that had no turn.
+    pub fn owe(&mut self, now: Duration, bytes: usize) {
         self.spend(now, bytes);
         // An older debt has been paid with a queue or with lost packets, which the estimate saw.
         self.paid_until = self.paid_until.min(now + AVERAGE);
+    }
+
+    /// When so many bytes of votes or of a chunk may leave. A message to everybody would overflow a
+    /// thin link's queue if it left at once, and the link would deliver it no sooner.
+    pub fn book(&mut self, now: Duration, bytes: usize, is_chunk: bool) -> Duration {
+        // Faster than they come, so that an estimate that is too low holds nothing up for long.
+        let rate = BURST_SPEED * self.capacity.rate.max(self.unasked.per_second);
+        let (time, earliest) =
+            (Duration::from_secs_f64(bytes as f64 / rate), now.saturating_sub(2 * TURN));
+        let start = if is_chunk { self.chunks_until } else { self.votes_until };
+        let after = |until: Duration| (until.max(earliest) + time).min(now + AVERAGE);
+        self.chunks_until = after(self.chunks_until);
+        if !is_chunk {
+            self.votes_until = after(self.votes_until);
+        }
+        start
     }
 
     /// When downloads have their next turn.

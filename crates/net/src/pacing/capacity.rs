@@ -2,12 +2,12 @@
 //!
 //! While there is a queue the link is full, so what it delivers is its capacity, and the estimate
 //! falls to a little under that: at once for a long queue, and slowly for a short one. While there is
-//! none, the estimate grows: slowly at first, since the last limit is near, and then fast, since it
-//! has evidently gone.
+//! none, the estimate grows: slowly at first, since the last limit is near, and then ever faster, since
+//! it has evidently gone. The news of a queue takes a while, and a sudden spurt would overflow it.
 //!
 //! Many peers may happen to have a queue at once, and that looks like one here. But it soon passes,
-//! while a link that has fallen far below its estimate stays full for seconds. So a brief queue is
-//! forgotten, unless the link was being used up or another came just before.
+//! while a link that has fallen far below its estimate stays full for seconds. So after a brief queue
+//! the estimate returns to what the link had shown, unless another came just before.
 
 use std::time::Duration;
 
@@ -24,9 +24,9 @@ pub(super) struct Capacity {
 /// A time in which there is a queue.
 struct Full {
     seconds: f64,
-    /// The estimate before it, and whether that had been working with room to spare.
+    /// The estimate before it, and the least that is left of that if the queue is brief.
     before: f64,
-    had_room: bool,
+    kept: f64,
     delivery: Delivery,
 }
 
@@ -50,7 +50,7 @@ impl Delivery {
         self.seconds += seconds;
         self.mean += (latest - self.mean) * seconds / self.seconds.min(1.0);
         // Reports from before a collapse come late, and must not hold the estimate up.
-        let keeps_up = self.seconds > AVERAGE.as_secs_f64() && 2.0 * self.mean > FLOOR * estimate;
+        let keeps_up = self.seconds > AVERAGE.as_secs_f64() && 1.5 * self.mean > FLOOR * estimate;
         self.best = if keeps_up { self.best.max(self.mean) } else { 0.0 };
         // A longer route looks like a queue until it is forgotten. Without a floor, each step down
         // would lower what is delivered, and so call for the next.
@@ -69,8 +69,10 @@ impl Capacity {
         let is_used_up = average > USED_UP * self.rate;
         self.queue = queue;
         if queue > FULL && self.full.is_none() {
-            let (had_room, delivery) = (!is_used_up && self.clear_for > BRIEF, Delivery::default());
-            self.full = Some(Full { seconds: 0.0, before: self.rate, had_room, delivery });
+            let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
+            let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
+            let delivery = Delivery::default();
+            self.full = Some(Full { seconds: 0.0, before: self.rate, kept, delivery });
         }
         // The tick in which the queue has gone still belongs to it, and often has the rush.
         if let Some(full) = &mut self.full {
@@ -82,8 +84,8 @@ impl Capacity {
         if queue <= FULL {
             match self.full.take() {
                 Some(full) => {
-                    if full.had_room && full.seconds < BRIEF {
-                        self.rate = full.before;
+                    if full.seconds < BRIEF {
+                        self.rate = self.rate.max(full.kept);
                     }
                     self.clear_for = 0.0;
                 }
@@ -96,8 +98,9 @@ impl Capacity {
     fn grow(&mut self, seconds: f64, is_used_up: bool) {
         self.clear_for += seconds;
         if is_used_up || self.rate < UNTESTED {
-            let is_bold = is_used_up && self.clear_for > CAUTION;
-            self.rate *= (seconds * if is_bold { GROWTH.1 } else { GROWTH.0 }).exp();
+            let boldness =
+                if is_used_up { (self.clear_for / CAUTION - 0.5).clamp(0.0, 1.0) } else { 0.0 };
+            self.rate *= (seconds * (GROWTH.0 + (GROWTH.1 - GROWTH.0) * boldness * boldness)).exp();
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! A peer sends a download only as far as it has credit, so the receiver paces all its sources
 //! together. They get credit in turns. One that does not use its credit gets no more, and leaves the
-//! downlink to the others. That also bounds what is under way when a link collapses.
+//! downlink to the others. That also bounds what is under way when a link collapses. The credit that
+//! is unspent then is taken back, or the sources would go on filling the link for seconds.
 
 use std::collections::VecDeque;
 
@@ -34,11 +35,13 @@ pub(super) struct Grants {
     sources: Vec<Source>,
     /// The sources that need more credit, in the order of their turns.
     line: VecDeque<ValidatorId>,
+    /// The highest rate at which credit was given that may still be unspent.
+    granted_at: f64,
 }
 
 impl Grants {
     pub fn new(n: usize) -> Self {
-        Self { sources: vec![Source::default(); n], line: VecDeque::new() }
+        Self { sources: vec![Source::default(); n], line: VecDeque::new(), granted_at: 0.0 }
     }
 
     pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
@@ -53,8 +56,31 @@ impl Grants {
         }
     }
 
-    pub fn on_received(&mut self, from: ValidatorId, bytes: usize) {
-        self.sources[from.index()].received += bytes as u64;
+    /// Returns how many of the `bytes` came without credit.
+    pub fn on_received(&mut self, from: ValidatorId, bytes: usize) -> usize {
+        let source = &mut self.sources[from.index()];
+        let credit = source.granted.saturating_sub(source.received);
+        source.received += bytes as u64;
+        let was_in_line = source.expected > source.granted;
+        source.granted = source.granted.max(source.received.min(source.expected));
+        if was_in_line && source.granted == source.expected {
+            self.line.retain(|id| *id != from);
+        }
+        (bytes as u64).saturating_sub(credit) as usize
+    }
+
+    /// Takes back all credit if the downlink's `rate` has fallen to a quarter since that was given.
+    pub fn on_rate(&mut self, rate: f64) {
+        self.granted_at = self.granted_at.max(rate);
+        if 4.0 * rate < self.granted_at {
+            self.granted_at = rate;
+            for (id, source) in (0..).map(ValidatorId).zip(&mut self.sources) {
+                if source.granted >= source.expected && source.expected > source.received {
+                    self.line.push_back(id);
+                }
+                source.granted = source.granted.min(source.received);
+            }
+        }
     }
 
     pub fn reset(&mut self, from: ValidatorId) {
@@ -86,5 +112,26 @@ impl Grants {
             self.line.push_back(from);
         }
         from
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credit_is_taken_back_when_the_link_collapses_and_what_still_comes_is_unpaid() {
+        let (mut grants, source) = (Grants::new(2), ValidatorId(1));
+        grants.on_rate(100.0);
+        grants.expect(source, 8000);
+        grants.take_turn(grants.next(8000).unwrap());
+        grants.on_rate(50.0);
+        assert_eq!((grants.on_received(source, 1000), grants.counts(source)), (0, (1000, 8000)));
+        grants.on_rate(10.0);
+        assert_eq!(grants.counts(source), (1000, 1000));
+        assert_eq!(grants.on_received(source, 3000), 3000);
+        assert_eq!(grants.next(8000), Some((0, 4000)));
+        grants.on_received(source, 4000);
+        assert!(grants.line.is_empty());
     }
 }

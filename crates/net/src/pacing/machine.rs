@@ -131,6 +131,11 @@ impl Pacing {
         self.grants.reset(peer);
     }
 
+    /// When a write of so many `bytes` to a control connection, or of chunks, may begin.
+    pub fn book(&mut self, now: Duration, bytes: usize, is_chunk: bool) -> Duration {
+        self.up.book(now, bytes + MESSAGE_OVERHEAD, is_chunk)
+    }
+
     /// A message that is no part of an upload has been written.
     pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, is_chunk: bool) {
         self.paths[to.index()].unreported += bytes + MESSAGE_OVERHEAD;
@@ -152,11 +157,14 @@ impl Pacing {
         self.down.charge(now, bytes);
     }
 
-    /// A part of a peer's upload has been read. Its credit has paid for it.
+    /// A part of a peer's upload has been read. Its credit has paid for it, unless that was taken back.
     pub fn on_part(&mut self, now: Duration, from: ValidatorId, bytes: usize) {
         self.down.delivered.add(bytes);
         self.down.count_download(from, bytes);
-        self.grants.on_received(from, bytes);
+        let unpaid = self.grants.on_received(from, bytes);
+        if unpaid > 0 {
+            self.down.owe(now, unpaid);
+        }
         let acknowledgements = (bytes as f64 * ACKNOWLEDGEMENTS) as usize;
         self.up.charge(now, acknowledgements);
         self.up.delivered.add(acknowledgements);
@@ -206,7 +214,9 @@ impl Pacing {
         // A socket that was slowed down takes many seconds to repeat what it lost before. Counted as
         // new loss, that would keep the estimate low, and so keep the socket slow.
         let path = &mut self.paths[to.index()];
-        if !path.is_backlogged {
+        if path.is_backlogged {
+            path.loss = Loss::default();
+        } else {
             path.loss.add(sent, lost);
         }
     }
@@ -279,14 +289,13 @@ impl Pacing {
         }
         let overflow =
             |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
-        // Stamps ride in broadcasts, and so wait for the rest of them, however empty the uplink is.
-        let broadcast = (self.paths.len() * BROADCAST_BYTES) as f64 / self.up.capacity.rate;
-        let up = up.unwrap_or_default().saturating_sub(Duration::from_secs_f64(broadcast));
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
         let held_up = overflow(|it| it.oldest.map(|_| it.is_held_up));
-        self.up.tick(seconds, up.max(overflow(Path::overflows)).max(3 * held_up));
+        self.up
+            .tick(seconds, up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up));
         self.down.tick(seconds, down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back)));
         self.votes.tick(seconds);
+        self.grants.on_rate(self.down.capacity.rate);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
         for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
@@ -332,8 +341,7 @@ impl Pacing {
     /// The present estimates.
     pub fn bandwidth(&self) -> Bandwidth {
         Bandwidth {
-            uplink: (self.up.capacity.rate - self.votes.per_second)
-                .max(self.up.capacity.rate / 2.0),
+            uplink: (self.up.rate - self.votes.per_second).max(self.up.rate / 2.0),
             downlink: self.down.capacity.rate,
             queue: self.up.capacity.queue.max(self.down.capacity.queue),
             downlinks: self.paths.iter().map(|path| path.downlink).collect(),

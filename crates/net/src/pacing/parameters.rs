@@ -19,8 +19,6 @@ pub const BUSY: Duration = Duration::from_secs(5);
 
 /// Seconds a second by which a path's least delay is forgotten, since clocks drift and routes change.
 pub const FORGETTING: f64 = 0.003;
-/// For each validator, the bytes of queue that one message to everybody explains.
-pub const BROADCAST_BYTES: usize = 128;
 /// A longer queue means that the link is full. Jitter and busy processors explain a shorter one.
 pub const FULL: Duration = Duration::from_millis(15);
 /// So does a greater share of lost packets.
@@ -34,21 +32,23 @@ pub const BACK_OFF: f64 = 0.95;
 /// A queue that stays as it is lowers the estimate to no less than this share of what the link has
 /// delivered meanwhile, and no queue leaves less than this share of the estimate to be spent.
 pub const FLOOR: f64 = 0.6;
-/// Without a queue the estimate grows by the first share a second. After `CAUTION` seconds of that it
-/// grows by the second, but only while the link delivers the share `USED_UP` of it.
+/// Without a queue the estimate grows by the first share a second. While the link delivers the share
+/// `USED_UP` of it, that rises to the second, over `CAUTION` seconds that begin after half as many.
 pub const GROWTH: (f64, f64) = (0.1, 1.5);
-pub const CAUTION: f64 = 1.5;
+pub const CAUTION: f64 = 2.0;
 pub const USED_UP: f64 = 0.8;
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;
 /// The limits of the estimate.
 pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
 
+/// A burst of votes or chunks leaves this much faster than the estimate.
+pub const BURST_SPEED: f64 = 1.2;
 /// Downloads get this share of a link however hard the rest presses, so that they never stop.
 pub const LEAST_SHARE: f64 = 0.02;
 /// In seconds. A socket that holds more than this of its pace is slowed down, but not below the rate.
 pub const BACKLOG: f64 = 0.6;
-pub const SLOWEST_SOCKET: f64 = 2000.0;
+pub const SLOWEST_SOCKET: f64 = 1000.0;
 /// One peer's turn on the link lasts this long.
 pub const TURN: Duration = Duration::from_millis(2);
 /// A turn has at least this many bytes, since each costs a packet.

@@ -112,3 +112,19 @@ fn a_download_goes_on_when_its_counts_wrap() {
         total += (64 * 32 * PART_BYTES) as u64;
     }
 }
+
+#[test]
+fn a_burst_of_votes_is_spread_out_and_chunks_wait_for_it() {
+    let (mut pacing, now) = (Pacing::new(128), ms(1000));
+    // 2.5 MB take a link of 200 Mbps 100 ms.
+    let starts: Vec<_> = (0..100).map(|_| pacing.book(now, 25_000, false)).collect();
+    assert!(starts[0] <= now && (ms(60)..ms(100)).contains(&(starts[99] - now)), "{starts:?}");
+    assert!(pacing.book(now, 1000, true) > starts[99]);
+}
+
+#[test]
+fn a_vote_does_not_wait_for_chunks() {
+    let (mut pacing, now) = (Pacing::new(128), ms(1000));
+    (0..100).for_each(|_| _ = pacing.book(now, 1_000_000, true));
+    assert!(pacing.book(now, 100, false) <= now);
+}

@@ -50,6 +50,8 @@ pub(super) struct Plan {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     HasRoom,
+    /// It has room, and its votes are late, but no later than a quorum's.
+    Late,
     Thin,
     Overdue,
 }
@@ -78,8 +80,8 @@ impl PeerSelection {
             let queue = match fitness {
                 _ if place < least => &mut plan.needed,
                 Fitness::HasRoom if place < least + spare => &mut plan.needed,
-                Fitness::HasRoom => &mut plan.optional,
-                Fitness::Thin | Fitness::Overdue => &mut plan.reserve,
+                Fitness::HasRoom if self.room(id, OPTIONAL_SHARE) >= 1.0 => &mut plan.optional,
+                _ => &mut plan.reserve,
             };
             queue.push_back(id);
         }
@@ -88,32 +90,39 @@ impl PeerSelection {
         plan
     }
 
+    /// How many times the chunks of the whole log fit in this `share` of a peer's downlink.
+    fn room(&self, peer: ValidatorId, share: f64) -> f64 {
+        self.peers[peer.index()].downlink.map_or(1.0, |it| it * share / self.chunk_rate)
+    }
+
     /// The peers, best first.
     fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
         let passed = env.now - std::mem::replace(&mut self.planned_at, env.now);
-        let (me, mut ranked) = (env.me, Vec::new());
+        let (me, mut delays, mut ranked) = (env.me, Vec::new(), Vec::new());
         for (id, peer) in env.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != me) {
             // An offer that is given up counts as a very late vote.
             while peer.unanswered.pop_front_if(|(_, at)| env.now >= *at + LOST).is_some() {
                 peer.delay = LOST;
             }
             peer.delay = peer.delay.mul_f64((-passed.div_duration_f64(MEMORY)).exp());
-            let round_trip = links.round_trip(id);
             let waited = peer.unanswered.front().map_or(Duration::ZERO, |(_, at)| env.now - *at);
-            let expected = waited.max(round_trip + peer.delay);
-            let share =
-                peer.downlink.map_or(1.0, |it| (it * CHUNKS_SHARE / self.chunk_rate).powi(2));
-            let lot = env.rng.random::<f64>() / share;
-            let (fitness, key) = if expected > round_trip + OVERDUE
-                || !links.answers(id, env.now)
-                || !env.listens_to(id)
-            {
-                (Fitness::Overdue, expected.as_secs_f64())
-            } else if lot > 1.0 {
-                (Fitness::Thin, lot)
-            } else {
-                (Fitness::HasRoom, expected.as_secs_f64())
-            };
+            delays.push((peer.delay.max(waited.saturating_sub(links.round_trip(id))), id));
+        }
+        // What delays nearly a quorum may be on this side, and is no reason to prefer a thin peer.
+        let common = delays.select_nth_unstable(env.thresholds.q - 2).1.0;
+        for (delay, id) in delays {
+            let expected = links.round_trip(id) + delay;
+            let lot = env.rng.random::<f64>() / self.room(id, CHUNKS_SHARE).powi(2);
+            let (fitness, key) =
+                if delay > common + OVERDUE || !links.answers(id, env.now) || !env.listens_to(id) {
+                    (Fitness::Overdue, expected.as_secs_f64())
+                } else if lot > 1.0 {
+                    (Fitness::Thin, lot)
+                } else if delay > OVERDUE {
+                    (Fitness::Late, expected.as_secs_f64())
+                } else {
+                    (Fitness::HasRoom, expected.as_secs_f64())
+                };
             ranked.push((fitness, key, id));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -145,5 +154,25 @@ impl PeerSelection {
         let took = env.now - peer.unanswered[0].1;
         peer.unanswered.drain(..=place);
         peer.delay = (peer.delay * 3 + took.saturating_sub(links.round_trip(from))) / 4;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Generation, Height, Rules, Thresholds};
+
+    use super::*;
+
+    #[test]
+    fn an_owner_whose_votes_are_all_late_does_not_turn_to_thin_peers() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(10), Rules::for_size(10), Duration::ZERO, 0);
+        let (links, mut peers) = (Links::new(&env), PeerSelection::new(&env));
+        peers.chunk_rate = 1e6;
+        peers.on_downlinks(&[vec![Some(1e9); 7], vec![Some(1.0); 3]].concat());
+        let id = BatchId { generation: Generation(1), height: Height(2) };
+        (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), id));
+        env.now += 2 * OVERDUE;
+        assert!(peers.plan(&mut env, &links).needed.iter().all(|peer| peer.0 < 7));
     }
 }

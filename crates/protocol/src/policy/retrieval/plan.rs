@@ -87,7 +87,8 @@ impl Plan {
         }
         // Only the owner has a new batch whole, and then the reader may be in a hurry.
         let has_time = |it: &Forecast| match sources.has_whole(it.peer, slot) {
-            true => it.time_for(whole) < 3.0 * AHEAD,
+            // A source that shares a thin downlink with all the others looks slow, but is not.
+            true => it.is_idle() || it.time_for(whole) < 3.0 * AHEAD,
             false => it.peer == header.lane && it.time_for(whole) < AHEAD / 2.0,
         };
         let holders =

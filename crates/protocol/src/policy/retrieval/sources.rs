@@ -98,6 +98,11 @@ impl Forecast {
         self.busy_for + bytes as f64 / self.rate + 1e6 * f64::from(rank)
     }
 
+    /// Whether it is trusted and owes nothing.
+    pub fn is_idle(&self) -> bool {
+        self.room == OPEN_REQUESTS && !self.is_suspect
+    }
+
     pub fn add(&mut self, bytes: usize) {
         self.busy_for += bytes as f64 / self.rate;
     }
