@@ -3,8 +3,6 @@
 use std::ops::Index;
 use std::time::Duration;
 
-use crate::socket::NO_READ_AHEAD;
-
 /// One of the three connections between a pair of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Channel {
@@ -35,16 +33,6 @@ impl Channel {
         match self {
             Self::Control => Duration::from_secs(2),
             Self::Chunks | Self::Bulk => Duration::from_secs(8),
-        }
-    }
-
-    /// Bytes to read ahead from the socket. TLS alone asks for 4 KiB a system call, which is plenty
-    /// for votes.
-    pub(crate) fn read_ahead(self) -> usize {
-        match self {
-            Self::Control => NO_READ_AHEAD,
-            Self::Chunks => 16 << 10,
-            Self::Bulk => 64 << 10,
         }
     }
 }

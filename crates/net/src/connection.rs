@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use quinn::{RecvStream, SendStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 
 use crate::frame::Kind;
-use crate::handshake::Stream;
 use crate::link::Link;
 use crate::pacing::Stamp;
-use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
+use crate::socket::Metered;
+use crate::{Bulletin, Channel, Event, MAX_BULLETIN_BYTES};
 
 /// A connection is dead after this many heartbeat intervals without a byte. A live one receives
 /// something in every two.
@@ -54,17 +55,17 @@ impl Drop for Connection<'_> {
 }
 
 /// Carries `link`'s messages over `stream` until it fails.
-pub(crate) async fn carry(link: &Link, mut stream: Stream) {
-    *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
+pub(crate) async fn carry(link: &Link, (writer, reader): (SendStream, RecvStream)) {
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
     link.queue.open();
     let connection = Connection { link, paused: AtomicBool::new(false) };
-    let (reader, writer) = tokio::io::split(stream);
+    let reader = BufReader::new(Metered(reader, link.meter.clone()));
+    let writer = Metered(writer, link.meter.clone());
     let end = tokio::select! {
         Err(end) = connection.read(reader) => end,
-        Err(end) = connection.write(FlushFirst(writer)) => end,
-        end = connection.watch() => end,
+        Err(end) = connection.write(writer) => end,
+        end = connection.watch(), if link.channel == Channel::Control => end,
         () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
@@ -213,7 +214,7 @@ async fn gather(
 
 /// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
 /// `progress` is told how many bytes each read brought, and whether they were the last.
-async fn read_exactly(
+pub(crate) async fn read_exactly(
     reader: &mut (impl AsyncRead + Unpin),
     length: usize,
     progress: impl Fn(usize, bool),

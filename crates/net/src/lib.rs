@@ -1,10 +1,8 @@
 //! The authenticated mesh between validators.
 //!
-//! Every pair of validators keeps one TCP connection per [`Channel`], so that a pause or a backlog
-//! on one never holds up another. The validator with the lower id dials. Both sides prove their
-//! Ed25519 key in TLS 1.3, and then exchange a hello that names the wire version, the cluster and
-//! the channel. After that a connection carries frames: messages, heartbeats, [`Bulletin`]s, and
-//! the stamps by which [`pacing`] shares the link among all connections.
+//! This is the QUIC prototype, which was built to be measured against TCP. Every pair of validators
+//! keeps one connection, with a stream for each [`Channel`] and one for each answer to a download.
+//! It has no defence against strangers, and bounds a peer's memory only by its large windows.
 //!
 //! The mesh promises little, because the protocol needs little:
 //!
@@ -16,33 +14,31 @@
 //!   by at most one of its own per channel.
 //! - Whatever peers and strangers do, the mesh holds no more than [`max_descriptors`] sockets.
 
+mod answers;
 mod bulletin;
 mod channel;
 mod connection;
-mod dial;
 mod flush_first;
 mod frame;
-mod handshake;
 mod inbox;
 mod link;
-mod listener;
 mod mesh;
 mod outgoing;
 mod pacer;
 pub mod pacing;
+mod quic;
 mod rate_limiter;
 mod socket;
-mod tcp;
 mod tls;
-mod token;
+mod window;
 
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
 pub use channel::{Channel, Limits, PerChannel};
 pub use flush_first::FlushFirst;
 pub use inbox::{Event, Inbox};
-pub use listener::max_descriptors;
 pub use mesh::{Inboxes, Mesh, MeshConfig, Outbox, Peer};
 pub use outgoing::Urgency;
+pub use quic::max_descriptors;
 pub use rate_limiter::RateLimiter;
 pub use socket::Traffic;
 pub use tls::UnusableKey;

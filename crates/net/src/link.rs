@@ -5,21 +5,20 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tidelog_core::{Quota, ValidatorId};
+use tidelog_core::ValidatorId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::answers::Answers;
 use crate::bulletin::Bulletins;
 use crate::channel::MESSAGE_OVERHEAD;
-use crate::handshake::Mismatch;
 use crate::inbox::Queues;
 use crate::outgoing::SendQueue;
 use crate::pacer::Pacer;
 use crate::socket::Meter;
-use crate::tcp::Throttle;
+use crate::window::Throttle;
 use crate::{Channel, Limits, RateLimiter};
 
 /// A peer that has been quiet may send this much time's worth of its rates at once.
@@ -34,7 +33,9 @@ pub(crate) struct Link {
     pub queue: SendQueue,
     pub inbox: Arc<Queues>,
     pub pacer: Arc<Pacer>,
-    pub throttle: Mutex<Throttle>,
+    /// Both are used only on the bulk link, and stand for the whole connection.
+    pub throttle: Throttle,
+    pub answers: Answers,
     pub meter: Arc<Meter>,
     pub bulletins: Bulletins,
     /// Whether the peer's last hello had another quota than this validator's.
@@ -60,7 +61,8 @@ impl Link {
             queue: SendQueue::new(limits.queued_bytes),
             inbox,
             pacer,
-            throttle: Mutex::default(),
+            throttle: Throttle::default(),
+            answers: Answers::default(),
             meter: Arc::default(),
             bulletins: Bulletins::default(),
             quota_differs: AtomicBool::new(false),
@@ -78,55 +80,9 @@ impl Link {
         self.room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)
     }
 
-    pub fn report(&self, mismatch: Mismatch) {
-        self.warn(format_args!("cannot talk to a peer: {mismatch}"));
-    }
-
-    /// The quota sets the largest message and batch, so peers that differ may refuse each other's.
-    pub fn compare_quotas(&self, ours: Quota, theirs: Quota) {
-        self.quota_differs.store(ours != theirs, Relaxed);
-        if ours != theirs && self.channel == Channel::Control {
-            self.warn(format_args!(
-                "a peer has {theirs:?}, and this validator {ours:?}; make `[rules.quota]` the \
-                 same in both cluster files"
-            ));
-        }
-    }
-
-    fn warn(&self, warning: impl Display) {
+    pub fn warn(&self, warning: impl Display) {
         if self.warnings.try_spend(WARNING_GAP) {
             tracing::warn!(peer = %self.peer, "{warning}");
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io::{Read, pipe};
-
-    use super::*;
-
-    #[test]
-    fn a_peer_that_keeps_giving_cause_for_warnings_gets_one() {
-        let limits = Limits {
-            message_bytes: 1,
-            queued_bytes: 1,
-            unprocessed_bytes: 1,
-            bytes_per_second: 1,
-            messages_per_second: 1,
-        };
-        let link =
-            Link::new(ValidatorId(1), Channel::Control, limits, Arc::default(), Pacer::new(4));
-        let (mut log, writer) = pipe().unwrap();
-        let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(writer)).finish();
-        tracing::subscriber::with_default(subscriber, || {
-            for version in 0..5 {
-                link.report(Mismatch::Version(version));
-                link.compare_quotas(Quota::for_size(4), Quota::for_size(100));
-            }
-        });
-        let mut text = String::new();
-        log.read_to_string(&mut text).unwrap();
-        assert_eq!(text.lines().count(), 1, "{text}");
     }
 }

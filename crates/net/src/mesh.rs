@@ -10,16 +10,13 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::dial::Dialer;
 use crate::frame::Kind;
-use crate::handshake::Identity;
 use crate::inbox::Queues;
 use crate::link::Link;
-use crate::listener::Listener;
 use crate::pacer::Pacer;
 use crate::pacing::{Action, Bandwidth, Stamp, Upload};
+use crate::quic::Port;
 use crate::tls::Tls;
-use crate::token::TokenKeys;
 use crate::{
     Bulletin, Channel, Event, Inbox, Limits, MAX_BULLETIN_BYTES, PerChannel, Traffic, UnusableKey,
     Urgency,
@@ -92,9 +89,7 @@ impl Mesh {
     ) -> Result<(Self, Inboxes), UnusableKey> {
         let members = || (0..=u16::MAX).map(ValidatorId).zip(&config.peers);
         let tls = Tls::new(&config.key, members().map(|(id, peer)| (id, peer.key)))?;
-        let tokens = TokenKeys::new(config.me, &config.key, config.peers.iter().map(|it| it.key));
-        let identity =
-            Arc::new(Identity { tls, tokens, cluster: config.cluster, quota: config.quota });
+        let port = Arc::new(Port::open(tls, config.cluster, listener));
         let (ordering, bulk) = (Arc::<Queues>::default(), Arc::<Queues>::default());
 
         let (mut tasks, pacer) = (JoinSet::new(), Pacer::new(config.peers.len()));
@@ -112,13 +107,12 @@ impl Mesh {
             });
             let address = watch::Sender::new(peer.address.clone());
             if id > config.me {
-                let dialer = Dialer { identity: identity.clone(), links: links.clone() };
-                tasks.spawn(Arc::new(dialer).run(address.subscribe()));
+                tasks.spawn(port.clone().dial(links.clone(), address.subscribe()));
             }
             addresses.push(address);
             all_links.push(links);
         }
-        Listener::open(identity, &all_links[..config.me.index()], listener, &mut tasks);
+        tasks.spawn(port.answer(all_links[..config.me.index()].to_vec()));
         tasks.spawn(pace(pacer.clone(), all_links.clone()));
 
         let mesh = Self(Arc::new(Running {
@@ -166,14 +160,20 @@ impl Mesh {
     /// caller bounds how many wait.
     pub fn upload(&self, peer: ValidatorId, upload: Upload) {
         if self.is_connected(peer, Channel::Bulk) {
-            self.0.pacer.with(|pacing, _| pacing.upload(peer, upload));
+            self.0.pacer.with(|pacing, _| {
+                self.0.links[peer.index()][Channel::Bulk].answers.add(upload.tag);
+                pacing.upload(peer, upload);
+            });
             self.0.pacer.wake();
         }
     }
 
     /// Drops what has not yet been sent of the upload with this `tag`.
     pub fn withdraw(&self, peer: ValidatorId, tag: u64) {
-        self.0.pacer.with(|pacing, _| pacing.withdraw(peer, tag));
+        self.0.pacer.with(|pacing, _| {
+            self.0.links[peer.index()][Channel::Bulk].answers.withdraw(tag);
+            pacing.withdraw(peer, tag);
+        });
     }
 
     /// Says how many more `bytes` of uploads are wanted from `peer`. It gets no credit for others.
@@ -249,25 +249,44 @@ async fn pace(pacer: Arc<Pacer>, links: Vec<PerChannel<Arc<Link>>>) {
         let Link { queue, limits, .. } = &**link(peer, Channel::Bulk);
         queue.bytes() < limits.queued_bytes / 4
     };
-    let mut actions = Vec::new();
+    let (mut actions, mut backlogged) = (Vec::new(), vec![false; links.len()]);
     loop {
-        let deadline = pacer.with(|pacing, now| pacing.poll(now, has_room, &mut actions));
+        let deadline = pacer.with(|pacing, now| {
+            let deadline = pacing.poll(now, has_room, &mut actions);
+            // Under the lock, so that no withdrawal comes between a part and its tag.
+            for action in &actions {
+                match action {
+                    Action::Send(to, part) => link(*to, Channel::Bulk).answers.send(part.clone()),
+                    Action::Uploaded(to, _) => link(*to, Channel::Bulk).answers.finish(),
+                    _ => {}
+                }
+            }
+            deadline
+        });
         for action in actions.drain(..) {
             match action {
-                Action::Send(to, part) => link(to, Channel::Bulk).queue.push_now(Kind::Part, part),
+                Action::Send(..) => {}
                 Action::Uploaded(peer, tag) => {
                     link(peer, Channel::Bulk).inbox.push(Event::Uploaded { peer, tag }, None);
                 }
                 Action::Count(to) => {
-                    for channel in [Channel::Chunks, Channel::Bulk] {
-                        let Link { throttle, meter, .. } = &**link(to, channel);
-                        let (sent, lost) = throttle.lock().new_packets(meter.read().bytes_sent);
-                        pacer.with(|pacing, _| pacing.on_packets(to, sent, lost));
-                    }
+                    let (sent, lost) = link(to, Channel::Bulk).throttle.new_packets();
+                    pacer.with(|pacing, _| pacing.on_packets(to, sent, lost));
                 }
                 Action::Limit { to, chunks, bulk } => {
-                    link(to, Channel::Chunks).throttle.lock().set(chunks);
-                    link(to, Channel::Bulk).throttle.lock().set(bulk);
+                    let was = std::mem::replace(&mut backlogged[to.index()], bulk < chunks);
+                    if !was && bulk < chunks && crate::window::resets_backlogs() {
+                        let Link { answers, inbox, .. } = &**link(to, Channel::Bulk);
+                        pacer.with(|pacing, _| {
+                            if let Some(tag) = answers.reset_all() {
+                                pacing.withdraw(to, tag);
+                                inbox.push(Event::Uploaded { peer: to, tag }, None);
+                            }
+                        });
+                    }
+                    let written = |channel| link(to, channel).meter.read().bytes_sent;
+                    let unasked = written(Channel::Control) + written(Channel::Chunks);
+                    link(to, Channel::Bulk).throttle.set(chunks, bulk, unasked);
                 }
                 Action::Stamp(to) => link(to, Channel::Control).queue.prompt(),
             }

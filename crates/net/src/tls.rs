@@ -16,11 +16,10 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use tidelog_core::ValidatorId;
-use tokio_rustls::TlsConnector;
 
 /// What precedes the 32 bytes of an Ed25519 public key in DER (RFC 8410, section 4).
 const PUBLIC_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -34,7 +33,7 @@ pub struct UnusableKey(#[from] Error);
 
 /// Both ends of TLS for one validator.
 pub(crate) struct Tls {
-    pub connector: TlsConnector,
+    pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     members: Arc<Members>,
 }
@@ -73,12 +72,13 @@ impl Tls {
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
 
-        Ok(Self { connector: Arc::new(client).into(), server: Arc::new(server), members })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), members })
     }
 
     /// The validator whose key the other end of a finished handshake proved.
-    pub fn peer_of(&self, session: &CommonState) -> Option<ValidatorId> {
-        self.members.owner_of(session.peer_certificates()?.first()?).ok()
+    pub fn peer_of(&self, connection: &quinn::Connection) -> Option<ValidatorId> {
+        let keys = connection.peer_identity()?.downcast::<Vec<CertificateDer<'static>>>().ok()?;
+        self.members.owner_of(keys.first()?).ok()
     }
 }
 

@@ -57,6 +57,13 @@ impl Grants {
         self.sources[from.index()].received += bytes as u64;
     }
 
+    pub fn skip(&mut self, from: ValidatorId, bytes: usize) {
+        let source = &mut self.sources[from.index()];
+        let rest = source.expected.saturating_sub(source.received);
+        source.received += bytes as u64;
+        self.expect(from, rest as usize);
+    }
+
     pub fn reset(&mut self, from: ValidatorId) {
         self.sources[from.index()] = Source::default();
         self.line.retain(|id| *id != from);

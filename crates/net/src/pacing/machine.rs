@@ -144,6 +144,11 @@ impl Pacing {
         self.up.delivered.add(acknowledgements);
     }
 
+    /// So many bytes of a peer's upload have used up credit, but were reset and will never come.
+    pub fn on_reset(&mut self, from: ValidatorId, bytes: usize) {
+        self.grants.skip(from, bytes);
+    }
+
     /// The stamp for a write to the control connection that happens now.
     pub fn stamp(&mut self, now: Duration, to: ValidatorId) -> Stamp {
         let path = &mut self.paths[to.index()];

@@ -49,12 +49,20 @@ pub struct Serving {
     queues: BTreeMap<ValidatorId, PeerQueue>,
     /// Answers have tags of their own, since a liar can give all its requests one id.
     next_tag: u64,
+    /// The last answers to each peer, whose streams can still be reset.
+    left: BTreeMap<ValidatorId, VecDeque<(RequestId, u64)>>,
 }
 
 impl Serving {
     pub fn new(thresholds: Thresholds, block_lag: Duration) -> Self {
         let largest_chunk = 2 * (chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024);
-        Self { largest_chunk, block_lag, queues: BTreeMap::new(), next_tag: 0 }
+        Self {
+            largest_chunk,
+            block_lag,
+            queues: BTreeMap::new(),
+            next_tag: 0,
+            left: BTreeMap::new(),
+        }
     }
 
     /// Queues `request`, or drops it if it is beyond the bounds.
@@ -86,6 +94,10 @@ impl Serving {
         meant: impl Fn(RequestId) -> bool,
         step: &mut Step,
     ) {
+        self.left.entry(peer).or_default().retain(|&(id, tag)| {
+            step.transfers.extend(meant(id).then_some(Transfer::Withdraw { to: peer, tag }));
+            !meant(id)
+        });
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.waiting.retain(|waiting| !meant(waiting.request.id));
         if let Some(loading) = &mut queue.loading {
@@ -115,7 +127,9 @@ impl Serving {
     /// The answer with this `tag` has left.
     pub fn uploaded(&mut self, peer: ValidatorId, tag: u64) {
         if let Some(queue) = self.queues.get_mut(&peer) {
-            queue.sending.retain(|sending| sending.1 != tag);
+            let left = self.left.entry(peer).or_default();
+            left.extend(queue.sending.extract_if(.., |sending| sending.1 == tag));
+            left.drain(..left.len().saturating_sub(2 * OPEN_REQUESTS));
         }
     }
 
