@@ -25,6 +25,7 @@ class Local:
 
     def __init__(self, folder: Path, base_port: int):
         self.folder, self.base_port = folder, base_port
+        self.gateway = f"127.0.0.1:{base_port + 8}"
         self.processes: dict[object, subprocess.Popen] = {}
         self.run("dev", "--no-run", "--base-port", base_port)
         self.cluster = Cluster.load(folder / ".tidelog/cluster.toml")
@@ -35,10 +36,13 @@ class Local:
         return subprocess.check_output(command, cwd=self.folder, text=True, timeout=120)
 
     def start(self, node: int) -> None:
-        self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml", "--stop-with-input")
+        self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml")
+
+    def start_gateway(self, *args: object) -> None:
+        self.spawn("gateway", "gateway", "--dir=outbox", f"--listen={self.gateway}", *args)
 
     def spawn(self, name: object, *args: object) -> None:
-        command = [TIDELOG, *map(str, args)]
+        command = [TIDELOG, *map(str, args), "--stop-with-input"]
         self.processes[name] = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE)
 
     def kill(self, name: object) -> None:

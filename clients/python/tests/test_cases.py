@@ -9,10 +9,13 @@ from pathlib import Path
 import jsonpatch
 import pytest
 
-from tidelog import Cluster, Unproven, verify
+from tidelog import Cluster, Entry, Payment, Unproven, verify, verify_payment
+from tidelog.log import outcome
+from tidelog.order import barrier_slot
 from tidelog.proofs import Run, by_checkpoint, by_pages
 from tidelog.reads import Slots
-from tidelog.untrusted import as_path, untrusted
+from tidelog.topics import topic_page
+from tidelog.untrusted import as_path, require, untrusted
 
 SIZES = [4, 16, 40, 128]
 
@@ -36,7 +39,33 @@ def runs(cluster, value):
     return by_checkpoint(cluster, value["log"], claimed)
 
 
+def payment(cluster, receipt):
+    return [Entry(receipt["slot"], receipt["index"], verify_payment(cluster, receipt).envelope)]
+
+
+def never(cluster, value):
+    payment = Payment.parse(b64decode(value["payment"]))
+    first = payment.valid_slots.start
+    slots = topic_page(cluster, first, payment.first_topic, value["page"])
+    status = outcome(lambda _, until: [slots[: until - first]], payment, first + len(slots))
+    require(status.state == "expired", "it may count")
+    return []
+
+
+def topic(cluster, value):
+    return sum(topic_page(cluster, value["from"], value["topic"].encode(), value["page"]), [])
+
+
+def head(cluster, value):
+    challenge = bytes.fromhex(value["challenge"])
+    return [Entry(barrier_slot(cluster, challenge, value["proof"]), 0, challenge)]
+
+
 CHECKS = {
+    "payment": payment,
+    "never": never,
+    "topic": topic,
+    "head": head,
     "receipt": lambda cluster, value: [verify(cluster, json.dumps(value))],
     "runs": runs,
     "read": lambda cluster, value: Slots(cluster).entries(value["slot"], value["proof"]),

@@ -8,8 +8,8 @@ use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, from_value, json};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Body, CheckpointProof, Committee, Digest, Encoding, OrderProof, PageProof, Receipt, Slot,
-    SlotProof, Thresholds, Verifier, verify_acks,
+    Body, CheckpointProof, Committee, Digest, Encoding, OrderProof, PageProof, Payment, Receipt,
+    Slot, SlotProof, Thresholds, TopicPage, Verifier, verify_acks,
 };
 
 /// The slot, the index and the id of each transaction that a proof shows.
@@ -74,6 +74,10 @@ fn every_case_at_every_size_of_cluster_proves_what_is_published_and_no_more() {
             json_patch::patch(&mut value, &patch.unwrap_or_default()).unwrap();
             let proven = match case["kind"].as_str().unwrap() {
                 "receipt" => receipt(&committee, value),
+                "payment" => payment(&committee, value),
+                "never" => never(&committee, value),
+                "topic" => topic(&committee, value),
+                "head" => head(&committee, value),
                 "runs" => runs(&committee, value),
                 "read" => read(&committee, value),
                 kind => panic!("{kind} is no kind of case"),
@@ -87,6 +91,45 @@ fn receipt(committee: &Committee, value: Value) -> Option<Proven> {
     let receipt: Receipt = from_value(value).ok()?;
     receipt.verify(committee).ok()?;
     Some([(receipt.slot, receipt.index, Digest::of(&receipt.transaction))].into())
+}
+
+fn payment(committee: &Committee, value: Value) -> Option<Proven> {
+    let Receipt { slot, transaction, .. } = from_value(value.clone()).ok()?;
+    Payment::parse(transaction).filter(|it| it.validity().contains(slot))?;
+    receipt(committee, value)
+}
+
+fn never(committee: &Committee, value: Value) -> Option<Proven> {
+    let envelope = STANDARD.decode(value["payment"].as_str().unwrap()).unwrap();
+    let payment = Payment::parse(envelope.into()).unwrap();
+    let (validity, page) = (payment.validity(), &value["page"]);
+    let name = str::from_utf8(payment.topics().next().unwrap_or_default()).unwrap();
+    let listed =
+        topic(committee, json!({ "topic": name, "from": validity.first(), "page": page }))?;
+    let covered = page["slots"].as_array().unwrap().len() >= validity.lifetime.into();
+    let id = Digest::of(payment.bytes());
+    let counts = listed.iter().any(|it| it.2 == id && validity.contains(it.0));
+    (covered && !counts).then(Proven::new)
+}
+
+fn topic(committee: &Committee, mut value: Value) -> Option<Proven> {
+    let from = from_value(value["from"].take()).unwrap();
+    let page: TopicPage = from_value(value["page"].take()).ok()?;
+    page.verify_paths(from, value["topic"].as_str().unwrap().as_bytes()).ok()?;
+    verify_acks(committee, &page.checkpoint.statement(), &page.acks).ok()?;
+    Some(
+        page.payments(from).map(|(at, payment)| (at.slot, at.index, Digest::of(payment))).collect(),
+    )
+}
+
+fn head(committee: &Committee, value: Value) -> Option<Proven> {
+    let (challenge, proof) = (&value["challenge"], &value["proof"]);
+    let fields = json!([challenge, proof["order"], proof["index"], proof["count"], proof["path"]]);
+    let (challenge, order, index, count, path): (Digest, OrderProof, _, _, Vec<_>) =
+        from_value(fields).unwrap();
+    order.verify(committee).ok()?;
+    let nonce = merkle::root_from_path(merkle::leaf(&challenge.0), index, count, &path)?;
+    (nonce == order.header.nonce).then(|| [(order.slot, 0, Digest::of(&challenge.0))].into())
 }
 
 fn runs(committee: &Committee, mut value: Value) -> Option<Proven> {

@@ -2,19 +2,25 @@
 
 from .client import Client
 from .cluster import Cluster
-from .errors import Refused, Unproven
-from .gateway import Gateway, Paid, Status
-from .proofs import Entry, Saved, verify
+from .errors import Expired, Refused, Unproven
+from .gateway import Gateway, Paid
+from .log import Counted
+from .payments import Payment, Status
+from .proofs import Entry, Saved, verify, verify_payment
 
 __all__ = [
     "Client",
     "Cluster",
+    "Counted",
     "Entry",
+    "Expired",
     "Gateway",
     "Paid",
+    "Payment",
     "Refused",
     "Saved",
     "Status",
     "Unproven",
     "verify",
+    "verify_payment",
 ]

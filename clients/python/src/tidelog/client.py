@@ -1,5 +1,7 @@
 """Talking straight to validators, and believing only what they prove."""
 
+import math
+import os
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
@@ -8,11 +10,17 @@ from typing import Any
 
 from .batch import check_size
 from .cluster import Cluster
+from .errors import Expired
+from .log import Counted, counted, outcome, scan
+from .order import barrier_slot
+from .payments import Payment, Status, as_bytes
 from .proofs import Entry, Saved, by_receipt
-from .reads import Slots
-from .servers import PAUSE_SECONDS, Servers
+from .servers import Servers
 from .stream import stream
-from .untrusted import as_list, require
+from .untrusted import require
+
+# How long new payments share one head. That much of their lifetime may be gone.
+HEAD_SECONDS = 10
 
 
 class Client:
@@ -24,7 +32,7 @@ class Client:
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
-    the same bytes can be saved twice.
+    the same bytes can be saved twice. What must count only once should be a `Payment`.
     """
 
     def __init__(
@@ -40,6 +48,7 @@ class Client:
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
         self._cluster = cluster
+        self._head = -math.inf, 0
         self._servers = Servers([cluster.addresses[it] for it in nodes], token, tls, timeout)
 
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
@@ -81,21 +90,58 @@ class Client:
         return self._servers.ask(f"/v1/receipts/{slot}/{index}", check)
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
-        """Yields every transaction from `slot` on, and waits for more at the end.
+        """Yields every transaction from `slot` on, copies of payments too, and waits for more at the end.
 
         Empty and invalid slots are proven too, so a validator can hold the log back but cannot
         leave anything out of it.
         """
-        while True:
-            batches = self._servers.ask(
-                f"/v1/log?from={slot}&proofs=true", partial(self._read, slot)
-            )
-            slot += len(batches)
-            for entries in batches:
+        for page in scan(self._cluster, self._servers, None, slot, None):
+            for entries in page:
                 yield from entries
-            if not batches:
-                time.sleep(PAUSE_SECONDS)
 
-    def _read(self, first: int, page: Any) -> list[list[Entry]]:
-        slots = Slots(self._cluster)
-        return [slots.entries(*it) for it in enumerate(as_list(page["proofs"]), first)]
+    def entries(self, slot: int = 0, *, topic: str | bytes | None = None) -> Iterator[Counted]:
+        """Like `follow`, but yields each payment once, where it counts. Every reader finds the same.
+
+        With a `topic` it yields only the payments of that, and downloads little else. That none is left
+        out is proven too, which waits until f + 1 validators have downloaded them.
+        """
+        wanted = None if topic is None else as_bytes(topic)
+        return counted(partial(scan, self._cluster, self._servers, wanted), slot)
+
+    def head(self) -> int:
+        """A slot that is later than all that was saved before this call."""
+        challenge = os.urandom(32)
+        check = partial(barrier_slot, self._cluster, challenge)
+        return self._servers.ask(f"/v1/head?challenge={challenge.hex()}", check)
+
+    def payment(
+        self, key: str | bytes, data: bytes, *, topics: Iterable[str | bytes] = ()
+    ) -> Payment:
+        """A new payment with the longest lifetime. Nothing is sent: store its `envelope`, and then `pay`."""
+        asked, head = self._head
+        if time.monotonic() > asked + HEAD_SECONDS:
+            asked, head = self._head = time.monotonic(), self.head()
+        return Payment.after(head, key, data, topics=topics)
+
+    def pay(self, payment: Payment) -> Saved:
+        """Waits for a receipt which shows that `payment` counts, there or at an earlier copy.
+
+        Calling this again with the same payment is always safe, at any validator and however late.
+        It raises `Expired` if the payment will never count.
+        """
+        if (saved := self.submit(payment.envelope)).counts:
+            return saved
+        match self.outcome(payment):
+            case Status(slot=int(slot), index=int(index)):
+                return self.receipt(slot, index)
+            case Status(state="expired"):
+                raise Expired(410, f"no copy was ordered up to its expiry, slot {payment.expiry}")
+        raise ValueError(f"the payment is valid only from slot {payment.valid_slots.start} on")
+
+    def outcome(self, payment: Payment) -> Status:
+        """Where `payment` counts, or that it never will, or neither so far. It has no `receipt`.
+
+        This reads the slots in which the payment is valid, by its first topic.
+        """
+        read = partial(scan, self._cluster, self._servers, payment.first_topic)
+        return outcome(read, payment, self.head())

@@ -14,3 +14,7 @@ class Refused(Exception):
 
     def __str__(self) -> str:
         return f"{self.status} {self.detail}"
+
+
+class Expired(Refused):
+    """The payment has not counted, and never will. It is safe to make a new one."""

@@ -5,10 +5,11 @@ from base64 import b64decode
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from ssl import SSLContext
-from typing import Any, Literal
+from typing import Any
 from urllib.parse import quote, urlencode
 
-from .errors import Refused
+from .errors import Expired, Refused
+from .payments import Status, as_topics
 from .proofs import Entry
 from .servers import PAUSE_SECONDS, Servers
 from .untrusted import Json
@@ -21,16 +22,6 @@ class Paid:
     slot: int
     index: int
     receipt: Json = field(repr=False)
-
-
-@dataclass(frozen=True)
-class Status:
-    """What has become of a payment. Only a saved one has a position and a receipt."""
-
-    state: Literal["pending", "saved", "expired"]
-    slot: int | None = None
-    index: int | None = None
-    receipt: Json | None = field(default=None, repr=False)
 
 
 class Gateway:
@@ -54,17 +45,20 @@ class Gateway:
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
 
-        `Refused` has the status 410 if it has expired and will never count, and 422 if the key was
-        used for other data or topics.
+        It raises `Expired` if the payment will never count, and `Refused` with the status 422 if the key
+        was used for other data or topics.
         """
-        if isinstance(topics, str):
-            raise TypeError(f"topics are a list: write topics=[{topics!r}]")
-        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in topics])
+        path = "/v1/transactions?" + urlencode([("topic", topic) for topic in as_topics(topics)])
 
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
-        return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key})
+        try:
+            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key})
+        except Refused as refusal:
+            if refusal.status == 410:
+                raise Expired(refusal.status, refusal.detail) from None
+            raise
 
     def status(self, key: str) -> Status | None:
         """What has become of the payment with `key`, or None if the gateway knows no such key."""

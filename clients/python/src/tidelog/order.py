@@ -35,6 +35,17 @@ def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json]:
     return slot, header
 
 
+def barrier_slot(cluster: Cluster, challenge: bytes, proof: Json) -> int:
+    """A slot that was ordered after `challenge` was drawn (rule O6)."""
+    slot, header = ordered_header(
+        cluster, as_object(proof, ["order", "index", "count", "path"])["order"]
+    )
+    place = as_number(proof["index"]), as_number(proof["count"])
+    fresh = path_root(challenge, *place, as_path(proof["path"])) == as_digest(header["nonce"])
+    require(fresh, "the barrier does not answer the challenge")
+    return slot
+
+
 def check_order_acks(cluster: Cluster, block: bytes, acks: list[Json]) -> None:
     """Requires f + 1 order acks on the block with this hash."""
     check_acks(cluster, cluster.statement(ORDER_ACK, block), acks)

@@ -10,9 +10,11 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from .cluster import Cluster
+from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .order import check_acks, ordered_header
 from .pages import Pages
+from .payments import Payment
 from .untrusted import (
     Json,
     as_base64,
@@ -51,6 +53,12 @@ class Saved:
         return Entry(self.slot, self.index, self.data)
 
     @property
+    def counts(self) -> bool:
+        """False for a copy of a payment that is not valid here. `Client.outcome` can tell more."""
+        payment = Payment.parse(self.data)
+        return payment is None or self.slot in payment.valid_slots
+
+    @property
     def receipt(self) -> Json:
         """What proves this to anybody with the cluster file. It is put together at each call."""
         transaction, proof = b64encode(self.data).decode(), deepcopy(self._prove(self.index))
@@ -74,6 +82,18 @@ def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
         return by_receipt(
             cluster, parse(receipt) if isinstance(receipt, str | bytes) else receipt
         ).entry
+
+
+def verify_payment(cluster: Cluster, receipt: Json | str | bytes) -> Payment:
+    """The payment that a receipt shows to count, at its position or at an earlier copy (rule E4).
+
+    Raises `Unproven` also for a true receipt of a plain transaction, or of a copy that came too late.
+    """
+    entry = verify(cluster, receipt)
+    if (payment := Payment.parse(entry.data)) is None:
+        raise Unproven("the transaction is plain, and no payment")
+    require(entry.slot in payment.valid_slots, f"the payment is not valid in slot {entry.slot}")
+    return payment
 
 
 def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
@@ -126,20 +146,32 @@ def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Save
 
 def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, bytes]:
     """A slot, with the count and the root of its transactions. An invalid batch has none."""
-    as_object(proof, ["checkpoint", "acks", "leaf", "path"])
+    slots, root = acked_checkpoint(
+        cluster, as_object(proof, ["checkpoint", "acks", "leaf", "path"])
+    )
+    leaf = as_object(proof["leaf"], ["slot", "header", "contents"])
+    slot, contents = as_number(leaf["slot"]), None
+    if (fields := leaf["contents"]) is not None:
+        as_object(fields, ["count", "root", "topics"])
+        contents = (
+            as_number(fields["count"]),
+            as_digest(fields["root"]),
+            as_digest(fields["topics"]),
+        )
+    data = slot_leaf(slot, as_digest(leaf["header"]), contents)
+    found = path_root(data, slot, slots, as_path(proof["path"]))
+    require(found == root, f"the checkpoint has something else in slot {slot}")
+    return (slot, *contents[:2]) if contents else (slot, 0, ZERO)
+
+
+def acked_checkpoint(cluster: Cluster, proof: Json) -> tuple[int, bytes]:
+    """The size and the root of a proof's `checkpoint`, if its `acks` sign that."""
     checkpoint = as_object(proof["checkpoint"], ["slots", "root"])
     slots, root = as_number(checkpoint["slots"]), as_digest(checkpoint["root"])
     check_acks(cluster, cluster.statement(CHECKPOINT_ACK, slots, root), proof["acks"])
+    return slots, root
 
-    leaf = as_object(proof["leaf"], ["slot", "header", "contents"])
-    slot = as_number(leaf["slot"])
-    if (contents := leaf["contents"]) is None:
-        valid, count, contents_root, topics = 0, 0, ZERO, ZERO
-    else:
-        as_object(contents, ["count", "root", "topics"])
-        valid, count, contents_root = 1, as_number(contents["count"]), as_digest(contents["root"])
-        topics = as_digest(contents["topics"])
-    data = join(slot, as_digest(leaf["header"]), valid, count, contents_root, topics)
-    found = path_root(data, slot, slots, as_path(proof["path"]))
-    require(found == root, f"the checkpoint has something else in slot {slot}")
-    return slot, count, contents_root
+
+def slot_leaf(slot: int, header: bytes, contents: tuple[int, bytes, bytes] | None) -> bytes:
+    """What a checkpoint holds for a slot. A valid batch's `contents` are its count and its two roots."""
+    return join(slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))

@@ -27,6 +27,12 @@ pub const ILL_FORMED_BYTES: &[u8] = b"\0\0\x01\0\0\0x";
 pub const ONE_BYTE: usize = 8;
 /// One short transaction, whose last parity chunk is garbage.
 pub const FALSE_PARITY: usize = 9;
+/// Indices 0 and 1 are valid here, 2 to 4 are not, and 5 is plain.
+pub const PAYMENTS: usize = 10;
+pub const BARRIER: usize = 11;
+/// Its `count` is 1, but its bytes can also be read as a second length and a second transaction.
+pub const UNCOUNTED: usize = 12;
+pub const CHALLENGES: [Digest; 3] = [Digest([1; 32]), Digest([2; 32]), Digest([3; 32])];
 
 pub struct Stored {
     pub header: Header,
@@ -40,10 +46,10 @@ pub struct Log {
     pub slots: Vec<Stored>,
     pub blocks: [FullBlock; 2],
     pub checkpoint: Checkpoint,
+    pub tree: Tree,
     secrets: Vec<SecretKeys>,
     keys: Vec<Keyring>,
     leaves: Vec<Leaf>,
-    tree: Tree,
 }
 
 impl Log {
@@ -151,6 +157,24 @@ fn slots(thresholds: Thresholds, rng: &mut ChaCha20Rng) -> Vec<Stored> {
     let mut ill_formed = honest(Batch::default());
     let Commitment { root, prints } = Encoding::of(thresholds, ILL_FORMED_BYTES).commitment();
     ill_formed.header = Header { length: 7, count: 2, root, prints, ..ill_formed.header };
+    let pay = |expiry: usize, lifetime, topics: &[&str]| {
+        let validity = Validity { expiry: Slot(expiry as u64), lifetime };
+        Payment::new(validity, b"invoice-17", topics, b"pay 10").unwrap().bytes().to_vec()
+    };
+    let mut too_long = pay(PAYMENTS, Validity::LONGEST, &["frank"]);
+    too_long[17] = 1;
+    let payments = [
+        pay(PAYMENTS, 5, &["alice", "bob"]),
+        pay(PAYMENTS + 32_767, Validity::LONGEST, &[]),
+        pay(PAYMENTS - 1, 5, &["bob"]),
+        pay(PAYMENTS + 5, 5, &["bob", "dave"]),
+        too_long,
+        b"plain".into(),
+    ];
+    let mut barrier = honest(Batch::default());
+    barrier.header.nonce = Tree::new(CHALLENGES.map(|it| merkle::leaf(&it.0)).into()).root();
+    let uncounted = Bytes::from_static(b"\0\0\x03\0\0\x01x");
+    let uncounted = Batch::framed(&Header { length: 7, count: 1, ..opening }, uncounted).unwrap();
     vec![
         Stored { header: opening, batch: Batch::default(), chunks: vec![] },
         honest(random(7)),
@@ -162,6 +186,9 @@ fn slots(thresholds: Thresholds, rng: &mut ChaCha20Rng) -> Vec<Stored> {
         ill_formed,
         honest(Batch::of(["x"]).unwrap()),
         with_false_parity(thresholds, Batch::of(["pay alice 10"]).unwrap()),
+        honest(Batch::of(payments).unwrap()),
+        barrier,
+        honest(uncounted),
     ]
 }
 

@@ -3,6 +3,7 @@
 //! Python package check them. Run with `UPDATE_VECTORS=1` to write them anew.
 
 mod log;
+mod payments;
 mod reads;
 mod receipts;
 mod runs;
@@ -126,6 +127,10 @@ fn the_proofs_at_every_size_of_cluster_are_the_published_ones() {
         receipts::compact(&log, &mut cases);
         runs::all(&log, &mut cases);
         reads::all(&log, &mut cases);
+        payments::receipts(&log, &mut cases);
+        payments::never(&log, &mut cases);
+        payments::topics(&log, &mut cases);
+        payments::head(&log, &mut cases);
 
         // One case a line keeps the files small, and their diffs readable.
         let cases = Vec::from_iter(cases.0.iter().map(Value::to_string)).join(",\n");

@@ -43,6 +43,9 @@ pub fn all(log: &Log, cases: &mut Cases) {
 
     let mut base = cases.valid("read", "a read of a clean batch", whole(SMALL), every(SMALL));
     forge_acks(log, &mut base, "/proof/chain/acks", &statement);
+    base.forged("two bodies", "/proof/body", |it| {
+        it["checkpoint"] = checkpointed(SMALL, bytes(SMALL))["proof"]["body"]["checkpoint"].take()
+    });
     base.forged("another slot", "/slot", increment);
     base.forged("another header", "/proof/header/count", increment);
     base.forged_bytes("its batch", "/proof/body/batch");

@@ -15,12 +15,12 @@ fn receipt(slot: usize, index: u32, transaction: &[u8], proof: Proof) -> Value {
     json!(Receipt { slot, index, transaction, proof })
 }
 
-fn page_receipt(log: &Log, slot: usize, index: u32) -> Value {
+pub fn page_receipt(log: &Log, slot: usize, index: u32) -> Value {
     let proof = Proof::Pages { order: log.order(slot), pages: log.pages(slot, [index]) };
     receipt(slot, index, log.transaction(slot, index), proof)
 }
 
-fn compact_receipt(log: &Log, slot: usize, index: u32) -> Value {
+pub fn compact_receipt(log: &Log, slot: usize, index: u32) -> Value {
     let path = log.slots[slot].batch.tree().path(index as usize);
     let proof = Proof::Compact { log: log.checkpointed(slot), path };
     receipt(slot, index, log.transaction(slot, index), proof)
@@ -50,6 +50,13 @@ pub fn by_pages(log: &Log, cases: &mut Cases) {
     base.forged("no bytes claimed for the empty index", "", |it| claim(1, b"", all, it));
     let (padded, rest) = (b"carol\0\0\0\0", &all[..all.len() - 5]);
     base.forged("a transaction that ends in the padding", "", |it| claim(3, padded, rest, it));
+    base.forged("only the start of its transaction", "", |it| {
+        claim(2, b"bo", &[&all[..17], &all[19..]].concat(), it);
+    });
+    base.forged("an index beyond the count", "", |it| {
+        *it = page_receipt(log, UNCOUNTED, 0);
+        claim(1, b"x", &log.slots[UNCOUNTED].batch.bytes()[..6], it);
+    });
     base.forged("a header that is not well formed", "", |it| {
         let honest = Encoding::of(log.thresholds(), ILL_FORMED_BYTES).chunk(ValidatorId(0));
         let pages = PageProof { path: honest.path, ..PageProof::default() };
@@ -75,9 +82,9 @@ pub fn by_pages(log: &Log, cases: &mut Cases) {
     base.forged("another slot in its order proof", &at("order/slot"), increment);
     base.forged("another number of its block", &at("order/block/number"), increment);
     base.forged("another nonce in its header", &at("order/header/nonce"), flip_hex);
-    base.forged("a byte of its nonce moved to prints", &at("order/header"), |header| {
-        let both = [&header["prints"], &header["nonce"]].map(|it| it.as_str().unwrap()).concat();
-        (header["prints"], header["nonce"]) = (json!(both[..66]), json!(both[66..]));
+    base.forged("a byte moved between two digests", &at("order/block"), |block| {
+        let both = [&block["tips_root"], &block["cut"]].map(|it| it.as_str().unwrap()).concat();
+        (block["tips_root"], block["cut"]) = (json!(both[..66]), json!(both[66..]));
     });
     base.forged_path("its header", &at("order/path"));
     base.forged_path("its pages", &at("pages/path"));
@@ -151,6 +158,9 @@ fn forge_claims(log: &Log, base: &mut Base) {
     base.forged("the next transaction", "/transaction", |it| *it = base64(next));
     base.forged("base64 that is not padded", "/transaction", |it| {
         *it = json!(it.as_str().unwrap().trim_end_matches('='));
+    });
+    base.forged("a space in its base64", "/transaction", |it| {
+        *it = json!(format!(" {}", it.as_str().unwrap()));
     });
     base.forged("a field that has no meaning", "", |it| it["amount"] = json!(10));
 }

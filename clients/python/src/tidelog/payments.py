@@ -1,0 +1,145 @@
+"""Envelopes (rule E1), their validity (rule E2), and which copy counts (rule E3)."""
+
+import struct
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from hashlib import sha256
+from heapq import heappop, heappush
+from itertools import pairwise
+from typing import Literal
+
+from .batch import check_size
+from .untrusted import Json
+
+MAGIC = b"\xfftidepay"
+# The magic, the expiry, the lifetime, and the length of the key.
+START = struct.Struct(">8sQHH")
+LONGEST_LIFETIME = 32_768
+MAX_KEY_BYTES, MAX_TOPICS, MAX_TOPIC_BYTES = 1024, 8, 64
+
+
+@dataclass(frozen=True, slots=True)
+class Payment:
+    """A transaction that counts once, however often its `envelope` is sent, and only up to slot `expiry`.
+
+    What makes two copies one payment is all of their bytes, and not the key. So store the envelope
+    before sending it, and after a crash `parse` that, instead of making a new one.
+    """
+
+    key: bytes
+    topics: tuple[bytes, ...]
+    data: bytes
+    expiry: int
+    lifetime: int
+    envelope: bytes = field(repr=False)
+
+    @classmethod
+    def after(
+        cls,
+        head: int,
+        key: str | bytes,
+        data: bytes,
+        *,
+        topics: Iterable[str | bytes] = (),
+        lifetime: int = LONGEST_LIFETIME,
+    ) -> "Payment":
+        """A payment that is valid in the `lifetime` slots after `head`. Text is taken as UTF-8."""
+        key, names = as_bytes(key), tuple(sorted(set(map(as_bytes, as_topics(topics)))))
+        if not 1 <= lifetime <= LONGEST_LIFETIME:
+            raise ValueError(f"a lifetime is 1 to {LONGEST_LIFETIME:,} slots, not {lifetime:,}")
+        if not _fits(key, names):
+            raise ValueError(
+                f"a payment has a key of 1 to {MAX_KEY_BYTES:,} bytes, "
+                f"and up to {MAX_TOPICS} topics of 1 to {MAX_TOPIC_BYTES} bytes"
+            )
+        start, listed = (
+            START.pack(MAGIC, head + lifetime, lifetime, len(key)),
+            [bytes([len(it)]) + it for it in names],
+        )
+        envelope = b"".join([start, key, bytes([len(names)]), *listed, data])
+        check_size(envelope)
+        return cls(key, names, data, head + lifetime, lifetime, envelope)
+
+    @classmethod
+    def parse(cls, transaction: bytes) -> "Payment | None":
+        """The payment that `transaction` is, or None if it is plain."""
+        if not transaction.startswith(MAGIC):
+            return None
+        try:
+            _, expiry, lifetime, key_bytes = START.unpack_from(transaction)
+            at, topics = START.size + key_bytes + 1, []
+            key = transaction[START.size : at - 1]
+            for _ in range(transaction[at - 1]):
+                start, at = at + 1, at + 1 + transaction[at]
+                topics.append(transaction[start:at])
+        except (IndexError, struct.error):
+            return None
+        if at > len(transaction) or not _fits(key, tuple(topics)):
+            return None
+        return cls(key, tuple(topics), transaction[at:], expiry, lifetime, transaction)
+
+    @property
+    def first_topic(self) -> bytes:
+        """The first topic under which a batch lists it (rule E5)."""
+        return self.topics[0] if self.topics else b""
+
+    @property
+    def valid_slots(self) -> range:
+        """The slots in which a copy is valid."""
+        if self.lifetime > LONGEST_LIFETIME:
+            return range(0)
+        return range(max(0, self.expiry - self.lifetime + 1), self.expiry + 1)
+
+
+@dataclass(frozen=True)
+class Status:
+    """What has become of a payment. Only a saved one has a position and a receipt."""
+
+    state: Literal["pending", "saved", "expired"]
+    slot: int | None = None
+    index: int | None = None
+    receipt: Json | None = field(default=None, repr=False)
+
+
+class Deduplicator:
+    """Says which copies count, if it is shown all that came before in their `valid_slots`."""
+
+    def __init__(self) -> None:
+        self._seen: dict[int, set[bytes]] = {}
+        self._expiries: list[int] = []
+
+    def counts(self, slot: int, payment: Payment) -> bool:
+        """Whether this copy is valid, and the first such that is shown."""
+        if slot not in payment.valid_slots:
+            return False
+        if (seen := self._seen.get(payment.expiry)) is None:
+            seen = self._seen[payment.expiry] = set()
+            heappush(self._expiries, payment.expiry)
+        before = len(seen)
+        seen.add(sha256(payment.envelope).digest())
+        return len(seen) > before
+
+    def forget_before(self, slot: int) -> None:
+        """Drops the payments that are no longer valid at `slot`."""
+        while self._expiries and self._expiries[0] < slot:
+            del self._seen[heappop(self._expiries)]
+
+
+def as_bytes(name: str | bytes) -> bytes:
+    return name.encode() if isinstance(name, str) else name
+
+
+def as_topics(topics: Iterable[str | bytes]) -> Iterable[str | bytes]:
+    # One string would pass for a list of its letters.
+    if isinstance(topics, str | bytes):
+        raise TypeError(f"topics are a list: write topics=[{topics!r}]")
+    return topics
+
+
+def _fits(key: bytes, topics: tuple[bytes, ...]) -> bool:
+    return (
+        1 <= len(key) <= MAX_KEY_BYTES
+        and len(topics) <= MAX_TOPICS
+        and all(1 <= len(it) <= MAX_TOPIC_BYTES for it in topics)
+        and all(one < other for one, other in pairwise(topics))
+    )

@@ -1,0 +1,57 @@
+"""The client of a gateway, against a real one."""
+
+from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
+
+import pytest
+
+from tidelog import Client, Expired, Gateway, Refused, Status, verify_payment
+
+
+def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_verify(local):
+    local.start_gateway()
+    gateway, key = Gateway(local.gateway), "invoices/17 of 100%?"
+    assert gateway.status(key) is None
+    paid = gateway.pay(key, b"\0pay bob 10", topics=["bob", "a&b é"])
+    payment = verify_payment(local.cluster, paid.receipt)
+    assert (payment.key, payment.data) == (key.encode(), b"\0pay bob 10")
+    assert {b"bob", "a&b é".encode()} <= set(payment.topics)
+
+    local.kill("gateway")
+    local.start_gateway()
+    assert gateway.pay(key, payment.data, topics=["a&b é", "bob"]) == paid
+    assert gateway.status(key) == Status("saved", paid.slot, paid.index, paid.receipt)
+    with pytest.raises(Refused) as refusal:
+        gateway.pay(key, b"pay bob 11")
+    assert refusal.value.status == 422
+    assert [*gateway.read(topic="a&b é", current=True)] == [(paid.slot, paid.index, payment.data)]
+    assert [*gateway.read(topic="carol", current=True)] == []
+
+
+def test_payers_and_a_follower_outlast_kills_of_the_gateway(local):
+    local.start_gateway()
+    gateway, entries = Gateway(local.gateway, timeout=120), []
+    followed = gateway.follow(topic="bob")
+    keys = [str(it) for it in range(200)]
+    with ThreadPoolExecutor(16) as payers:
+        results = payers.map(lambda key: gateway.pay(key, key.encode(), topics=["bob"]), keys)
+        for _ in range(4):
+            entries += islice(followed, 40)
+            local.kill("gateway")
+            local.start_gateway()
+        entries += islice(followed, 40)
+    assert [verify_payment(local.cluster, it.receipt).key.decode() for it in results] == keys
+    assert sorted(it.data.decode() for it in entries) == sorted(keys)
+    assert [*gateway.read(current=True)] == entries
+    # This reader trusts no gateway.
+    assert [it[:3] for it in islice(Client(local.cluster).entries(topic="bob"), 200)] == entries
+
+
+def test_a_payment_that_expires_is_told_apart_from_other_refusals(local):
+    local.start_gateway("--lifetime=1")
+    gateway = Gateway(local.gateway)
+    with pytest.raises(Expired):
+        for number in range(100):
+            Client(local.cluster).submit(b"this takes the slot after the gateway's head")
+            gateway.pay(str(number), b"too late")
+    assert gateway.status(str(number)) == Status("expired")

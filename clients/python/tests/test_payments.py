@@ -1,0 +1,127 @@
+"""Payments count once: by the vectors, for a reader that starts anywhere, and at real validators."""
+
+import random
+from itertools import islice, takewhile
+
+import pytest
+from test_vectors import CLUSTER, VECTORS
+
+from tidelog import Client, Entry, Expired, Payment, Status, Unproven, verify_payment
+from tidelog.log import counted
+from tidelog.payments import Deduplicator
+from tidelog.topics import topic_page
+
+
+@pytest.mark.parametrize("published", VECTORS["envelopes"])
+def test_an_envelope_is_made_and_read_as_published(published):
+    lifetime, topics = published["lifetime"], published["topics"][::-1]
+    head, data = published["expiry"] - lifetime, published["data"].encode()
+    payment = Payment.after(head, published["key"], data, topics=topics, lifetime=lifetime)
+    assert payment.envelope.hex() == published["bytes"]
+    assert Payment.parse(payment.envelope) == payment
+
+
+@pytest.mark.parametrize("published", VECTORS["not_envelopes"], ids=len)
+def test_what_only_starts_like_an_envelope_is_plain(published):
+    assert Payment.parse(bytes.fromhex(published)) is None
+
+
+def test_the_published_copies_count():
+    seen = Deduplicator()
+    for case in VECTORS["counting_rule"]:
+        seen.forget_before(case["slot"])
+        payment = Payment.parse(bytes.fromhex(case["transaction"]))
+        assert (payment is None or seen.counts(case["slot"], payment)) == case["counts"], case
+
+
+@pytest.mark.parametrize("published", VECTORS["topic_pages"])
+def test_a_published_page_holds_for_its_topic(published):
+    topic = published["topic"].encode()
+    for entry in sum(topic_page(CLUSTER, published["from"], topic, published["page"]), []):
+        assert topic in (Payment.parse(entry.data).topics or [b""])
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_reader_finds_the_same_wherever_it_starts(seed):
+    rng = random.Random(seed)
+    heads = {key: rng.randrange(100) for key in map(str, range(40))}
+    payments = [
+        Payment.after(it, key, b"", lifetime=rng.randint(1, 50)) for key, it in heads.items()
+    ]
+    log = [
+        [Entry(slot, at, rng.choice(payments).envelope) for at in range(6)] for slot in range(150)
+    ]
+    first = {}
+    for slot, index, data in sum(log, []):
+        if 0 <= (payment := Payment.parse(data)).expiry - slot < payment.lifetime:
+            first.setdefault(data, (slot, index))
+
+    def read(slot, until):
+        slots = iter(log[slot:until])
+        return iter(lambda: [*islice(slots, rng.randint(1, 5))], [])
+
+    for start in range(150):
+        found = [it[:2] for it in counted(read, start)]
+        assert found == [it for it in first.values() if it[0] >= start]
+
+
+def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster):
+    client = Client(cluster)
+    payment = client.payment("17", b"pay bob 10", topics=["bob", "alice"])
+    assert client.outcome(payment) == Status("pending")
+    first, *copies = [Client(cluster, node).pay(payment) for node in range(4)]
+    assert all(verify_payment(cluster, it.receipt) == payment for it in [first, *copies])
+    assert client.outcome(payment) == Status("saved", first.slot, first.index)
+    client.submit(b"plain")
+    client.pay(client.payment("18", b"pay carol 5", topics=["carol"]))
+    client.pay(client.payment("17", b"the end", topics=["bob"]))
+
+    def read(slot, topic=None):
+        entries = (it.data for it in Client(cluster, 3).entries(slot, topic=topic))
+        return list(takewhile(lambda it: it != b"the end", entries))
+
+    assert read(0) == [b"pay bob 10", b"plain", b"pay carol 5"]
+    assert read(first.slot + 1) == [b"plain", b"pay carol 5"]
+    assert read(0, "bob") == [b"pay bob 10"]
+    assert read(first.slot + 1, "bob") == []
+
+
+def test_a_late_copy_proves_nothing_and_its_payer_learns_whether_an_earlier_one_counts(cluster):
+    client = Client(cluster)
+    paid, unpaid = (Payment.after(client.head(), key, b"10", lifetime=30) for key in "ab")
+    first = client.pay(paid)
+    while client.head() <= unpaid.expiry:
+        pass
+    assert Client(cluster, 1).pay(paid).entry == first.entry
+    with pytest.raises(Expired):
+        client.pay(unpaid)
+    [late] = Client(cluster, 2).stream([unpaid.envelope])
+    assert not late.counts
+    with pytest.raises(Unproven, match="not valid"):
+        verify_payment(cluster, late.receipt)
+
+
+def test_payments_that_fail_over_from_a_validator_that_has_them_count_once(local):
+    """The dead validator has accepted some, and gets them ordered when it is back."""
+    client = Client(local.cluster, [0, 1], timeout=120)
+    payments = [client.payment(str(it), b"%d" % it) for it in range(1000)]
+    local.kill(2)
+    local.kill(3)
+
+    def source():
+        yield from (it.envelope for it in payments)
+        with pytest.raises(TimeoutError):
+            Client(local.cluster, timeout=1).submit(b"with no quorum, this is only accepted")
+        local.kill(0)
+        local.start(2)
+        local.start(3)
+
+    assert all(it.counts for it in client.stream(source()))
+    local.start(0)
+    end = Client(local.cluster, 0).submit(b"the end")
+    copies = [it for it in takewhile(end.entry.__ne__, client.follow()) if Payment.parse(it.data)]
+    entries = takewhile(lambda it: it.data != b"the end", client.entries())
+    assert len(copies) > len(payments)
+    assert sorted(it.payment.envelope for it in entries if it.payment) == sorted(
+        it.envelope for it in payments
+    )
