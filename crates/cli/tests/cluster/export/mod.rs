@@ -5,6 +5,7 @@ mod load;
 mod postgres;
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -15,22 +16,22 @@ use load::{Load, ROWS, block_on, client, expected, save};
 use postgres::Postgres;
 
 /// An exporter that follows.
-struct Exporter<'a> {
+struct Exporter {
     process: Process,
-    cluster: &'a Cluster,
+    log: PathBuf,
 }
 
-impl<'a> Exporter<'a> {
-    fn start(cluster: &'a Cluster, postgres: &Postgres, args: &[&str]) -> Self {
-        let log =
-            File::options().create(true).append(true).open(cluster.path("export.log")).unwrap();
+impl Exporter {
+    fn start(cluster: &Cluster, postgres: &Postgres, args: &[&str]) -> Self {
+        let log = cluster.path("export.log");
+        let file = File::options().create(true).append(true).open(&log).unwrap();
         let mut command =
             cluster.command(&["export", "--follow", "--database", &postgres.address()]);
-        Self { process: Process(command.args(args).stderr(log).spawn().unwrap()), cluster }
+        Self { process: Process(command.args(args).stderr(file).spawn().unwrap()), log }
     }
 
     fn logged(&self) -> String {
-        fs::read_to_string(self.cluster.path("export.log")).unwrap()
+        fs::read_to_string(&self.log).unwrap()
     }
 
     fn assert_running(&mut self) {
@@ -63,8 +64,8 @@ fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn each_payment_has_one_row_whenever_the_exporters_and_the_server_are_killed() {
-    let cluster = Cluster::running(4);
+fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_killed() {
+    let mut cluster = Cluster::running(4);
     let mut postgres = Postgres::created(cluster.spare_port());
     // So a crash also loses writes that were confirmed, as a failover to a standby does.
     postgres.configure("synchronous_commit = off\nwal_writer_delay = 10s");
@@ -101,6 +102,12 @@ fn each_payment_has_one_row_whenever_the_exporters_and_the_server_are_killed() {
         } else {
             postgres.kill();
             postgres.start();
+        }
+        // The exporters read from validator 3, and from 0 unless that fails.
+        if round % 5 == 4 {
+            let node = [0, 3][round % 2];
+            cluster.kill(node);
+            cluster.start(node);
         }
     }
     load.finish();
