@@ -16,6 +16,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .btree_map(".")
         .type_attribute(".tidelog.v1.Status", "#[derive(serde::Serialize)]")
         .type_attribute(".tidelog.v1.ChannelTraffic", "#[derive(serde::Serialize)]")
+        .type_attribute(".tidelog.v1.Overview", "#[derive(serde::Serialize)]")
+        .type_attribute(".tidelog.v1.Member", "#[derive(serde::Serialize)]")
         .field_attribute(".tidelog.v1.Status.state", "#[serde(serialize_with = \"crate::named\")]")
         .compile_fds(compiler.file_descriptor_set())?;
     Ok(())

@@ -1,5 +1,6 @@
 # Prometheus alert rules for validators that are scraped as the job "tidelog".
-# "page" means that the log, or this validator's part in it, has stopped. A "ticket" can wait a day.
+# "page" means that the log, or this validator's part in it, has stopped or is in danger. A "ticket" can wait
+# a day. `promtool test rules alerts.test.yml` tests them.
 groups:
   - name: tidelog
     rules:
@@ -86,11 +87,33 @@ groups:
           description: For those batches it counts as one of the f. Check its downlink and its archive.
 
       - alert: TidelogLiarProven
-        expr: tidelog_accused_validators > 0
+        expr: tidelog_member_accused == 1
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} holds signed proof that a validator lied"
-          description: "`tidelog status` names it. The log is safe while the liars number at most f."
+          summary: "{{ $labels.instance }} holds signed proof that {{ $labels.name }} lied"
+          description: Tell its firm. The log is safe while the liars number at most f.
+
+      - alert: TidelogKeyUsedTwice
+        expr: tidelog_member_key_used_twice == 1
+        labels: { severity: page }
+        annotations:
+          summary: "Two processes use the key of {{ $labels.name }}"
+          description: Its firm must find the second and stop it. If that is not its own, the key is stolen.
+
+      - alert: TidelogDiskWasOld
+        expr: tidelog_disk_was_old == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The key of {{ $labels.instance }} has made promises that its disk did not know"
+          description: Unless you have put back an older disk, another process has used its key.
+
+      - alert: TidelogLaneAtQuota
+        expr: avg_over_time(tidelog_member_quota_used_ratio[5m]) >= 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The lane of {{ $labels.name }} lives at its quota"
+          description: Ask its firm. Either its clients are waiting and it needs more, or it fills the log with junk.
 
       - alert: TidelogAlarm
         expr: tidelog_alarm == 1

@@ -18,9 +18,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const LIMITS: Limits = Limits { message_bytes: 300, ..GENEROUS };
-/// The hello up to and including its channel. Any digest of quotas may follow.
+/// The hello up to and including its channel. Any digest of quotas and process id may follow.
 const FIXED_BYTES: usize = 39;
-const HELLO_BYTES: usize = 71;
+const HELLO_BYTES: usize = 79;
 
 fn messages_in(mut rest: &[u8]) -> Vec<&[u8]> {
     let mut messages = Vec::new();
@@ -50,7 +50,7 @@ async fn say(address: SocketAddr, bytes: &[u8]) -> std::io::Result<()> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
-    let hello = [&b"TLOG\0\x02"[..], &[1; 32], &[0], &[0; 32]].concat();
+    let hello = [&b"TLOG\0\x02"[..], &[1; 32], &[0], &[0; 40]].concat();
     let sent = [&bend(&hello, input.0.as_slice()), input.1].concat();
     let End { mut ordering, mut bulk, .. } = RUNTIME.block_on(async {
         let (socket, address) = listen().await;

@@ -2,6 +2,7 @@
 //! to and from the types of `tidelog-core`. Validators and clients both speak through this crate.
 
 mod convert;
+mod health;
 mod receipts;
 mod topics;
 

@@ -1,11 +1,15 @@
 //! The options that all client commands share: which cluster, which validator, and as whom.
+//!
+//! A firm usually has credentials for its own validator only. `--via` names that one, and then no other
+//! is contacted. Without it, a command that has credentials asks all validators which one admits it.
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::select_ok;
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
-use tidelog_core::{Cluster, ValidatorId};
+use tidelog_core::{Cluster, ValidatorId, Verifier};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
 
@@ -17,6 +21,10 @@ pub struct Access {
     /// The validator to ask
     #[arg(long, value_name = "I")]
     pub node: Option<u16>,
+    /// Contact only this validator, given by its id, its name or a URL; `status` then shows what it
+    /// has heard of the others
+    #[arg(long, env = "TIDELOG_VIA", value_name = "VALIDATOR")]
+    via: Option<String>,
     /// Print JSON
     #[arg(long)]
     pub json: bool,
@@ -37,16 +45,88 @@ impl Access {
     }
 
     /// A client with `options`, but for its home and its credentials.
-    pub fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
+    pub async fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
+        if let Some((_, client)) = self.via(cluster, options.clone()).await? {
+            return Ok(client);
+        }
+        let home = match self.node {
+            Some(node) => ValidatorId(node),
+            None => self.find_home(cluster).await?,
+        };
+        self.client_of_all(cluster, Options { home, ..options })
+    }
+
+    /// The validator that `--via` names, and a client that keeps to it. `--node` overrides that.
+    pub async fn via(
+        &self,
+        cluster: &Cluster,
+        options: Options,
+    ) -> Result<Option<(ValidatorId, Client)>> {
+        let Some(via) = self.via.as_ref().filter(|_| self.node.is_none()) else { return Ok(None) };
+        let only = |address: &String, options| {
+            self.connect(cluster, vec![address.clone(); cluster.addresses.len()], options)
+        };
+        let (home, address) = if via.contains("://") {
+            let status = only(via, Options::default())?.status(ValidatorId(0)).await;
+            let status =
+                status.map_err(with_remedy).with_context(|| format!("cannot use {via}"))?;
+            (ValidatorId(status.validator.try_into()?), via)
+        } else {
+            let is_named = |id: &ValidatorId| {
+                id.0.to_string() == *via || cluster.operators[id.index()].name == *via
+            };
+            let id = cluster.committee.thresholds().validators().find(is_named).with_context(|| {
+                format!("no validator is called {via}\nremedy: give --via an `id` or a `name` from {}", self.cluster.display())
+            })?;
+            (id, &cluster.addresses[id.index()].client)
+        };
+        Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
+    }
+
+    /// A client that may contact any validator.
+    pub fn client_of_all(&self, cluster: &Cluster, options: Options) -> Result<Client> {
+        let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone());
+        self.connect(cluster, addresses.collect(), options)
+    }
+
+    /// Whoever has seen a token can use it, so the user should hear when that may have happened.
+    pub fn warn_of_shown_token(&self, cluster: &Cluster, home: ValidatorId) {
+        if self.token_file.is_some() {
+            let name = &cluster.operators[home.index()].name;
+            eprintln!(
+                "note: every port that --ca trusts is shown the token. `--via {name}` keeps it to that one."
+            );
+        }
+    }
+
+    /// The first validator that admits this client. If none does, the command itself will say why.
+    async fn find_home(&self, cluster: &Cluster) -> Result<ValidatorId> {
+        let first = Options::default().home;
+        if self.token_file.is_none() && self.identity.is_none() {
+            return Ok(first);
+        }
+        let client = &self.client_of_all(cluster, Options::default())?;
+        let ask = |id| Box::pin(async move { client.status(id).await.map(|_| id) });
+        let admitted = select_ok(cluster.committee.thresholds().validators().map(ask)).await;
+        let home =
+            admitted.map(|(id, _)| id).inspect(|home| self.warn_of_shown_token(cluster, *home));
+        Ok(home.unwrap_or(first))
+    }
+
+    fn connect(
+        &self,
+        cluster: &Cluster,
+        addresses: Vec<String>,
+        options: Options,
+    ) -> Result<Client> {
         let read = |path: &PathBuf| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
         ensure!(
-            self.ca.is_some()
-                || !cluster.addresses.iter().any(|it| it.client.starts_with("https:")),
-            "{} has https addresses, and no certificate is trusted\n\
-             remedy: name the ports' certificates, or their authorities, with --ca",
-            self.cluster.display()
+            self.ca.is_some() || !addresses.iter().any(|it| it.starts_with("https:")),
+            "the validators' addresses are https, and no certificate is trusted\n\
+             remedy: name the ports' certificates, or their authorities, with --ca; or give a port on \
+             loopback that is not yet locked, as in --via http://127.0.0.1:7400"
         );
         let token = self.token_file.as_ref().map(read).transpose()?;
         let identity = self.identity.as_ref().map(read).transpose()?;
@@ -55,9 +135,7 @@ impl Access {
             identity: identity.map(|pem| Identity::from_pem(&pem, &pem)),
             ca_pem: self.ca.as_ref().map(read).transpose()?.map(String::into_bytes),
         };
-        let options = Options { home: ValidatorId(self.node.unwrap_or(0)), credentials, ..options };
-        let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone());
-        Ok(Client::new(cluster.committee.clone(), addresses.collect(), options)?)
+        Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
     }
 }
 

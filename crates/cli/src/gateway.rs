@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
 
     let cluster = args.access.load()?;
     let options = Options { pipeline_bytes: PIPELINE_BYTES, ..Options::default() };
-    let client = args.access.client(&cluster, options)?;
+    let client = args.access.client(&cluster, options).await?;
     let read = |path: PathBuf| {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     };

@@ -45,7 +45,7 @@ enum Command {
     Read(read::Args),
     /// Copy the log into PostgreSQL, with each payment once
     Export(export::Args),
-    /// Show what every validator says about itself
+    /// Show what every validator says about itself, and fail if there is no quorum
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party
     Found(found::Args),

@@ -38,7 +38,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let Args { from, limit, follow, current, mark_repeats, access } = args;
     let options = Options { failover: access.node.is_none(), ..Options::default() };
-    let client = access.client(&access.load()?, options)?;
+    let client = access.client(&access.load()?, options).await?;
     let mut reader = client.read(Read { from, limit, follow, current, mark_repeats, verify: true });
     let mut end = None;
     while let Some(page) = reader.next().await {

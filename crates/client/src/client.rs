@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_api::{ReceiptRequest, Status, StatusRequest};
+use tidelog_api::{Overview, ReceiptRequest, Status, StatusRequest};
 use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId};
 use tokio::time::timeout;
 
@@ -140,6 +140,14 @@ impl Client {
         clone.validators.connections =
             self.validators.connections.iter().map(Connection::separate).collect();
         clone
+    }
+
+    /// What `validator` has heard of all of them. That cannot be verified either.
+    pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
+        self.validators.require_member(validator)?;
+        let mut stub = self.validators.connections[validator.index()].shared();
+        let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_overview(StatusRequest {}));
+        Ok(answer.await?.into_inner())
     }
 
     /// What this client and its clones have exchanged with each validator so far, by id.

@@ -58,5 +58,5 @@ pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
 pub use saved::Saved;
-pub use tidelog_api::{RETRY_ADVICE, State, Status};
+pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
 pub use tls::Identity;

@@ -87,8 +87,8 @@ impl Dialer {
         let tcp = first_to_answer(address).await?;
         let found = tcp.peer_addr()?;
         let handshake = timeout(HANDSHAKE_TIME, self.identity.dial(link.peer, link.channel, tcp));
-        let (quotas, stream) = handshake.await.map_err(io::Error::from)??;
-        link.compare_quotas(self.identity.quotas, quotas);
+        let (introduction, stream) = handshake.await.map_err(io::Error::from)??;
+        link.on_hello(self.identity.quotas, introduction);
         Ok((stream, found))
     }
 }

@@ -1,6 +1,6 @@
 //! From a TCP connection to an authenticated stream on a known channel.
 //!
-//! After TLS, the dialer and then the listener each send a hello of 71 bytes:
+//! After TLS, the dialer and then the listener each send a hello of 79 bytes:
 //!
 //! | bytes | content |
 //! | --- | --- |
@@ -9,12 +9,13 @@
 //! | 32 | the cluster id |
 //! | 1 | the channel: 0 control, 1 chunks, 2 bulk |
 //! | 32 | the digest of all lanes' quotas |
+//! | 8 | the random id of the sender's [process](crate::processes) |
 //!
 //! The listener answers even a hello that it refuses, so that both operators learn why. Quotas
 //! that differ are reported but not refused, so that they can be changed at one validator after another.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
@@ -78,16 +79,34 @@ pub(crate) struct Identity {
     pub tokens: TokenKeys,
     pub cluster: [u8; 32],
     pub quotas: Digest,
+    pub process: u64,
+}
+
+/// What a peer has said about itself, beyond what had to match.
+pub(crate) struct Introduction {
+    pub quotas: Digest,
+    pub process: u64,
+    /// TLS has shown that the process was alive at some moment after this one.
+    pub began: Instant,
+}
+
+impl Introduction {
+    async fn read(stream: &mut Stream, began: Instant) -> io::Result<Self> {
+        let mut quotas = Digest::ZERO;
+        stream.read_exact(&mut quotas.0).await?;
+        Ok(Self { quotas, process: stream.read_u64().await?, began })
+    }
 }
 
 impl Identity {
-    /// Opens `channel` to `peer`, and learns the digest of its quotas.
+    /// Opens `channel` to `peer`.
     pub async fn dial(
         &self,
         peer: ValidatorId,
         channel: Channel,
         tcp: TcpStream,
-    ) -> Result<(Digest, Stream), Failure> {
+    ) -> Result<(Introduction, Stream), Failure> {
+        let began = Instant::now();
         // The verifier looks only at the key, so the server name is free to carry the token.
         let name = ServerName::try_from(self.tokens.issue(peer, channel));
         let name = name.map_err(io::Error::other)?;
@@ -99,26 +118,33 @@ impl Identity {
         self.greet(&mut stream, channel as u8).await?;
         let answer = Hello::read(&mut stream).await?;
         answer.check(self.cluster).map_err(|mismatch| Failure::Mismatch(peer, mismatch))?;
-        Ok((read_quotas(&mut stream).await?, stream))
+        Ok((Introduction::read(&mut stream, began).await?, stream))
     }
 
-    /// Learns who has dialed, for which channel, and the digest of its quotas.
+    /// Learns who has dialed, and for which channel.
     pub async fn answer(
         &self,
         caller: Caller,
-    ) -> Result<(ValidatorId, Channel, Digest, Stream), Failure> {
+    ) -> Result<(ValidatorId, Channel, Introduction, Stream), Failure> {
+        let began = Instant::now();
         let mut stream = caller.0.into_stream(self.tls.server.clone()).await?.into();
         let peer = self.peer_of(&stream)?;
         let hello = Hello::read(&mut stream).await?;
         self.greet(&mut stream, hello.channel).await?;
         let channel =
             hello.check(self.cluster).map_err(|mismatch| Failure::Mismatch(peer, mismatch))?;
-        Ok((peer, channel, read_quotas(&mut stream).await?, stream))
+        Ok((peer, channel, Introduction::read(&mut stream, began).await?, stream))
     }
 
     async fn greet(&self, stream: &mut Stream, channel: u8) -> io::Result<()> {
-        let fields =
-            [&MAGIC[..], &WIRE_VERSION.to_be_bytes(), &self.cluster, &[channel], &self.quotas.0];
+        let fields = [
+            &MAGIC[..],
+            &WIRE_VERSION.to_be_bytes(),
+            &self.cluster,
+            &[channel],
+            &self.quotas.0,
+            &self.process.to_be_bytes(),
+        ];
         stream.write_all(&fields.concat()).await?;
         stream.flush().await
     }
@@ -126,12 +152,6 @@ impl Identity {
     fn peer_of(&self, stream: &Stream) -> io::Result<ValidatorId> {
         self.tls.peer_of(stream.get_ref().1).ok_or(io::ErrorKind::PermissionDenied.into())
     }
-}
-
-async fn read_quotas(stream: &mut Stream) -> io::Result<Digest> {
-    let mut quotas = Digest::ZERO;
-    stream.read_exact(&mut quotas.0).await?;
-    Ok(quotas)
 }
 
 /// The part of a hello that is the same in every wire version.

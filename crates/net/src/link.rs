@@ -6,7 +6,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_core::{Digest, ValidatorId};
@@ -14,10 +14,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::bulletin::Bulletins;
 use crate::channel::MESSAGE_OVERHEAD;
-use crate::handshake::Mismatch;
+use crate::handshake::{Introduction, Mismatch};
 use crate::inbox::Queues;
 use crate::outgoing::SendQueue;
 use crate::pacer::Pacer;
+use crate::processes::Processes;
 use crate::socket::Meter;
 use crate::tcp::Throttle;
 use crate::{Channel, Limits, RateLimiter};
@@ -39,6 +40,7 @@ pub(crate) struct Link {
     pub bulletins: Bulletins,
     /// Whether the peer's last hello had other quotas than this validator's.
     pub quota_differs: AtomicBool,
+    pub processes: Mutex<Processes>,
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
     rate: RateLimiter,
@@ -64,6 +66,7 @@ impl Link {
             meter: Arc::default(),
             bulletins: Bulletins::default(),
             quota_differs: AtomicBool::new(false),
+            processes: Mutex::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
             rate: RateLimiter::new(BURST),
             warnings: RateLimiter::new(Duration::ZERO),
@@ -82,8 +85,18 @@ impl Link {
         self.warn(format_args!("cannot talk to a peer: {mismatch}"));
     }
 
+    /// Takes note of what the peer has said on a new connection.
+    pub fn on_hello(
+        &self,
+        our_quotas: Digest,
+        Introduction { quotas, process, began }: Introduction,
+    ) {
+        self.compare_quotas(our_quotas, quotas);
+        self.processes.lock().on_hello(process, began, Instant::now());
+    }
+
     /// Quotas set the largest message and batch, so peers that differ may refuse each other's.
-    pub fn compare_quotas(&self, ours: Digest, theirs: Digest) {
+    fn compare_quotas(&self, ours: Digest, theirs: Digest) {
         self.quota_differs.store(ours != theirs, Relaxed);
         if ours != theirs && self.channel == Channel::Control {
             self.warn(

@@ -157,10 +157,10 @@ impl Listener {
     /// Finishes the handshake, and hands the connection to its link.
     async fn admit(self: Arc<Self>, caller: Box<Caller>) {
         match timeout(HANDSHAKE_TIME, self.identity.answer(*caller)).await {
-            Ok(Ok((peer, channel, quotas, stream))) => {
+            Ok(Ok((peer, channel, introduction, stream))) => {
                 if let Some(reservations) = self.callers.get(&peer) {
                     reservations[channel].admissions.lock().unfinished = None;
-                    reservations[channel].link.compare_quotas(self.identity.quotas, quotas);
+                    reservations[channel].link.on_hello(self.identity.quotas, introduction);
                     let _ = reservations[channel].streams.try_send(Box::new(stream));
                 }
             }

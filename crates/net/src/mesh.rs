@@ -3,6 +3,7 @@
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -94,8 +95,13 @@ impl Mesh {
         let members = || (0..=u16::MAX).map(ValidatorId).zip(&config.peers);
         let tls = Tls::new(&config.key, members().map(|(id, peer)| (id, peer.key)))?;
         let tokens = TokenKeys::new(config.me, &config.key, config.peers.iter().map(|it| it.key));
-        let identity =
-            Arc::new(Identity { tls, tokens, cluster: config.cluster, quotas: config.quotas });
+        let identity = Arc::new(Identity {
+            tls,
+            tokens,
+            cluster: config.cluster,
+            quotas: config.quotas,
+            process: rand::random(),
+        });
         let (ordering, bulk) = (Arc::<Queues>::default(), Arc::<Queues>::default());
 
         let (mut tasks, pacer) = (JoinSet::new(), Pacer::new(config.peers.len()));
@@ -150,6 +156,12 @@ impl Mesh {
     pub fn peers_with_another_quota(&self) -> usize {
         let links = self.0.links.iter();
         links.filter(|links| links[Channel::Control].quota_differs.load(Relaxed)).count()
+    }
+
+    /// When it was last shown that two processes use the key of `peer` (rule M7).
+    pub fn key_used_twice(&self, peer: ValidatorId) -> Option<Instant> {
+        let links = Channel::ALL.into_iter().filter_map(|channel| self.link(peer, channel));
+        links.filter_map(|link| link.processes.lock().overlapped).max()
     }
 
     /// Sends one message promptly. It is dropped if there is no connection.

@@ -1,6 +1,6 @@
 //! What SIGHUP does: read the configuration again, and apply what can change while running.
 //!
-//! That is the `[port]` table with its certificate and key, and the peers' addresses. Files that
+//! That is the `[port]` table with its certificate and key, and the peers' names and addresses. Files that
 //! would be refused at a start, or that describe another validator, change nothing. Any other change
 //! is named, and waits for a restart. The outcome goes to the log, the status and the metrics.
 
@@ -44,6 +44,7 @@ impl Reloader {
         for (id, addresses) in validators.zip(&new.cluster.addresses) {
             self.mesh.set_address(id, &addresses.peer);
         }
+        self.board.set_operators(new.cluster.operators.clone());
         Ok(self.started.needs_restart_for(&new))
     }
 

@@ -29,7 +29,7 @@ use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
-use crate::{Config, Error, Hooks, peers, warnings};
+use crate::{Config, Error, Hooks, observer, peers, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -143,6 +143,7 @@ async fn serve(
     ));
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().publish());
+    tokio::spawn(observer::run(board.clone()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     if let Some(requests) = reloads {
@@ -228,7 +229,7 @@ async fn open_port(
     let connections = connection_limit(config.cluster.addresses.len())?;
     let quota = config.cluster.committee.rules().quota(config.id());
     let watched = board.clone();
-    let overview = Box::new(move || watched.overview());
+    let overview = Arc::new(move || watched.overview());
     let status = Arc::new(move || board.status());
     let bind = clients.spawn(async move {
         Port::bind(address, &settings, connections, quota, status, overview, tamper).await

@@ -7,19 +7,21 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_api::{ChannelTraffic, State, Status};
-use tidelog_core::{Cluster, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_api::{ChannelTraffic, Member, Overview, State, Status};
+use tidelog_core::{Cluster, Operator, Slot, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
 
-use crate::overview::{self, Overview};
+use crate::overview;
 use crate::quota_use::QuotaUse;
 use crate::reading::Reader;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A live peer's heartbeats are never this far apart.
 const SILENCE: Duration = Duration::from_secs(6);
+/// How long a sign that a key may be stolen stays in the status, so that no scrape misses it.
+const REMEMBERED: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -38,6 +40,7 @@ pub(crate) struct StatusBoard {
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
     stores: OnceLock<(Arc<Store>, Reader)>,
+    operators: Mutex<Vec<Operator>>,
     notes: Mutex<Notes>,
 }
 
@@ -54,6 +57,10 @@ struct Notes {
     committing_since: Option<Instant>,
     /// When it last had heard from enough peers to make a quorum with itself.
     quorum_heard: Instant,
+    /// Whether more than f peers say that two processes have used this validator's key.
+    key_used_twice: bool,
+    /// When it last began to recover although its disk had seemed whole.
+    disk_was_old: Option<Instant>,
     up_bits_per_s: u64,
     down_bits_per_s: u64,
 }
@@ -67,6 +74,8 @@ impl StatusBoard {
             reloads: RELOAD_LABELS.map(|outcome| (outcome, 0)).into(),
             committing_since: None,
             quorum_heard: Instant::now(),
+            key_used_twice: false,
+            disk_was_old: None,
             up_bits_per_s: 0,
             down_bits_per_s: 0,
         };
@@ -77,6 +86,7 @@ impl StatusBoard {
             mesh,
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             stores: OnceLock::new(),
+            operators: Mutex::new(cluster.operators.clone()),
             notes: Mutex::new(notes),
         }
     }
@@ -87,6 +97,14 @@ impl StatusBoard {
 
     pub fn post(&self, summary: Summary) {
         self.notes.lock().summary = Some((summary, Instant::now()));
+    }
+
+    pub fn note_old_disk(&self) {
+        self.notes.lock().disk_was_old = Some(Instant::now());
+    }
+
+    pub fn set_operators(&self, operators: Vec<Operator>) {
+        *self.operators.lock() = operators;
     }
 
     /// Says that the validator has stopped voting, and logs it the first time.
@@ -142,7 +160,9 @@ impl StatusBoard {
             }
             heard.sort_unstable();
             let rate = |bytes: u64| (8.0 * bytes as f64 / (now - before.1).as_secs_f64()) as u64;
+            let reports = self.peers().filter(|peer| self.says_key_is_used_twice(*peer)).count();
             let mut notes = self.notes.lock();
+            notes.key_used_twice = reports > self.thresholds.f;
             notes.quorum_heard = heard[self.thresholds.f].0;
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);
             notes.down_bits_per_s = rate(traffic.bytes_received - before.0.bytes_received);
@@ -158,8 +178,20 @@ impl StatusBoard {
         }
     }
 
+    /// Whether the last bulletin of `peer` lists this validator's key. A liar's may, falsely.
+    fn says_key_is_used_twice(&self, peer: ValidatorId) -> bool {
+        let status = overview::member(&self.mesh, peer, Operator::default()).status;
+        status.is_some_and(|it| it.keys_used_twice.contains(&self.me.0.into()))
+    }
+
     pub fn overview(&self) -> Overview {
-        Overview::new(self.me, &self.status(), self.thresholds, &self.mesh)
+        let operators = self.operators.lock().clone();
+        let all = self.thresholds.validators().zip(operators);
+        let mut members: Vec<_> =
+            all.map(|(id, it)| overview::member(&self.mesh, id, it)).collect();
+        let Member { connected, status, .. } = &mut members[self.me.index()];
+        (*connected, *status) = (true, Some(self.status()));
+        Overview { validator: self.me.0.into(), quorum: self.thresholds.q as u32, members }
     }
 
     pub fn status(&self) -> Status {
@@ -170,7 +202,18 @@ impl StatusBoard {
         let silence = notes.quorum_heard.elapsed();
         let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
         let bandwidth = self.mesh.bandwidth();
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < REMEMBERED);
+        let is_used_twice = |id: &ValidatorId| {
+            if *id == self.me {
+                notes.key_used_twice
+            } else {
+                is_recent(self.mesh.key_used_twice(*id))
+            }
+        };
+        let keys_used_twice = self.thresholds.validators().filter(is_used_twice);
         let mut status = Status {
+            keys_used_twice: keys_used_twice.map(|id| id.0.into()).collect(),
+            disk_was_old: is_recent(notes.disk_was_old),
             validator: self.me.0.into(),
             vote_only: self.vote_only,
             sent_bytes: traffic.bytes_sent,

@@ -98,7 +98,7 @@ async fn cost(rounds: &[Vec<u8>]) -> usize {
         ..ClientEntry::default()
     };
     let config = PortConfig { clients: vec![client], ..PortConfig::default() };
-    let (status, overview) = (Arc::new(Default::default), Box::new(|| unreachable!()));
+    let (status, overview) = (Arc::new(Default::default), Arc::new(Default::default));
     let address = ([127, 0, 0, 1], 0).into();
     let port = Port::bind(
         address,

@@ -236,6 +236,8 @@ pub enum VotingState {
 pub struct Summary {
     /// Whether it votes.
     pub state: VotingState,
+    /// How often since its start a peer has shown it a promise that its disk does not know (rule K2).
+    pub disk_was_old: u64,
     /// Its newest block.
     pub block: BlockNumber,
     /// The length of the log that ends with that block.

@@ -56,7 +56,8 @@ pub async fn run(args: Args) -> Result<()> {
     let options = Options { failover: access.node.is_none(), ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
-    let mut export = Export { client: access.client(&cluster, options)?, table, follow, rows: 0 };
+    let mut export =
+        Export { client: access.client(&cluster, options).await?, table, follow, rows: 0 };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let next = loop {

@@ -76,7 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let cluster = args.access.load()?;
-    let client = args.access.client(&cluster, options)?;
+    let client = args.access.client(&cluster, options).await?;
     let job = || -> Result<Job> {
         let receipts = args.receipt.map(ReceiptFile::create).transpose()?;
         Ok(Job { cluster, client, receipts, json: args.access.json, timeout })

@@ -1,8 +1,8 @@
 //! A cluster in a temporary folder, with a process for each validator.
 
 use std::fs::{self, File};
-use std::io::Write;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -144,7 +144,7 @@ impl Cluster {
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidelog"));
         command.args(args).current_dir(self.folder.path());
-        command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_LOG");
+        command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_LOG").env_remove("TIDELOG_VIA");
         command
     }
 
@@ -200,6 +200,14 @@ impl Cluster {
     /// What the status of `node` has to tell an operator.
     pub fn detail(&self, node: usize) -> String {
         self.status(node)["detail"].as_str().unwrap_or_default().into()
+    }
+
+    pub fn has_metric(&self, node: usize, sample: &str) -> bool {
+        let mut port = TcpStream::connect(("127.0.0.1", self.client_port(node))).unwrap();
+        port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        let mut page = String::new();
+        port.read_to_string(&mut page).unwrap();
+        page.lines().any(|line| line.trim_end_matches(".0") == sample)
     }
 
     pub fn until_voting(&self, node: usize) {

@@ -7,6 +7,7 @@ mod export;
 mod founding;
 mod gateway;
 mod harness;
+mod operators;
 mod outsiders;
 mod read_errors;
 mod refusals;

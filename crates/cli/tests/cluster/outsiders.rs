@@ -34,8 +34,8 @@ fn a_stock_grpc_client_needs_nothing_but_reflection() {
 }
 
 #[test]
-#[ignore = "needs Python packages: run checks/all"]
-fn the_alerts_and_the_dashboard_use_only_metrics_that_exist() {
+#[ignore = "needs Python packages and promtool: run checks/all"]
+fn the_alerts_pass_their_tests_and_use_only_metrics_that_exist() {
     run(&mut pytest(&Cluster::running(4), "crates/cli/tests/outsiders/test_monitoring.py"));
 }
 

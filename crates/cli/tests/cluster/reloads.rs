@@ -1,8 +1,7 @@
 //! SIGHUP. No validator is restarted unless the story says so.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 
 use rustix::process::Signal;
@@ -19,14 +18,6 @@ fn reload(cluster: &Cluster, node: usize, outcome: &str) {
     let before = times();
     cluster.signal(node, Signal::HUP);
     until("the reload is logged", || times() > before);
-}
-
-fn has_metric(cluster: &Cluster, node: usize, sample: &str) -> bool {
-    let mut port = TcpStream::connect(("127.0.0.1", cluster.client_port(node))).unwrap();
-    port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    let mut page = String::new();
-    port.read_to_string(&mut page).unwrap();
-    page.lines().any(|line| line.trim_end_matches(".0") == sample)
 }
 
 /// Gives validator 0 a new certificate and one client, whose files are `name.pem` and `name.token`.
@@ -120,8 +111,8 @@ fn what_a_reload_cannot_apply_shows_in_the_log_and_the_metrics() {
     let cluster = Cluster::running(4);
     let shows = |outcome: &str, count: u8, alarm: u8| {
         let counter = format!("tidelog_reloads_total{{outcome=\"{outcome}\"}} {count}");
-        until(&counter, || has_metric(&cluster, 0, &counter));
-        until("the alarm follows", || has_metric(&cluster, 0, &format!("tidelog_alarm {alarm}")));
+        until(&counter, || cluster.has_metric(0, &counter));
+        until("the alarm follows", || cluster.has_metric(0, &format!("tidelog_alarm {alarm}")));
     };
     let original = fs::read_to_string(cluster.path(NODE_0)).unwrap();
 

@@ -1,7 +1,9 @@
-"""Every query in deploy/monitoring parses, and selects something that a validator really serves."""
+"""Every query in deploy/monitoring selects something that a validator really serves, and Prometheus's own
+`promtool` accepts the metrics and the alerts."""
 
 import json
 import re
+import subprocess
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -67,3 +69,19 @@ def test_a_wrong_name_or_label_would_be_noticed(served):
 
 def test_every_metric_is_named_for_tidelog(served):
     assert {name.split("_")[0] for name, _ in served} == {"tidelog"}
+
+
+def promtool(*arguments, given=None):
+    done = subprocess.run(["promtool", *arguments], input=given, capture_output=True, cwd=MONITORING)
+    assert done.returncode == 0, (done.stdout + done.stderr).decode()
+
+
+def test_promtool_accepts_the_metrics(cluster):
+    promtool("check", "metrics", given=urlopen(cluster.addresses[0] + "/metrics").read())
+
+
+def test_every_alert_fires_when_it_should_and_not_otherwise():
+    promtool("check", "rules", "alerts.yml")
+    promtool("test", "rules", "alerts.test.yml")
+    alerts = re.findall(r"- alert: (\w+)", (MONITORING / "alerts.yml").read_text())
+    assert re.findall(r"alertname: (\w+)", (MONITORING / "alerts.test.yml").read_text()) == alerts

@@ -57,6 +57,22 @@ def test_a_validator_that_only_votes_is_shown_as_such_and_as_healthy(cluster, pa
     page.unroute_all(behavior="ignoreErrors")
 
 
+def test_the_page_names_the_firms_and_says_whom_to_call(cluster, page):
+    def make_trouble(route):
+        overview = route.fetch().json()
+        overview["members"][0]["status"] |= dict(keys_used_twice=[3], quota_used_percent=[0, 90, 5, 0])
+        overview["members"][3]["contact"] = "<b>Dana</b>"
+        route.fulfill(json=overview)
+
+    page.route("**/v1/cluster", make_trouble)
+    page.goto(cluster.addresses[0])
+    expect(page.locator("tbody .name")).to_have_text([f"node-{id}" for id in range(4)])
+    expect(page.locator("tbody .quota")).to_have_text(["0%", "90%", "5%", "0%"])
+    expect(page.locator("tbody .pill")).to_have_text(["voting", "at its quota", "voting", "key used twice"])
+    expect(page.locator("#calls li")).to_have_text(["node-3: key used twice. Call <b>Dana</b>."])
+    page.unroute_all(behavior="ignoreErrors")
+
+
 def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
     page.goto(cluster.addresses[0])
     health, states = page.locator("#health"), page.locator("tbody .pill")

@@ -73,6 +73,13 @@ impl Tidelog for Script {
         Err(unscripted())
     }
 
+    async fn get_overview(
+        &self,
+        _: Request<StatusRequest>,
+    ) -> Result<Response<tidelog_api::Overview>> {
+        Err(unscripted())
+    }
+
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
         Err(unscripted())
     }

@@ -58,6 +58,7 @@ pub(crate) fn begin(
         board,
         peers,
         clients,
+        disk_was_old: 0,
         state: VotingState::Checking,
         next_summary: Duration::ZERO,
     };
@@ -101,6 +102,8 @@ struct Driver {
     mesh: Mesh,
     committer: Committer,
     state: VotingState,
+    /// As in the last summary.
+    disk_was_old: u64,
     next_summary: Duration,
 }
 
@@ -167,6 +170,9 @@ impl Driver {
             tracing::info!(block = summary.block.0, "voting");
         }
         self.state = summary.state;
+        if summary.disk_was_old > std::mem::replace(&mut self.disk_was_old, summary.disk_was_old) {
+            self.board.note_old_disk();
+        }
         self.next_summary = now + SUMMARY_AGE;
         self.reading.summary(&summary);
         self.board.post(summary);

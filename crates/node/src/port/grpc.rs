@@ -1,6 +1,6 @@
 //! The gRPC service of `proto/tidelog/v1/tidelog.proto`, with standard health and reflection.
 //!
-//! Its five methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
+//! Its methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
 //! largest message so far, for as long as the stream lasts, and nothing could be charged for those.
 
 use std::convert::Infallible;
@@ -70,6 +70,7 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("Read"), post(read))
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("GetStatus"), post(get_status))
+        .route(&method("GetOverview"), post(get_overview))
         .route(&method("{*other}"), post(async || Failed(Rejection::Method)))
         .with_state(shared.clone());
     Routes::from(methods)
@@ -154,6 +155,17 @@ async fn get_status(
     let permit = Permit::of(request.extensions())?;
     let StatusRequest {} = only_message(request, &permit).await?;
     Ok(respond(stream::once(ready(Ok((shared.status)())))))
+}
+
+async fn get_overview(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?;
+    let StatusRequest {} = only_message(request, &permit).await?;
+    // In a large cluster this is a large answer.
+    drop(permit.answers().charge(0).await);
+    Ok(respond(stream::once(ready(Ok((shared.overview)())))))
 }
 
 async fn only_message<T: Message + Default>(

@@ -14,6 +14,7 @@ use tidelog_api::{ChannelTraffic, State, Status};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::io::{InspectReader, InspectWriter};
 
+use super::member_metrics::{Members, OverviewSource};
 use super::submissions::Place;
 use super::timing::{STAGES, WeightedHistogram};
 
@@ -37,7 +38,7 @@ pub struct Metrics {
 type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
 
 impl Metrics {
-    pub fn new(status: StatusSource) -> Self {
+    pub fn new(status: StatusSource, overview: OverviewSource) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
         let page_proof_bytes = Counter::default();
         let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
@@ -48,6 +49,7 @@ impl Metrics {
 
         let mut registry = Registry::with_prefix("tidelog");
         registry.register_collector(Box::new(Snapshot(status)));
+        registry.register_collector(Box::new(Members(overview)));
         let help = "Transactions submitted here: accepted, refused, or recognised as a retry";
         registry.register("transactions", help, transactions.clone());
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
@@ -161,6 +163,11 @@ impl Collector for Snapshot {
                 "unrestored_slots",
                 "Slots whose chunk it must restore.",
                 status.unrestored_slots as f64,
+            ),
+            (
+                "disk_was_old",
+                "1 for an hour after its peers showed it promises that its disk does not know.",
+                status.disk_was_old.into(),
             ),
             (
                 "alarm",

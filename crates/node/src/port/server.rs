@@ -3,11 +3,12 @@
 use super::config::PortConfig;
 use super::error::PortError;
 use super::listener::{AccessList, Listener};
+use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_acks::OrderAcks;
 use super::order_proofs::OrderProofs;
 use super::receipts::Receipts;
-use super::shared::{OverviewSource, Services, Shared};
+use super::shared::{Services, Shared};
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
@@ -57,9 +58,10 @@ impl Port {
         let listener = Listener::open(address, config, connections, quota).await?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
-            metrics: Arc::new(Metrics::new(status.clone())),
+            metrics: Arc::new(Metrics::new(status.clone(), overview.clone())),
             status,
             overview,
+            quota,
             tamper,
         });
         let (address, access, mut tasks) =

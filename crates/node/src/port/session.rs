@@ -15,7 +15,7 @@ use tidelog_api::{
     MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptWish, Refused, SavedCompact,
     SavedPages, SubmitRequest, SubmitResponse,
 };
-use tidelog_core::Digest;
+use tidelog_core::{Digest, Quota};
 use tokio::sync::mpsc;
 
 use super::Right;
@@ -28,7 +28,9 @@ use super::shared::{Services, Shared};
 use super::submissions::{Mailbox, Notice, Place};
 
 /// The orderer takes or refuses a group as a whole, so larger ones are cut up.
-const GROUP_BYTES: usize = 64 << 10;
+const GROUP_BYTES: u64 = 64 << 10;
+/// A lane stands still until a group is paid for, so this many of them fit a second of its quota.
+const GROUPS_PER_S: u64 = 8;
 
 pub struct Session {
     pub shared: Arc<Shared>,
@@ -89,11 +91,16 @@ impl Session {
             tamper.submission(&mut request);
         }
         request.transactions.iter().try_for_each(|bytes| Rejection::check_size(bytes))?;
+        let Quota { bytes_per_s, transactions_per_s, .. } = self.shared.quota;
+        let most_bytes = (bytes_per_s / GROUPS_PER_S).min(GROUP_BYTES) as usize;
+        let most_transactions = (transactions_per_s / GROUPS_PER_S) as usize;
         let mut first = request.first;
         let mut transactions = request.transactions.into_iter().peekable();
         while let Some(head) = transactions.next() {
             let (mut bytes, mut group) = (head.len(), vec![head]);
-            while let Some(next) = transactions.next_if(|next| bytes + next.len() <= GROUP_BYTES) {
+            while group.len() < most_transactions
+                && let Some(next) = transactions.next_if(|next| bytes + next.len() <= most_bytes)
+            {
                 bytes += next.len();
                 group.push(next);
             }

@@ -1,5 +1,6 @@
 //! What the handlers of all requests share.
 
+use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_proofs::OrderProofs;
 use super::receipts::Receipts;
@@ -7,18 +8,11 @@ use super::rejection::Rejection;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use crate::Overview;
 use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::sync::Arc;
-use std::time::Duration;
 use tidelog_api::State;
-
-/// A validator that has had no block for this long, though it needs one, is not ready.
-const STALL: Duration = Duration::from_secs(7);
-
-/// Says what it has heard of the others.
-pub type OverviewSource = Box<dyn Fn() -> Overview + Send + Sync>;
+use tidelog_core::Quota;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
 pub struct Services {
@@ -34,6 +28,8 @@ pub struct Shared {
     pub services: RwLock<Option<Arc<Services>>>,
     pub status: StatusSource,
     pub overview: OverviewSource,
+    /// That of this validator's lane.
+    pub quota: Quota,
     pub metrics: Arc<Metrics>,
     pub tamper: Option<Arc<dyn Tamper>>,
 }
@@ -46,10 +42,11 @@ impl Shared {
     /// Whether the validator is voting and making progress, or why not.
     pub fn readiness(&self) -> Result<(), Rejection> {
         let status = (self.status)();
-        let stalled = Duration::from_millis(status.stalled_ms);
         let why = match status.state() {
-            State::Voting if stalled < STALL => return Ok(()),
-            State::Voting => format!("the log has not moved here for {} s", stalled.as_secs()),
+            State::Voting if !status.is_stalled() => return Ok(()),
+            State::Voting => {
+                format!("the log has not moved here for {} s", status.stalled_ms / 1000)
+            }
             state if status.detail.is_empty() => format!("this validator is {}", state.name()),
             state => format!("this validator is {}: {}", state.name(), status.detail),
         };

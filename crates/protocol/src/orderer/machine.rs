@@ -323,6 +323,7 @@ impl Ordering for Orderer {
         let (env, head) = (&self.cx.env, self.ledger.head());
         Summary {
             state: self.recovery.state(self.head()),
+            disk_was_old: self.recovery.disk_was_old,
             block: self.head(),
             ordered: head.block.end_slot(),
             restore_to: self.recovery.restore_to(&self.ledger),

@@ -23,6 +23,8 @@ pub(crate) struct Recovery {
     /// The chunk store's count of losses when the lane votes were last checked against the store.
     chunk_losses: Option<u64>,
     ask_again: Backoff,
+    /// How often a forgotten stamp has begun a recovery.
+    pub disk_was_old: u64,
 }
 
 enum Phase {
@@ -73,6 +75,7 @@ impl Recovery {
             restoration,
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
+            disk_was_old: 0,
         };
         if horizon.is_none() || !blocks_intact {
             recovery.recover(cx, "its disk is empty or damaged");
@@ -233,7 +236,11 @@ impl Recovery {
             if self.restoration.has_outlived(stamp.block, head, cx.env.window()) {
                 return self.counter.raise(stamp.counter);
             }
-            self.recover(cx, "its disk is older than what it has told them");
+            self.disk_was_old += 1;
+            self.recover(
+                cx,
+                "its disk is older than what it has told them, or another process has used its key",
+            );
         }
         self.counter.write_off(cx, stamp.counter);
     }

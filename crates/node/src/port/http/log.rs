@@ -33,6 +33,7 @@ const LONGEST_SEARCH: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Range {
     /// The first slot. The default is 0.
     #[param(nullable = false)]

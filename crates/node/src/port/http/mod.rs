@@ -8,12 +8,13 @@ mod transactions;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::header;
 use axum::http::request::Parts;
+use axum::middleware::map_request;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use tidelog_api::Status;
+use tidelog_api::{Overview, Status};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
@@ -21,7 +22,6 @@ use self::failure::Failure;
 use super::listener::Permit;
 use super::rejection::{Problem, Rejection};
 use super::shared::Shared;
-use crate::Overview;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -33,10 +33,7 @@ use crate::Overview;
 struct Document;
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
-    axum::Router::new()
-        .route("/v1/transactions", post(transactions::submit))
-        .route("/v1/head", get(log::head))
-        .route("/v1/log", get(log::read))
+    let without_parameters = axum::Router::new()
         .route("/v1/receipts/{slot}/{index}", get(log::receipt))
         .route("/v1/status", get(status))
         .route("/v1/cluster", get(cluster))
@@ -44,9 +41,23 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(document))
+        .route_layer(map_request(refuse_parameters));
+    axum::Router::new()
+        .route("/v1/transactions", post(transactions::submit))
+        .route("/v1/head", get(log::head))
+        .route("/v1/log", get(log::read))
+        .merge(without_parameters)
         .merge(page::routes())
         .method_not_allowed_fallback(async || Rejection::Method)
         .with_state(shared)
+}
+
+/// Whoever gives a parameter counts on it, so none is ever ignored.
+async fn refuse_parameters(request: Request) -> Result<Request, Rejection> {
+    match request.uri().query() {
+        None | Some("") => Ok(request),
+        Some(_) => Err(Rejection::Invalid("this path takes no query parameters".into())),
+    }
 }
 
 pub async fn no_such_route() -> Rejection {

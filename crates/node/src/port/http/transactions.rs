@@ -35,6 +35,7 @@ enum Kind {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Wish {
     /// The kind of receipt. The default is `pages`, which waits for no download.
     #[param(inline, nullable = false)]

@@ -79,12 +79,16 @@ async fn following_next_pages_through_the_log_in_whole_batches() {
 async fn every_mistake_gets_a_problem_document() {
     let cluster = ready().await;
     let oversized = vec![0; MAX_TRANSACTION_BYTES + 1];
-    let mistakes: [(_, _, &[u8], _); 7] = [
+    let mistakes: [(_, _, &[u8], _); 11] = [
         (Method::POST, "/v1/transactions", b"", 400),
         (Method::POST, "/v1/transactions", &oversized, 413),
         (Method::POST, "/v1/transactions?receipt=gilded", b"x", 400),
         (Method::GET, "/v1/transactions", b"", 405),
         (Method::GET, "/v1/log?from=-1", b"", 400),
+        (Method::GET, "/v1/log?curent=true", b"", 400),
+        (Method::POST, "/v1/transactions?reciept=compact", b"x", 400),
+        (Method::GET, "/v1/status?current=true", b"", 400),
+        (Method::GET, "/v1/receipts/0/0?receipt=compact", b"", 400),
         (Method::GET, "/v1/receipts/one/two", b"", 400),
         (Method::GET, "/v2/log", b"", 404),
     ];

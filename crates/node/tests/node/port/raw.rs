@@ -30,7 +30,7 @@ pub fn listing(clients: impl IntoIterator<Item = ClientEntry>) -> PortConfig {
 
 /// A port of 64 connections, which answers probes and `/v1/status`.
 pub async fn small_port(config: &PortConfig) -> Result<Port, PortError> {
-    let (status, overview) = (Arc::new(Default::default), Box::new(|| unreachable!()));
+    let (status, overview) = (Arc::new(Default::default), Arc::new(Default::default));
     Port::bind(
         ([127, 0, 0, 1], 0).into(),
         config,

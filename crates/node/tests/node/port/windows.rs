@@ -99,15 +99,10 @@ async fn a_client_that_names_no_rates_still_has_them() {
         limit(&mut rules);
         let cluster = Cluster::start_with(rules, own_address(), listing([client("teller")]), None);
         let mut stream = Stream::open(&cluster).await;
-        // The first overdraws either rate by a minute.
+        // A minute's worth at either rate.
         stream.send(0, (0..200).map(|number| vec![number; 250].into()).collect());
-        stream.send(200, payments(0..1));
-        let reason = loop {
-            match soon(stream.answers.message()).await.unwrap().unwrap().outcome {
-                Some(Outcome::Refused(it)) if it.numbers.unwrap().first == 200 => break it.reason,
-                _ => {}
-            }
-        };
-        assert!(reason.contains("above its rate"), "{reason}");
+        let is_for_its_rate = |answer: SubmitResponse| matches!(answer.outcome, Some(Outcome::Refused(it)) if it.reason.contains("above its rate"));
+        soon(async { while !is_for_its_rate(stream.answers.message().await.unwrap().unwrap()) {} })
+            .await;
     }
 }

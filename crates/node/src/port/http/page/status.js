@@ -7,6 +7,10 @@ const SILENT_MS = 7000;
 // With this much lag, a validator refuses current reads. /readyz fails after this long a stall.
 const LAGGING_MS = 8000;
 const STALLED_MS = 7000;
+// An honest lane that is full uses 90% of its quota.
+const AT_QUOTA_PERCENT = 80;
+// How many validators in trouble are listed above the table.
+const MOST_CALLS = 8;
 const HISTORY = 60;
 const RATE_OVER = 6;
 
@@ -21,14 +25,16 @@ function bytes(value) {
   return power ? `${figure(value / 1e3 ** power)} ${" kMGT"[power]}B` : `${value} B`;
 }
 
-/** One word for how a validator is doing, and its colour. */
-function condition({ connected, age_ms, status }, accused) {
-  if (accused) return ["proven liar", "bad"];
+/** A word or two for how validator `id` is doing, and its colour. `here` is this validator's status. */
+function condition({ connected, age_ms, status }, id, here) {
+  if (here.keys_used_twice.includes(id)) return ["key used twice", "bad"];
+  if (here.accused.includes(id)) return ["proven liar", "bad"];
   if (!connected) return ["unreachable", "bad"];
   if (!status) return ["connecting", "wary"];
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
   if (status.state !== "voting") return [status.state, status.state === "halted" ? "bad" : "wary"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
+  if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
   if (status.vote_only) return ["vote-only", "good"];
   return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : ["voting", "good"];
 }
@@ -42,6 +48,7 @@ function label(element, [text, tone]) {
 
 class Row {
   constructor(id) {
+    this.id = id;
     this.history = [];
     this.element = $("#row").content.firstElementChild.cloneNode(true);
     this.element.id = `validator-${id}`;
@@ -59,17 +66,20 @@ class Row {
     return (1e3 * Math.max(0, last[counter] - first[counter])) / (last.at - first.at);
   }
 
-  show(member, ordered, accused) {
-    const { status, age_ms } = member;
+  show(member, here) {
+    const { status, age_ms, name, contact } = member;
     const sample = isHeard(member) && { ...status, at: performance.now() - age_ms };
     this.history = [...this.history, sample].slice(-HISTORY);
-    const [word, tone] = condition(member, accused);
+    const [word, tone] = condition(member, this.id, here);
     label($(".pill", this.element), [word, tone]);
-    Object.assign(this.square, { title: word }).dataset.tone = tone;
+    Object.assign(this.square, { title: `${name}: ${word}` }).dataset.tone = tone;
+    Object.assign($(".name", this.element), { textContent: name, title: contact });
+    $(".quota", this.element).textContent = `${here.quota_used_percent[this.id]}%`;
+    this.call = tone !== "good" && contact && [`${name}: ${word}. Call ${contact}.`, tone];
     this.element.classList.toggle("stale", !sample);
     if (!status) return;
     // A live validator is compared with the end that it knew itself, since its word is a moment old.
-    const end = sample ? status.ordered : Math.max(ordered, status.ordered);
+    const end = sample ? status.ordered : Math.max(here.ordered, status.ordered);
     const cells = {
       height: whole(status.lane_height),
       batches: this.rate("lane_height").toFixed(1),
@@ -98,13 +108,12 @@ const rows = [];
 
 function show({ validator, quorum, members }) {
   const here = members[validator].status;
-  members.forEach((member, id) => {
-    (rows[id] ??= new Row(id)).show(member, here.ordered, here.accused.includes(id));
-  });
+  members.forEach((member, id) => (rows[id] ??= new Row(id)).show(member, here));
+  showCalls(rows.map((row) => row.call).filter(Boolean));
   const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
   const own = rows[validator];
   const texts = {
-    viewpoint: `as validator ${validator} sees it`,
+    viewpoint: `as ${members[validator].name}, validator ${validator}, sees it`,
     voting: `${voting.length} of ${members.length}`,
     quorum: `validators vote, and ${quorum} must`,
     ordered: whole(here.ordered),
@@ -119,6 +128,15 @@ function show({ validator, quorum, members }) {
   else label($("#health"), troubled ? ["degraded", "wary"] : ["healthy", "good"]);
   notice(here.detail && `Validator ${validator}: ${here.detail}.`);
   $("main").hidden = false;
+}
+
+/** Lists whom to call, the worst first. Unchanged lines are left alone, so that one can be copied. */
+function showCalls(calls) {
+  const worst = calls.toSorted(([, a], [, b]) => (b === "bad") - (a === "bad")).slice(0, MOST_CALLS);
+  if ($("#calls").textContent === worst.map(([text]) => text).join("")) return;
+  const items = worst.map(() => document.createElement("li"));
+  items.forEach((item, i) => label(item, worst[i]));
+  $("#calls").replaceChildren(...items);
 }
 
 function notice(text) {

@@ -1,0 +1,34 @@
+//! What the figures of a [`Status`] amount to, so that validators and commands judge them alike.
+
+use crate::{Member, Status};
+
+/// A validator that has needed a block, or heard no quorum, for this long is stalled.
+const STALL_MS: u64 = 7000;
+/// A live peer's figures are never this old.
+const SILENCE_MS: u64 = 7000;
+/// An honest lane that is full uses 90% of its quota, and one client with the default rate 75%.
+const FULL_PERCENT: u32 = 80;
+
+impl Status {
+    /// Whether the log should have moved at this validator, and has not.
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_ms >= STALL_MS
+    }
+
+    /// Whether it is connected to too few peers to make a quorum.
+    pub fn is_cut_off(&self) -> bool {
+        self.peers.saturating_add(1) < self.quorum
+    }
+
+    /// Whether a lane lives at its quota, going by its entry in `quota_used_percent`.
+    pub fn is_at_quota(percent: u32) -> bool {
+        percent >= FULL_PERCENT
+    }
+}
+
+impl Member {
+    /// Its status, unless it has fallen silent since.
+    pub fn fresh_status(&self) -> Option<&Status> {
+        self.status.as_ref().filter(|_| self.connected && self.age_ms < SILENCE_MS)
+    }
+}

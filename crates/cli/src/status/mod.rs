@@ -1,0 +1,151 @@
+//! `tidelog status`: a row for each validator, with what it reports, which cannot be verified.
+//!
+//! A validator that does not answer this client may only be closed to it. Its row then has the figures
+//! that it last sent to one that does answer. The command fails if the rows show no quorum.
+
+mod table;
+
+use std::io::{self, Write};
+
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tidelog_client::{Client, Error, Options, State, Status};
+use tidelog_core::{Cluster, Operator, Thresholds, ValidatorId, Verifier};
+
+use self::table::{Row, table};
+use crate::access::{Access, with_remedy};
+
+/// Connections open at once, well within the usual limit of 1,024 descriptors.
+const AT_ONCE: usize = 256;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    access: Access,
+}
+
+pub type Answer = (ValidatorId, Result<Status, Error>);
+
+pub async fn run(Args { access }: Args) -> Result<()> {
+    let cluster = access.load()?;
+    let thresholds = cluster.committee.thresholds();
+    let shown: Vec<_> =
+        thresholds.validators().filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
+    let (client, asked) = match access.via(&cluster, Options::default()).await? {
+        Some((via, client)) => (client, vec![via]),
+        None => {
+            let options =
+                Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
+            (access.client_of_all(&cluster, options)?, shown.clone())
+        }
+    };
+    let answers = ask(&client, asked.into_iter()).await;
+    let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
+    let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
+    let witness =
+        witness.min_by_key(|(_, status)| std::cmp::Reverse(status.peers)).map(|(id, _)| id);
+    if let Some(witness) = witness.filter(|_| rows.iter().any(|row| row.status.is_err())) {
+        fill_in(&mut rows, &client, witness).await;
+    }
+
+    let text = if access.json {
+        json!(rows.iter().map(as_json).collect::<Vec<_>>()).to_string()
+    } else {
+        table(&rows, &cluster.operators)
+    };
+    writeln!(io::stdout(), "{text}")?;
+    if let Some(witness) =
+        witness.filter(|_| answers.iter().any(|it| matches!(it.1, Err(Error::Denied { .. }))))
+    {
+        access.warn_of_shown_token(&cluster, witness);
+    }
+    match total_failure(answers) {
+        Some(error) => Err(with_remedy(error)),
+        None => require_quorum(&rows, thresholds),
+    }
+}
+
+pub async fn ask(client: &Client, validators: impl Iterator<Item = ValidatorId>) -> Vec<Answer> {
+    let ask = |id| async move { (id, client.status(id).await) };
+    stream::iter(validators).map(ask).buffered(AT_ONCE).collect().await
+}
+
+/// The first error, if there is nothing else.
+pub fn total_failure(answers: Vec<Answer>) -> Option<Error> {
+    let errors: Option<Vec<_>> = answers.into_iter().map(|(_, answer)| answer.err()).collect();
+    errors?.into_iter().next()
+}
+
+fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
+    let own = answers.iter().find(|answer| answer.0 == id).map(|answer| answer.1.clone());
+    let status =
+        own.map_or(Err("it was not asked".into()), |it| it.map_err(|error| error.to_string()));
+    let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
+    // A liar can understate its own lane and overstate another's, but cannot move the median far.
+    let is_alone = statuses.clone().all(|(from, _)| from == id);
+    let views = statuses.filter(|(from, _)| *from != id || is_alone);
+    let mut views: Vec<_> =
+        views.filter_map(|(_, it)| it.quota_used_percent.get(id.index()).copied()).collect();
+    views.sort_unstable();
+    let quota_percent = views.get(views.len() / 2).copied();
+    Row {
+        id,
+        operator: cluster.operators[id.index()].clone(),
+        status,
+        heard_by: None,
+        quota_percent,
+    }
+}
+
+/// Puts what `witness` has heard in the rows that have no status.
+async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
+    let Ok(overview) = client.overview(witness).await else { return };
+    for row in rows.iter_mut().filter(|row| row.status.is_err()) {
+        let Some(member) = overview.members.get(row.id.index()) else { continue };
+        row.heard_by = member.fresh_status().map(|_| witness);
+        row.status = member.fresh_status().cloned().ok_or_else(|| {
+            let what = if member.connected { "hears nothing from" } else { "has no connection to" };
+            format!("validator {witness} {what} it")
+        });
+    }
+}
+
+fn require_quorum(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<()> {
+    let has_quorum = |status: &&Status| !status.is_cut_off() && !status.is_stalled();
+    let working = rows.iter().filter_map(|row| row.status.as_ref().ok()).filter(has_quorum);
+    if let [Row { id, .. }] = rows {
+        ensure!(
+            working.count() == 1,
+            "validator {id} has no quorum, so it can save nothing\n\
+             remedy: leave out --node to see whether it or the others are away"
+        );
+        return Ok(());
+    }
+    let voting = rows
+        .iter()
+        .filter(|row| row.status.as_ref().is_ok_and(|it| it.state() == State::Voting))
+        .count();
+    let working = working.filter(|status| status.state() == State::Voting).count();
+    ensure!(
+        working >= q,
+        "there is no quorum, so nothing can be saved: it takes {q} of the {n} validators, {voting} are seen \
+         to vote, and {working} of those make progress\n\
+         remedy: bring back those that are away, with their disks as they are"
+    );
+    Ok(())
+}
+
+fn as_json(row: &Row) -> serde_json::Value {
+    let mut object = match &row.status {
+        Ok(status) => json!(status),
+        Err(why) => json!({"state": "unreachable", "detail": why}),
+    };
+    let Operator { name, contact } = &row.operator;
+    object["validator"] = json!(row.id);
+    object["name"] = json!(name);
+    object["contact"] = json!(contact);
+    object["heard_by"] = json!(row.heard_by);
+    object["quota_percent"] = json!(row.quota_percent);
+    object
+}

@@ -1,0 +1,129 @@
+//! The table that `tidelog status` prints for people.
+
+use indicatif::DecimalBytes;
+use tidelog_client::{State, Status};
+use tidelog_core::{Operator, ValidatorId};
+
+const HEADINGS: [&str; 12] = [
+    "NODE",
+    "NAME",
+    "STATE",
+    "ORDERED",
+    "RETRIEVED",
+    "LAG",
+    "UP",
+    "DOWN",
+    "PEERS",
+    "QUOTA",
+    "DISK",
+    "NOTE",
+];
+
+type Cells = [String; HEADINGS.len()];
+
+/// What is known of one validator.
+pub struct Row {
+    pub id: ValidatorId,
+    pub operator: Operator,
+    /// Its own account, or why there is none.
+    pub status: Result<Status, String>,
+    /// The validator that passed the status on, unless it came directly.
+    pub heard_by: Option<ValidatorId>,
+    /// How much of its quota the others see its lane use.
+    pub quota_percent: Option<u32>,
+}
+
+pub fn table(rows: &[Row], operators: &[Operator]) -> String {
+    let mut all = vec![HEADINGS.map(String::from)];
+    all.extend(rows.iter().map(|row| cells(row, operators)));
+    let width = |column: usize| all.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    let widths: [usize; HEADINGS.len()] = std::array::from_fn(width);
+    let line = |row: &Cells| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned()
+    };
+    let witness = rows.iter().find_map(|row| row.heard_by);
+    let footnote = witness.map(|witness| format!("* as validator {witness} last heard from it"));
+    all.iter().map(line).chain(footnote).collect::<Vec<_>>().join("\n")
+}
+
+fn cells(row: &Row, operators: &[Operator]) -> Cells {
+    let mbps = |bits: u64| format!("{:.1} Mbps", bits as f64 / 1e6);
+    let id = format!("{}{}", row.id, if row.heard_by.is_some() { "*" } else { "" });
+    let (name, note) = (row.operator.name.clone(), notes(row, operators).join("; "));
+    let quota = row.quota_percent.map_or("-".into(), |percent| format!("{percent}%"));
+    let Ok(status) = &row.status else {
+        let [ordered, retrieved, lag, up, down, peers, disk] = ["-"; 7].map(String::from);
+        return [
+            id,
+            name,
+            "unreachable".into(),
+            ordered,
+            retrieved,
+            lag,
+            up,
+            down,
+            peers,
+            quota,
+            disk,
+            note,
+        ];
+    };
+    let disk = [status.chunk_store_bytes, status.whole_log_bytes, status.archive_bytes];
+    let if_reading = |cell| if status.vote_only { "-".into() } else { cell };
+    [
+        id,
+        name,
+        status.state().name().into(),
+        status.ordered.to_string(),
+        if_reading(status.retrieved.to_string()),
+        if_reading(format!("{:.1} s", status.lag_ms as f64 / 1e3)),
+        mbps(status.up_bits_per_s),
+        mbps(status.down_bits_per_s),
+        status.peers.to_string(),
+        quota,
+        DecimalBytes(disk.into_iter().fold(0, u64::saturating_add)).to_string(),
+        note,
+    ]
+}
+
+fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
+    let mut notes = match &row.status {
+        Ok(status) => own_notes(status, operators),
+        Err(why) => vec![harmless(why)],
+    };
+    let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
+    notes.extend(is_at_quota.then(|| "its lane is at its quota".into()));
+    let is_troubled =
+        |it: &Status| it.state() != State::Voting || it.keys_used_twice.contains(&row.id.0.into());
+    if !row.operator.contact.is_empty()
+        && (is_at_quota || row.status.as_ref().map_or(true, is_troubled))
+    {
+        notes.push(format!("call {}", row.operator.contact));
+    }
+    notes
+}
+
+fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
+    let Status { detail, accused, keys_used_twice, unrestored_slots, stalled_ms, .. } = status;
+    let names = |ids: &[u32]| {
+        let names = ids.iter().filter_map(|id| Some(&*operators.get(*id as usize)?.name));
+        harmless(&names.collect::<Vec<_>>().join(", "))
+    };
+    let notes = [
+        status.vote_only.then(|| "vote-only".into()),
+        (!keys_used_twice.is_empty())
+            .then(|| format!("two processes use the key of {}", names(keys_used_twice))),
+        status.disk_was_old.then(|| "its key has made promises that its disk did not know".into()),
+        (!detail.is_empty()).then(|| harmless(detail)),
+        status.is_stalled().then(|| format!("no progress for {} s", stalled_ms / 1000)),
+        (*unrestored_slots > 0).then(|| format!("{unrestored_slots} slots of chunks to restore")),
+        (!accused.is_empty()).then(|| format!("holds proof against {}", names(accused))),
+    ];
+    notes.into_iter().flatten().collect()
+}
+
+/// Text from a validator must not be able to forge a row or send commands to the terminal.
+fn harmless(text: &str) -> String {
+    text.chars().take(300).map(|c| if c.is_control() { ' ' } else { c }).collect()
+}

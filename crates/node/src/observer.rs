@@ -1,0 +1,112 @@
+//! Logs what the status shows about the cluster, when it begins and when it ends.
+//!
+//! A lost quorum is the absence of events, so no other part of the validator would ever mention it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidelog_api::{Member, Overview, State, Status};
+
+use crate::status::StatusBoard;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Validators are seldom started at the same moment, so at first a missing quorum is no fault.
+const STARTING: Duration = Duration::from_secs(20);
+/// A trouble has ended once it has been absent for this long. So one that comes and goes, perhaps
+/// as a liar pleases, is logged only a few times a minute.
+const ABSENT: Duration = Duration::from_secs(5);
+/// The most validators that one line names.
+const MOST_NAMED: usize = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    NoQuorum,
+    KeyUsedTwice(u32),
+    AtQuota(u32),
+}
+
+/// Watches `board` for ever.
+pub(crate) async fn run(board: Arc<StatusBoard>) {
+    let (started, mut had_quorum) = (Instant::now(), false);
+    // When each trouble that has been logged was last seen.
+    let mut logged = BTreeMap::new();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let (overview, now) = (board.overview(), Instant::now());
+        let Some(own) = &overview.members[overview.validator as usize].status else { continue };
+        let lacks_quorum = own.is_cut_off() || own.is_stalled();
+        had_quorum |= !lacks_quorum;
+        let expects_quorum = had_quorum || now - started >= STARTING;
+        let lanes = (0..).zip(&own.quota_used_percent).filter(|it| Status::is_at_quota(*it.1));
+        let troubles = (lacks_quorum && expects_quorum)
+            .then_some(Trouble::NoQuorum)
+            .into_iter()
+            .chain(own.keys_used_twice.iter().copied().map(Trouble::KeyUsedTwice))
+            .chain(lanes.map(|(lane, _)| Trouble::AtQuota(lane)));
+        for trouble in troubles {
+            if logged.insert(trouble, now).is_none() {
+                trouble.log_beginning(&overview);
+            }
+        }
+        for (trouble, _) in logged.extract_if(.., |_, seen| now - *seen >= ABSENT) {
+            trouble.log_end(&overview);
+        }
+    }
+}
+
+impl Trouble {
+    fn log_beginning(self, overview: &Overview) {
+        match self {
+            Self::NoQuorum => tracing::warn!("{}", no_quorum(overview)),
+            Self::KeyUsedTwice(id) if id == overview.validator => tracing::error!(
+                "its peers see a second process with this validator's key: find it and stop it, and \
+                 if it is not yours, the key is stolen"
+            ),
+            Self::KeyUsedTwice(id) => {
+                tracing::error!(
+                    "two processes use the key of {}: tell its firm",
+                    called(overview, id)
+                );
+            }
+            Self::AtQuota(id) => {
+                tracing::warn!("the lane of {} is at its quota", called(overview, id))
+            }
+        }
+    }
+
+    fn log_end(self, overview: &Overview) {
+        match self {
+            Self::NoQuorum => tracing::info!("it has a quorum again"),
+            Self::KeyUsedTwice(_) => {}
+            Self::AtQuota(id) => {
+                tracing::info!("the lane of {} is below its quota again", called(overview, id))
+            }
+        }
+    }
+}
+
+fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
+    let votes =
+        |member: &Member| member.fresh_status().is_some_and(|it| it.state() == State::Voting);
+    let silent: Vec<_> =
+        members.iter().filter(|it| it.fresh_status().is_none()).map(|it| &*it.name).collect();
+    let (voting, n) = (members.iter().filter(|it| votes(it)).count(), members.len());
+    let mut line = format!(
+        "nothing can be saved here: it needs a quorum of {quorum}, and hears {voting} of {n} vote"
+    );
+    if !silent.is_empty() {
+        line +=
+            &format!("; it does not hear {}", silent[..silent.len().min(MOST_NAMED)].join(", "));
+    }
+    if silent.len() > MOST_NAMED {
+        line += &format!(" and {} more", silent.len() - MOST_NAMED);
+    }
+    line
+}
+
+fn called(overview: &Overview, id: u32) -> String {
+    let Member { name, contact, .. } = &overview.members[id as usize];
+    let separator = if contact.is_empty() { "" } else { ": " };
+    format!("validator {id} ({name}{separator}{contact})")
+}

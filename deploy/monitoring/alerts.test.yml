@@ -1,0 +1,224 @@
+# For `promtool test rules`. Each alert must fire for the instance "bad", and not for "good".
+# There is a sample a minute.
+rule_files: [alerts.yml]
+tests:
+  - name: a validator that is away for over a minute, but not one that misses a scrape
+    interval: 1m
+    input_series:
+      - { series: 'up{job="tidelog",instance="bad"}', values: 0x5 }
+      - { series: 'up{job="tidelog",instance="good"}', values: 1 1 1 0 1 }
+    alert_rule_test:
+      - alertname: TidelogDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, job: tidelog }
+            exp_annotations:
+              summary: "bad does not answer"
+              description: "Until it is back it counts as one of the f. Start it again on the same disk."
+
+  - name: a validator that cannot write
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_state{state="halted",instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_state{state="voting",instance="good"}', values: 1x5 }
+    alert_rule_test:
+      - alertname: TidelogHalted
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, state: halted }
+            exp_annotations:
+              summary: "bad cannot write, and has stopped voting"
+              description: "`tidelog status` says why. It resumes by itself once its disk has room."
+
+  - name: no block for minutes, but not for seconds
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_stalled_seconds{instance="bad"}', values: 0+60x5 }
+      - { series: 'tidelog_stalled_seconds{instance="good"}', values: 10x5 }
+    alert_rule_test:
+      - alertname: TidelogStalled
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad has seen no block for 2m 0s"
+              description: "If other members see the same, more than f validators are away. If not, this one is cut off."
+
+  - name: a bare quorum, but not one more
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_peers{instance="bad"}', values: 4x5 }
+      - { series: 'tidelog_quorum{instance="bad"}', values: 5x5 }
+      - { series: 'tidelog_peers{instance="good"}', values: 5x5 }
+      - { series: 'tidelog_quorum{instance="good"}', values: 5x5 }
+    alert_rule_test:
+      - alertname: TidelogQuorumAtRisk
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "bad has no peer to spare"
+              description: "One more loss stops the log here. The status page shows who is unreachable."
+
+  - name: a long start, but not a short recovery
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_state{state="starting",instance="bad"}', values: 1x9 }
+      - { series: 'tidelog_state{state="recovering",instance="good"}', values: 0x4 1x4 }
+    alert_rule_test:
+      - alertname: TidelogNotVoting
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, state: starting }
+            exp_annotations:
+              summary: "bad is still starting"
+              description: "It needs answers from a quorum of its peers before it may vote again."
+
+  - name: a lag that grows, but not one that shrinks
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_lag_seconds{instance="bad"}', values: 600+30x20 }
+      - { series: 'tidelog_lag_seconds{instance="good"}', values: 6000-30x20 }
+    alert_rule_test:
+      - alertname: TidelogFallingBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad is 20m 0s behind, and losing ground"
+              description: "Its link is slower than the log. It still votes and saves, but refuses current reads."
+
+  - name: an archive that grows while nothing is released
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_vote_only{instance="bad"}', values: 1x400 }
+      - { series: 'tidelog_archive_bytes{instance="bad"}', values: 0+100x400 }
+      - { series: 'tidelog_released_slots{instance="bad"}', values: 7x400 }
+      - { series: 'tidelog_vote_only{instance="good"}', values: 1x400 }
+      - { series: 'tidelog_archive_bytes{instance="good"}', values: 0+100x400 }
+      - { series: 'tidelog_released_slots{instance="good"}', values: 7+1x400 }
+    alert_rule_test:
+      - alertname: TidelogVoteOnlyKeepsEveryChunk
+        eval_time: 400m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad is not released from its chunks, so its archive grows"
+              description: "Fewer than n - f validators download the log. If that is intended, plan for the disk and drop this rule."
+
+  - name: slow saves
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_save_seconds_bucket{le="1",instance="bad"}', values: 0x20 }
+      - { series: 'tidelog_save_seconds_bucket{le="11",instance="bad"}', values: 0+60x20 }
+      - { series: 'tidelog_save_seconds_bucket{le="+Inf",instance="bad"}', values: 0+60x20 }
+      - { series: 'tidelog_save_seconds_bucket{le="1",instance="good"}', values: 0+60x20 }
+      - { series: 'tidelog_save_seconds_bucket{le="+Inf",instance="good"}', values: 0+60x20 }
+    alert_rule_test:
+      - alertname: TidelogSavingSlowly
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad takes 10.9s for its slowest saves"
+              description: "Compare its uplink with what it is offered, and look at its disk's fsync time."
+
+  - name: a quarter refused, but not a hundredth
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_transactions_total{outcome="refused",instance="bad"}', values: 0+25x20 }
+      - { series: 'tidelog_transactions_total{outcome="accepted",instance="bad"}', values: 0+75x20 }
+      - { series: 'tidelog_transactions_total{outcome="refused",instance="good"}', values: 0+1x20 }
+      - { series: 'tidelog_transactions_total{outcome="accepted",instance="good"}', values: 0+99x20 }
+    alert_rule_test:
+      - alertname: TidelogRefusingLoad
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad refuses 25% of submissions"
+              description: "It is offered more than its link or its lane's quota allows. Spread the clients."
+
+  - name: a restoration that stands still, but not one that advances
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_unrestored_slots{instance="bad"}', values: 900x20 }
+      - { series: 'tidelog_unrestored_slots{instance="good"}', values: 900-10x20 }
+    alert_rule_test:
+      - alertname: TidelogChunksNotRestored
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad is not restoring the chunks that it lost"
+              description: "For those batches it counts as one of the f. Check its downlink and its archive."
+
+  - name: a proven liar, by name
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_member_accused{validator="2",name="acme-1",instance="bad"}', values: 0 1 }
+      - { series: 'tidelog_member_accused{validator="2",name="acme-1",instance="good"}', values: 0 0 }
+    alert_rule_test:
+      - alertname: TidelogLiarProven
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket, validator: "2", name: acme-1 }
+            exp_annotations:
+              summary: "bad holds signed proof that acme-1 lied"
+              description: "Tell its firm. The log is safe while the liars number at most f."
+
+  - name: a key that is used twice, at once and by name
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_member_key_used_twice{validator="2",name="acme-1",instance="bad"}', values: 0 1 }
+      - { series: 'tidelog_member_key_used_twice{validator="2",name="acme-1",instance="good"}', values: 0 0 }
+    alert_rule_test:
+      - alertname: TidelogKeyUsedTwice
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page, validator: "2", name: acme-1 }
+            exp_annotations:
+              summary: "Two processes use the key of acme-1"
+              description: "Its firm must find the second and stop it. If that is not its own, the key is stolen."
+
+  - name: promises that the disk did not know
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_disk_was_old{instance="bad"}', values: 0 1 }
+      - { series: 'tidelog_disk_was_old{instance="good"}', values: 0 0 }
+    alert_rule_test:
+      - alertname: TidelogDiskWasOld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "The key of bad has made promises that its disk did not know"
+              description: "Unless you have put back an older disk, another process has used its key."
+
+  - name: a lane that stays at its quota despite a dip, but not one with a short peak
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_member_quota_used_ratio{validator="2",name="acme-1",instance="bad"}', values: 1x6 0.5 1x8 }
+      - { series: 'tidelog_member_quota_used_ratio{validator="2",name="acme-1",instance="good"}', values: 0.3x8 0.9x7 }
+    alert_rule_test:
+      - alertname: TidelogLaneAtQuota
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket, validator: "2", name: acme-1 }
+            exp_annotations:
+              summary: "The lane of acme-1 lives at its quota"
+              description: "Ask its firm. Either its clients are waiting and it needs more, or it fills the log with junk."
+
+  - name: a note that lasts, but not one that passes
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_alarm{instance="bad"}', values: 1x12 }
+      - { series: 'tidelog_alarm{instance="good"}', values: 0x8 1x3 }
+    alert_rule_test:
+      - alertname: TidelogAlarm
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad has something to tell"
+              description: "Such as an archive that is down, or a damaged file. `tidelog status` has its words."
