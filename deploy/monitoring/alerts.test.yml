@@ -198,7 +198,7 @@ tests:
   - name: a lane that stays at its quota despite a dip, but not one with a short peak
     interval: 1m
     input_series:
-      - { series: 'tidelog_member_quota_used_ratio{validator="2",name="acme-1",instance="bad"}', values: 1x6 0.5 1x8 }
+      - { series: 'tidelog_member_quota_used_ratio{validator="2",name="acme-1",instance="bad"}', values: 0.73x6 0.5 0.73x8 }
       - { series: 'tidelog_member_quota_used_ratio{validator="2",name="acme-1",instance="good"}', values: 0.3x8 0.9x7 }
     alert_rule_test:
       - alertname: TidelogLaneAtQuota

@@ -108,7 +108,7 @@ groups:
           description: Unless you have put back an older disk, another process has used its key.
 
       - alert: TidelogLaneAtQuota
-        expr: avg_over_time(tidelog_member_quota_used_ratio[5m]) >= 0.8
+        expr: avg_over_time(tidelog_member_quota_used_ratio[5m]) >= 0.65
         for: 10m
         labels: { severity: ticket }
         annotations:

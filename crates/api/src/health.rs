@@ -6,8 +6,9 @@ use crate::{Member, Status};
 const STALL_MS: u64 = 7000;
 /// A live peer's figures are never this old.
 const SILENCE_MS: u64 = 7000;
-/// An honest lane that is full uses 90% of its quota, and one client with the default rate 75%.
-const FULL_PERCENT: u32 = 80;
+/// An honest lane that is full uses 90% of its quota. Many lanes have a single client, which the
+/// default rate holds to 75%, and that must show too.
+const FULL_PERCENT: u32 = 65;
 
 impl Status {
     /// Whether the log should have moved at this validator, and has not.

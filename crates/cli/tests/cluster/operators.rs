@@ -28,6 +28,15 @@ fn row(cluster: &Cluster, options: &[&str], node: usize) -> String {
     String::from_utf8(table).unwrap().lines().nth(1 + node).unwrap_or_default().into()
 }
 
+fn admit_only(cluster: &Cluster, node: usize, token: &str) {
+    let hash = Digest::of(token.as_bytes());
+    let client = format!(
+        "[[port.clients]]\nname = 'ops'\ntoken_sha256 = '{hash}'\nrights = ['submit', 'read']"
+    );
+    let file = format!(".tidelog/node-{node}/node.toml");
+    cluster.edit(&file, "[listen]", &format!("{client}\n[listen]"));
+}
+
 fn acme_metric(name: &str) -> String {
     format!("tidelog_member_{name}{{validator=\"1\",name=\"acme\"}} 1")
 }
@@ -36,15 +45,7 @@ fn acme_metric(name: &str) -> String {
 fn a_token_for_one_validator_is_enough_to_submit_read_and_see_them_all() {
     let mut cluster = Cluster::created(7);
     for node in 0..7 {
-        let hash = Digest::of(format!("token of {node}").as_bytes());
-        let client = format!(
-            "[[port.clients]]\nname = 'ops'\ntoken_sha256 = '{hash}'\nrights = ['submit', 'read']"
-        );
-        cluster.edit(
-            &format!(".tidelog/node-{node}/node.toml"),
-            "[listen]",
-            &format!("{client}\n[listen]"),
-        );
+        admit_only(&cluster, node, &format!("token of {node}"));
         cluster.start(node);
     }
     fs::write(cluster.path("token"), "token of 5").unwrap();
@@ -147,31 +148,45 @@ fn a_key_that_was_used_while_its_owner_was_down_is_reported_when_the_owner_retur
     assert!(cluster.has_metric(1, "tidelog_disk_was_old 1"));
 }
 
-#[test]
-fn a_lane_at_its_quota_keeps_its_client_waiting_and_is_named_by_the_others() {
-    let mut cluster = with_acme();
+/// Gives Acme a small quota, and submits far more to it with `options` until the others name it.
+fn overload_acme(cluster: &mut Cluster, options: &[&str]) {
     cluster.edit(
         CLUSTER_FILE,
         "name = 'acme'",
         "name = 'acme'\nquota = { transactions_per_s = 200 }",
     );
-    cluster.start_all();
+    (0..4).for_each(|node| cluster.start(node));
+    until("Acme votes", || row(cluster, &["--via", "3"], 1).contains("voting"));
     let lines: String = (0..40_000).map(|number| format!("{number}\n")).collect();
     fs::write(cluster.path("lines"), lines).unwrap();
     let mut submit =
         cluster.command(&["submit", "--lines", "lines", "--via", "acme", "--timeout", "120"]);
-    let _submit = Process(submit.stdout(Stdio::null()).spawn().unwrap());
+    let _submit = Process(submit.args(options).stdout(Stdio::null()).spawn().unwrap());
     until("a peer logs it", || {
         cluster.logged(0).contains("(acme: Dana, extension 12) is at its quota")
     });
     until("status shows it", || {
-        row(&cluster, &["--via", "3"], 1).contains("at its quota; call Dana")
+        row(cluster, &["--via", "3"], 1).contains("at its quota; call Dana")
     });
+}
+
+#[test]
+fn a_lane_at_its_quota_keeps_its_client_waiting_and_is_named_by_the_others() {
+    let mut cluster = with_acme();
+    overload_acme(&mut cluster, &[]);
     assert!(
         cluster.has_metric(0, "tidelog_member_quota_used_ratio{validator=\"2\",name=\"node-2\"} 0")
     );
     // All the lines in one batch would have stopped the lane for minutes.
     assert!(cluster.status(1)["lane_height"].as_u64().unwrap() >= 20);
+}
+
+#[test]
+fn a_lane_whose_only_client_is_held_to_the_default_rate_counts_as_at_its_quota() {
+    let mut cluster = with_acme();
+    admit_only(&cluster, 1, "sesame");
+    fs::write(cluster.path("token"), "sesame").unwrap();
+    overload_acme(&mut cluster, &["--token-file", "token"]);
 }
 
 #[test]

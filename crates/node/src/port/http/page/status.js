@@ -7,8 +7,8 @@ const SILENT_MS = 7000;
 // With this much lag, a validator refuses current reads. /readyz fails after this long a stall.
 const LAGGING_MS = 8000;
 const STALLED_MS = 7000;
-// An honest lane that is full uses 90% of its quota.
-const AT_QUOTA_PERCENT = 80;
+// A lane whose only client has the default rate is full at 75% of its quota.
+const AT_QUOTA_PERCENT = 65;
 // How many validators in trouble are listed above the table.
 const MOST_CALLS = 8;
 const HISTORY = 60;
