@@ -2,8 +2,9 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_client::Client;
 use tidelog_core::{Committee, Validity, Verifier};
@@ -15,6 +16,10 @@ use crate::metrics::Metrics;
 use crate::outbox::{Handle, Limits, Outbox};
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
+
+/// A gateway that was just killed holds its folder until the kernel has finished its last write.
+const LOCK_WAIT: Duration = Duration::from_secs(5);
+const LOCK_ATTEMPTS: u32 = 100;
 
 /// All that an operator chooses.
 pub struct Config {
@@ -48,7 +53,7 @@ impl Gateway {
         }
         listen.check()?;
         // The lock on the folder lasts as long as this, also while the outbox is halted.
-        let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder)?);
+        let disk: Arc<dyn Disk> = Arc::new(lock(&folder).await?);
         let (index, cluster) = (folder.join("index"), committee.id());
         let open = move || Outbox::open(disk.clone(), &index, cluster, limits);
         let outbox = open()?;
@@ -75,4 +80,18 @@ impl Gateway {
             never = self.courier.run() => never,
         }
     }
+}
+
+async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {
+    for attempt in 0..LOCK_ATTEMPTS {
+        match FolderDisk::open(folder) {
+            Err(tidelog_store::Error::Locked(_)) if attempt > 0 => {}
+            Err(tidelog_store::Error::Locked(_)) => {
+                tracing::info!("waiting for another process to let go of the outbox");
+            }
+            opened => return opened,
+        }
+        tokio::time::sleep(LOCK_WAIT / LOCK_ATTEMPTS).await;
+    }
+    FolderDisk::open(folder)
 }

@@ -6,7 +6,7 @@ use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tidelog_gateway::api::TransactionRequest;
 
 use super::harness::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 
 #[test]
 fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused() {
@@ -29,6 +29,18 @@ fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused()
     }
     assert!(refusal(&["--listen-token-file", "empty"]).contains("token is empty"));
     assert!(refusal(&["--lifetime", "0"]).contains("a lifetime must be"));
+}
+
+#[test]
+fn a_start_waits_for_a_predecessor_that_still_holds_the_folder() {
+    let cluster = Cluster::created(4);
+    let (first, _) = start(&cluster, &[]);
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| start(&cluster, &[]));
+        until("it waits", || second.is_finished() || logged(&cluster).contains("waiting for"));
+        drop(first);
+        second.join().unwrap();
+    });
 }
 
 #[tokio::test(flavor = "multi_thread")]
