@@ -8,6 +8,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
+use crate::gateway::harness::App;
 use crate::harness::{Cluster, Process, until};
 
 /// Starts `tidelog dev`, and waits until it has said what to type next.
@@ -34,6 +35,22 @@ fn dev_runs_a_cluster_stops_it_and_reopens_it() {
 
     let _second = dev(&cluster);
     assert_eq!(cluster.log(3), [payment]);
+}
+
+#[tokio::test]
+async fn dev_starts_a_gateway_that_keeps_its_keys_and_does_not_outlive_it() {
+    let cluster = Cluster::empty(4);
+    let (app, mut answers) =
+        (App::at(format!("http://127.0.0.1:{}", cluster.spare_port())), vec![]);
+    for _ in 0..2 {
+        let dev = dev(&cluster);
+        answers.push(app.pay("invoice-1", "", "pay alice 10").await);
+        drop(dev);
+        let ports = cluster.client_port(0)..=cluster.spare_port();
+        let is_closed = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+        until("all are gone", || ports.clone().all(is_closed));
+    }
+    assert_eq!(answers[0], answers[1]);
 }
 
 #[test]

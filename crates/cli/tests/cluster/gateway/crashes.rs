@@ -1,4 +1,4 @@
-//! kill -9 of the gateway and of its validator, at random moments under load.
+//! kill -9 of the gateway and of validators, at random moments under load.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::{TryStreamExt, stream};
 use serde_json::Value;
 use tidelog_core::{Position, Slot};
-use tidelog_gateway::api::{Payment, State, SubmitRequest};
+use tidelog_gateway::api::{Outcome, Payment, State, SubmitRequest};
 use tokio::time::sleep;
 
 use super::harness::*;
@@ -21,6 +21,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 #[derive(Default)]
 struct Load {
     answered: AtomicUsize,
+    expired: AtomicUsize,
     is_over: AtomicBool,
 }
 
@@ -28,8 +29,15 @@ fn data_of(key: &str) -> String {
     format!("{key:.<100}")
 }
 
+/// Where a payment is saved, or `None` if it has expired.
+fn fate(outcome: &Outcome) -> Option<Position> {
+    assert!(matches!(outcome.state(), State::Saved | State::Expired), "{outcome:?}");
+    let position = Position { slot: Slot(outcome.slot), index: outcome.index };
+    (outcome.state() == State::Saved).then_some(position)
+}
+
 /// Sends `keys` on one stream, and on new ones until one has answered them all.
-async fn stream_all(app: &App, keys: &[String]) -> Vec<Position> {
+async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
     let payment =
         |key: &String| Payment { key: key.clone(), data: data_of(key).into(), topics: vec![] };
     let request = |keys: &[String]| SubmitRequest { payments: keys.iter().map(payment).collect() };
@@ -41,11 +49,7 @@ async fn stream_all(app: &App, keys: &[String]) -> Vec<Position> {
         };
         match tokio::time::timeout(TIMEOUT, attempt).await.unwrap() {
             Ok(outcomes) if outcomes.len() == keys.len() => {
-                assert!(outcomes.iter().all(|outcome| outcome.state() == State::Saved));
-                return outcomes
-                    .iter()
-                    .map(|it| Position { slot: Slot(it.slot), index: it.index })
-                    .collect();
+                return outcomes.iter().map(fate).collect();
             }
             other => assert!(start.elapsed() < TIMEOUT, "gave up: {:?}", other.err()),
         }
@@ -53,12 +57,13 @@ async fn stream_all(app: &App, keys: &[String]) -> Vec<Position> {
     }
 }
 
-async fn over_grpc(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Position)> {
+async fn over_grpc(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Option<Position>)> {
     let mut answers = Vec::new();
     while !load.is_over.load(Relaxed) {
         let keys: Vec<_> =
             (answers.len()..).take(200).map(|it| format!("grpc-{name}-{it}")).collect();
         let positions = stream_all(&app, &keys).await;
+        load.expired.fetch_add(positions.iter().filter(|it| it.is_none()).count(), Relaxed);
         answers.extend(keys.into_iter().zip(positions));
         load.answered.fetch_add(1, Relaxed);
         sleep(PAUSE).await;
@@ -109,7 +114,7 @@ async fn each_payment_counts_once_at_the_position_that_its_application_was_told(
     let (mut told, committee) = (BTreeMap::new(), committee(&cluster));
     let mut receipts = Vec::new();
     for task in streams {
-        told.extend(task.await.unwrap());
+        told.extend(task.await.unwrap().into_iter().map(|(key, at)| (key, at.unwrap())));
     }
     for task in posts {
         receipts.extend(task.await.unwrap());
@@ -122,7 +127,7 @@ async fn each_payment_counts_once_at_the_position_that_its_application_was_told(
         told.insert(key, position(&answer));
     }
     let keys: Vec<_> = told.keys().cloned().collect();
-    assert!(stream_all(&app, &keys).await.iter().eq(told.values()));
+    assert!(stream_all(&app, &keys).await.into_iter().eq(told.values().copied().map(Some)));
 
     let copies = copies(&cluster, 1).await;
     let repeated = copies.values().filter(|positions| positions.len() > 1).count();
@@ -132,4 +137,54 @@ async fn each_payment_counts_once_at_the_position_that_its_application_was_told(
     let mut expected: Vec<_> = told.iter().map(|(key, at)| (*at, data_of(key))).collect();
     expected.sort();
     assert!(app.log(0, "&limit=5000").await == expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn with_any_validators_killed_and_short_lives_a_payment_is_expired_only_if_it_does_not_count()
+{
+    const LIFETIME: u64 = 40;
+    let mut cluster = Cluster::running(4);
+    let flags = ["--disk-mb", "64", "--lifetime", &LIFETIME.to_string()];
+    let (mut gateway, app) = start(&cluster, &flags);
+    let load = Arc::new(Load::default());
+    let streams: Vec<_> =
+        (0..4).map(|it| tokio::spawn(over_grpc(app.clone(), it, load.clone()))).collect();
+
+    for round in (0..).take_while(|round| *round < KILLS / 2 || load.expired.load(Relaxed) == 0) {
+        let enough = load.answered.load(Relaxed) + 8;
+        until("payments are answered", || load.answered.load(Relaxed) >= enough);
+        sleep(Duration::from_millis(rand::random_range(0..150))).await;
+        let victims = Vec::from_iter((0..4).filter(|_| round % 4 == 0 || rand::random()));
+        victims.iter().for_each(|node| cluster.kill(*node));
+        sleep(Duration::from_millis(rand::random_range(0..150))).await;
+        drop(gateway);
+        victims.iter().for_each(|node| cluster.start(*node));
+        // Every other time, all that it had sent is past its expiry when it returns.
+        if round % 2 == 0 {
+            let other = direct(&cluster, 1);
+            let mut slot = other.head().await.unwrap().0;
+            let end = slot + LIFETIME;
+            while slot <= end {
+                slot = other.submit(slot.to_string().into()).await.unwrap().position.slot.0;
+            }
+        }
+        // The validator that it had would remember what it was sent, and answer with the first copy.
+        let home = ((round + 1) % 4).to_string();
+        gateway = start(&cluster, &[&flags[..], &["--node", &home]].concat()).0;
+    }
+    load.is_over.store(true, Relaxed);
+
+    let mut told = BTreeMap::new();
+    for task in streams {
+        told.extend(task.await.unwrap());
+    }
+    drop(gateway);
+    let (_gateway, app) = start(&cluster, &flags);
+    assert!(stream_all(&app, &Vec::from_iter(told.keys().cloned())).await.iter().eq(told.values()));
+    let (copies, expired) = (copies(&cluster, 1).await, load.expired.load(Relaxed));
+    eprintln!("{} payments, of which {expired} have expired", told.len());
+    assert!(expired < told.len() && copies.keys().all(|key| told.contains_key(key)));
+    for (key, told) in &told {
+        assert_eq!(told.as_ref(), copies.get(key).and_then(|valid| valid.first()), "{key}");
+    }
 }

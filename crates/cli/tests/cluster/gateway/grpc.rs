@@ -1,13 +1,16 @@
 //! The gRPC service.
 
-use futures::{TryStreamExt, stream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tidelog_gateway::api::*;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use super::harness::{position, start};
+use super::harness::{App, copies, position, send, start};
 use crate::harness::Cluster;
 
 fn payment(key: &str, data: &str) -> Payment {
@@ -57,4 +60,39 @@ async fn each_request_is_answered_in_order_and_as_over_http() {
 
     let health = HealthClient::new(app.channel()).check(HealthCheckRequest::default()).await;
     assert_eq!(health.unwrap().get_ref().status(), ServingStatus::Serving);
+}
+
+async fn metric(app: &App, name: &str) -> usize {
+    let (metrics, name) = (send(app.get("/metrics")).await.1, format!("tidelog_gateway_{name} "));
+    let value = metrics.as_str().unwrap().lines().find_map(|line| line.strip_prefix(&name));
+    value.unwrap().parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
+    /// Payments of 100 KB.
+    const OFFERED: usize = 400;
+    /// The limit, a group that passes it, one that waits, and the buffers of HTTP/2 and TCP.
+    const HELD: usize = 150;
+    let mut cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &["--pending-mb", "2"]);
+    let taken = Arc::new(AtomicUsize::new(0));
+    let counter = taken.clone();
+    let requests = stream::iter(0..OFFERED).map(move |number| {
+        counter.fetch_add(1, Relaxed);
+        let (key, data) = (number.to_string(), vec![b'x'; 100_000].into());
+        SubmitRequest { payments: vec![Payment { key, data, topics: vec![] }] }
+    });
+    let mut responses = app.grpc().submit(requests).await.unwrap().into_inner();
+    app.state("19").await;
+    assert_eq!(send(app.post("over HTTP", "", "x")).await.0, 429);
+
+    cluster.start_all();
+    for answered in 0..OFFERED {
+        assert!(metric(&app, "pending_bytes").await < 3_300_000);
+        let settled = metric(&app, "settled_total{outcome=\"saved\"}");
+        assert!(taken.load(Relaxed) <= settled.await + HELD, "after {answered} answers");
+        assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Saved);
+    }
+    assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
 }

@@ -29,8 +29,7 @@ pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (P
     let mut process = Process(command.spawn().unwrap());
     let said = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
     let said = said.unwrap_or_else(|| panic!("it did not start: {}", logged(cluster))).unwrap();
-    let address = said.rsplit(' ').next().unwrap().to_owned();
-    (process, App { http: reqwest::Client::builder().no_proxy().build().unwrap(), address })
+    (process, App::at(said.rsplit(' ').next().unwrap().to_owned()))
 }
 
 pub fn start(cluster: &Cluster, flags: &[&str]) -> (Process, App) {
@@ -70,6 +69,10 @@ pub async fn insist(request: RequestBuilder) -> (u16, Value) {
 }
 
 impl App {
+    pub fn at(address: String) -> Self {
+        Self { http: reqwest::Client::builder().no_proxy().build().unwrap(), address }
+    }
+
     pub fn get(&self, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.address))
     }

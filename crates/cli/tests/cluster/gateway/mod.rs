@@ -3,7 +3,7 @@
 mod crashes;
 mod expiry;
 mod grpc;
-mod harness;
+pub mod harness;
 mod http;
 mod liars;
 mod refusals;
