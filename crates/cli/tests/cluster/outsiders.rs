@@ -49,6 +49,14 @@ fn the_status_page_follows_the_cluster_in_a_browser() {
     run(pytest.env("CHROMIUM", browser).env("VALIDATOR_PROCESSES", processes.join(" ")));
 }
 
+#[test]
+#[ignore = "needs Python packages and promtool: run checks/all"]
+fn the_gateway_serves_a_stock_grpc_client_and_the_metrics_of_its_alerts() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = crate::gateway::harness::start(&cluster, &[]);
+    run(pytest(&cluster, "crates/cli/tests/outsiders/test_gateway.py").env("GATEWAY", app.address));
+}
+
 fn pytest(cluster: &Cluster, tests: &str) -> Command {
     let mut command = python(&PYTEST);
     command.arg(tests).env("TIDELOG_CLUSTER", cluster.path(".tidelog/cluster.toml"));

@@ -19,14 +19,14 @@ def channel(cluster):
         yield channel
 
 
-def call(channel, name, **fields):
+def call(channel, name, service=SERVICE, **fields):
     """Calls a method with one request, in the way that reflection says it is called."""
     pool = DescriptorPool(ProtoReflectionDescriptorDatabase(channel))
-    method = pool.FindServiceByName(SERVICE).methods_by_name[name]
+    method = pool.FindServiceByName(service).methods_by_name[name]
     request, response = GetMessageClass(method.input_type), GetMessageClass(method.output_type)
     streams = (method.client_streaming, method.server_streaming)
     shape = getattr(channel, "_".join("stream" if it else "unary" for it in streams))
-    stub = shape(f"/{SERVICE}/{name}", request.SerializeToString, response.FromString)
+    stub = shape(f"/{service}/{name}", request.SerializeToString, response.FromString)
     message = request(**fields)
     return stub(iter([message]) if method.client_streaming else message, timeout=TIMEOUT)
 

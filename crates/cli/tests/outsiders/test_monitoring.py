@@ -28,8 +28,12 @@ def queries():
 
 @pytest.fixture
 def served(cluster):
+    return series_of(cluster.addresses[0])
+
+
+def series_of(address):
     """The name and the labels of each series."""
-    text = urlopen(cluster.addresses[0] + "/metrics").read().decode()
+    text = urlopen(address + "/metrics").read().decode()
     lines = re.findall(r"^(\w+)(\{.*\})? ", text, re.MULTILINE)
     return [(name, dict(re.findall(r'(\w+)="(.*?)"', labels))) for name, labels in lines]
 

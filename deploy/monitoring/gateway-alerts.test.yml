@@ -1,0 +1,38 @@
+# For `promtool test rules`: each gateway has one trouble, and raises that alert alone. "well" has none.
+rule_files: [gateway-alerts.yml]
+tests:
+  - input_series:
+      - { series: 'up{job="tidelog-gateway", instance="well"}', values: 1x30 }
+      - { series: 'tidelog_gateway_halted{instance="well"}', values: 0x30 }
+      - { series: 'tidelog_gateway_pending{instance="well"}', values: 500x30 }
+      - { series: 'tidelog_gateway_settled_total{instance="well", outcome="saved"}', values: 0+100x30 }
+      - { series: 'tidelog_gateway_settled_total{instance="well", outcome="expired"}', values: 7x30 }
+      - { series: 'tidelog_gateway_payments_total{instance="well", outcome="accepted"}', values: 0+100x30 }
+      - { series: 'tidelog_gateway_disk_bytes{instance="well"}', values: 99x30 }
+      - { series: 'tidelog_gateway_disk_limit_bytes{instance="well"}', values: 100x30 }
+      - { series: 'tidelog_gateway_oldest_keys_timestamp_seconds{instance="well"}', values: -7200+30x30 }
+      - { series: 'tidelog_gateway_keep_seconds{instance="well"}', values: 3600x30 }
+
+      - { series: 'up{job="tidelog-gateway", instance="down"}', values: 0x30 }
+      - { series: 'tidelog_gateway_halted{instance="halted"}', values: 1x30 }
+      - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
+      - { series: 'tidelog_gateway_settled_total{instance="stuck", outcome="saved"}', values: 100x30 }
+      - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x30 }
+      - { series: 'tidelog_gateway_disk_bytes{instance="small"}', values: 80x30 }
+      - { series: 'tidelog_gateway_disk_limit_bytes{instance="small"}', values: 100x30 }
+      - { series: 'tidelog_gateway_oldest_keys_timestamp_seconds{instance="small"}', values: 1x30 }
+      - { series: 'tidelog_gateway_keep_seconds{instance="small"}', values: 3600x30 }
+      - { series: 'tidelog_gateway_settled_total{instance="late", outcome="expired"}', values: 0 1x29 }
+      - { series: 'tidelog_gateway_payments_total{instance="careless", outcome="conflict"}', values: 0 1x29 }
+    interval: 30s
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
+          - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
+          - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="GatewayRefuses", instance="busy"}', value: 1 }
+          - { labels: '{alertname="GatewayDiskTooSmall", instance="small"}', value: 1 }
+          - { labels: '{alertname="GatewayPaymentsExpired", instance="late"}', value: 1 }
+          - { labels: '{alertname="GatewayKeyReused", instance="careless"}', value: 1 }

@@ -1,0 +1,60 @@
+# Prometheus alert rules for gateways that are scraped as the job "tidelog-gateway".
+# "page" means that the firm cannot pay. A "ticket" can wait a day.
+groups:
+  - name: tidelog-gateway
+    rules:
+      - alert: GatewayDown
+        expr: up{job="tidelog-gateway"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Start it again on the same folder. Do not send its payments to another gateway.
+
+      - alert: GatewayHalted
+        expr: tidelog_gateway_halted == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"
+          description: "`/readyz` says why. It resumes by itself once its disk has room."
+
+      - alert: GatewayStuck
+        expr: tidelog_gateway_pending > 0 and sum without (outcome) (rate(tidelog_gateway_settled_total[1m])) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
+          description: No validator serves it, or the log has stopped. Its own log and `tidelog status` say which.
+
+      - alert: GatewayRefuses
+        expr: rate(tidelog_gateway_payments_total{outcome="refused"}[1m]) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing new payments"
+          description: Compare tidelog_gateway_disk_bytes and tidelog_gateway_pending_bytes with their limits.
+
+      - alert: GatewayDiskTooSmall
+        expr: >-
+          tidelog_gateway_disk_bytes > 0.7 * tidelog_gateway_disk_limit_bytes
+          and time() - tidelog_gateway_oldest_keys_timestamp_seconds < 1.2 * tidelog_gateway_keep_seconds
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The outbox of {{ $labels.instance }} fills faster than its keys grow old"
+          description: Once it is full of young keys it refuses payments. Raise --disk-mb, or lower --keep-hours.
+
+      - alert: GatewayPaymentsExpired
+        expr: increase(tidelog_gateway_settled_total{outcome="expired"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Payments have expired at {{ $labels.instance }}"
+          description: They will never count. Their applications were told, and must pay again under new keys.
+
+      - alert: GatewayKeyReused
+        expr: increase(tidelog_gateway_payments_total{outcome="conflict"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "An application has used one key for two payments at {{ $labels.instance }}"
+          description: The second was refused. Find out how that application makes its keys.
