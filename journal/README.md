@@ -14,6 +14,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [late-proposals](late-proposals.md) | A late batch stays in its lane until a cut reaches it, and is never dispersed twice. |
 | [read-barriers](read-barriers.md) | A current read waits for a batch that is younger than itself, because asking a quorum can miss a receipt. |
 | [quotas](quotas.md) | Each lane has a rate and an allowance of unordered bytes, so a liar can fill only its own share. |
+| [a-quota-for-each-lane](a-quota-for-each-lane.md) | Founders set each lane's rates, transactions count too, and voters also count what blocks order. |
 | [rules-and-policy](rules-and-policy.md) | The rules and the guesses about speed do not import each other, and the same seeds give the same histories. |
 | [checkpoints-on-demand](checkpoints-on-demand.md) | Whoever needs checkpoint acks names the prefix and asks, so none are broadcast or stored. |
 | [mended-batches](mended-batches.md) | A mended batch is coded afresh and thinned like any other, because barring a lane comes too late to bound a disk. |
@@ -64,6 +65,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [untying-node-and-client](untying-node-and-client.md) | No circles of imports, and a test that says so. Which caches and limiters are libraries, and why the others are not. |
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
+| [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
 
 ## Testing it
 

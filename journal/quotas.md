@@ -1,5 +1,7 @@
 # What one lane may ask of the others
 
+This is the design of 0.1. [a-quota-for-each-lane](a-quota-for-each-lane.md) has what changed since.
+
 ## The problem
 
 A voter stores a chunk without knowing whether the batch is valid, or will ever be ordered. It may not delete
