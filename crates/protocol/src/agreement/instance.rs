@@ -38,6 +38,8 @@ struct CurrentView {
     voter: Voter,
     election: Election,
     view_changes: ViewChanges,
+    /// Who has been sent its view change.
+    told: ValidatorSet,
     resend: Backoff,
 }
 
@@ -49,6 +51,7 @@ impl CurrentView {
             voter: Voter::default(),
             election: Election::new(instance, view, leader),
             view_changes: ViewChanges::new(instance, view),
+            told: ValidatorSet::default(),
             resend: Backoff::new(cx.now(), RESEND_AFTER),
         }
     }
@@ -74,7 +77,7 @@ impl Instance {
             records.restore(record);
             match record {
                 Record::Proposal(own) if own.ballot.view == view => {
-                    current.proposer = Some(Proposer::new(own.clone()))
+                    current.proposer = Some(Proposer::new(cx, own.clone()))
                 }
                 Record::LockVote(ballot, _) if ballot.view == view => {
                     current.voter.note_lock_vote(ballot)
@@ -99,7 +102,12 @@ impl Instance {
 
     /// Whether this validator has voted in it or has changed view.
     pub fn is_under_way(&self) -> bool {
-        self.view() > View(0) || self.current.voter.has_voted()
+        self.view() > View(0) || self.has_voted()
+    }
+
+    /// Whether it has voted in the current view.
+    pub fn has_voted(&self) -> bool {
+        self.current.voter.has_voted()
     }
 
     /// A fresh cut that this validator voted for.
@@ -126,7 +134,7 @@ impl Instance {
     }
 
     /// The cut that is dictated by the certificate with which it entered this view.
-    fn dictated(&self) -> Option<Digest> {
+    pub fn dictated(&self) -> Option<Digest> {
         self.state.new_view.as_ref()?.dictated()
     }
 
@@ -196,7 +204,7 @@ impl Instance {
             (ViewMessage::Cut(cut, certificates), _) if voting => {
                 voter.on_full_cut(cx, lanes, records, from, (cut, certificates));
             }
-            (LockCertificate(it), _) if voting => voter.on_lock_certificate(cx, records, it),
+            (LockCertificate(it), _) if voting => voter.on_lock_certificate(cx, it),
             (ViewMessage::WantCut(lanes), Some(own)) => own.on_want_cut(cx, from, &lanes),
             (ViewMessage::LockVote(vote), Some(own)) => own.on_lock_vote(cx, from, vote),
             (ViewMessage::CommitVote(vote), Some(own)) => own.on_commit_vote(cx, from, vote),
@@ -252,11 +260,14 @@ impl Instance {
         if let Some(decision) = late.or_else(|| self.current.election.decision(cx)) {
             return Some(decision);
         }
+        if !self.state.stopped {
+            self.current.voter.cast_commit_votes(cx, &mut self.records);
+        }
         // Once f + 1 have left a leader view, too few remain for its leader to get a quorum.
-        if self.current.election.coin.is_some()
-            || self.current.view_changes.len() > cx.thresholds().f
-        {
-            self.leave_view(cx);
+        let CurrentView { election, view_changes, .. } = &self.current;
+        let is_withdrawn = election.leader.is_some_and(|leader| view_changes.has(leader));
+        if election.coin.is_some() || view_changes.len() > cx.thresholds().f || is_withdrawn {
+            self.leave_view(cx, false);
         }
         if let Some(new_view) = self.current.view_changes.certificate(cx) {
             self.enter(cx, self.view().next(), new_view);
@@ -277,38 +288,75 @@ impl Instance {
             && self.leader().is_none_or(|it| it == cx.me())
     }
 
-    /// Proposes the dictated cut, or else all that is certified, with a `leader` to follow.
-    pub fn propose(&mut self, cx: &mut Context, lanes: &mut Lanes, leader: ValidatorId) {
+    /// Since when its own proposal with early tips has been waiting for lock votes (rule V5).
+    pub fn early_since(&self) -> Option<Duration> {
+        self.current.proposer.as_ref().filter(|_| !self.state.stopped)?.early_since()
+    }
+
+    /// Helps such a proposal on with the certificates, if they have all come.
+    pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+        let waiting = self.current.proposer.iter_mut().filter(|it| it.early_since().is_some());
+        waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes));
+    }
+
+    /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
+    /// the `early` lanes, with a `leader` to follow.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        early: &ValidatorSet,
+        leader: ValidatorId,
+    ) {
         assert!(self.may_propose(cx), "a proposer has one proposal in a view (rule A2)");
         let everyone = cx.env.everyone();
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
                 let (tips, certificates) = lanes.certified(cx, &everyone);
-                let cut = Cut { tips, leader };
+                let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
+                let tips: BTreeMap<_, _> =
+                    tips.into_iter().chain(early).map(|tip| (tip.lane, tip)).collect();
+                let cut = Cut { tips: tips.into_values().collect(), leader };
                 (cut.digest(), Some((cut, certificates)))
             }
         };
         tracing::debug!(instance = %self.number, view = %self.view(), "proposing");
         let proposal = OwnProposal { ballot: self.ballot(cx.me(), cut), fresh };
         self.records.add(cx, &Record::Proposal(proposal.clone()));
-        let proposer = self.current.proposer.insert(Proposer::new(proposal));
+        let proposer = self.current.proposer.insert(Proposer::new(cx, proposal));
         proposer.send_latest(cx, &everyone, &self.state.new_view);
     }
 
-    /// Stops voting and sends its view change, if the view's winner is known. It stops first, so
-    /// that it cannot vote on a lock certificate which its view change left out (rule A7).
-    pub fn leave_view(&mut self, cx: &mut Context) {
-        let Some(winner) = self.current.election.winner(cx).filter(|_| !self.state.stopped) else {
-            return;
+    /// Stops voting and sends its view change, if the view's winner is known. If the next view has
+    /// a leader, only that one needs it, unless `everybody` is to learn of it.
+    pub fn leave_view(&mut self, cx: &mut Context, everybody: bool) {
+        let Some(winner) = self.current.election.winner(cx) else { return };
+        if !self.state.stopped {
+            self.stop(cx, winner);
+        }
+        let next = self.view().next();
+        let mut to = match everybody || !cx.rules().has_leader(next) {
+            true => cx.env.everyone(),
+            false => [self.leaders[next.0 as usize], cx.me()].into_iter().collect(),
         };
+        self.current.told.iter().for_each(|peer| to.remove(peer));
+        if !to.is_empty() {
+            self.current.told.extend(to.iter());
+            self.send_view_change(cx, to);
+        }
+    }
+
+    /// This comes first, so that it cannot vote on a lock certificate which its view change left
+    /// out (rule A7).
+    fn stop(&mut self, cx: &mut Context, winner: ValidatorId) {
         let coin = self.current.election.coin;
         if let Some(certificate) = self.current.voter.lock_certificate(winner) {
             self.state.lock = Some(ElectedCertificate { certificate: certificate.clone(), coin });
         }
         (self.state.stopped, self.state.coin) = (true, coin);
         self.records.add(cx, &Record::ViewState(self.number, self.state.clone()));
-        self.send_view_change(cx, cx.env.everyone());
+        self.current.resend = Backoff::new(cx.now(), RESEND_AFTER);
     }
 
     fn send_view_change(&self, cx: &mut Context, to: ValidatorSet) {

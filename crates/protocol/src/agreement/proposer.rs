@@ -1,16 +1,24 @@
 //! A validator as a proposer in one view: its proposal, then its lock certificate, and then its
 //! commit certificate (rules A2 to A4).
 
-use tidelog_core::{Ballot, Statement, ValidatorId, ValidatorSet, Vote};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_core::{Ballot, Statement, Tip, ValidatorId, ValidatorSet, Vote};
 
 use crate::context::Context;
+use crate::dispersal::Lanes;
 use crate::tally::Tally;
 use crate::wire::{
-    AgreementMessage, OwnProposal, Proposal, QuorumCertificate, ViewChangeCertificate, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, DispersalMessage, OwnProposal, Proposal,
+    QuorumCertificate, ViewChangeCertificate, ViewMessage,
 };
 
 pub(super) struct Proposer {
     pub proposal: OwnProposal,
+    /// The tips that it has proposed without their certificates (rule V5).
+    early: Vec<Tip>,
+    proposed_at: Duration,
     lock_votes: Tally,
     lock_certificate: Option<QuorumCertificate>,
     commit_votes: Tally,
@@ -18,14 +26,39 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(proposal: OwnProposal) -> Self {
+    pub fn new(cx: &Context, proposal: OwnProposal) -> Self {
+        let fresh = proposal.fresh.iter();
         Self {
+            early: fresh.flat_map(|(cut, shown)| uncertified(&cut.tips, shown)).collect(),
+            proposed_at: cx.now(),
             lock_votes: Tally::new(Statement::Lock(proposal.ballot)),
             commit_votes: Tally::new(Statement::Commit(proposal.ballot)),
             proposal,
             lock_certificate: None,
             commit_certificate: None,
         }
+    }
+
+    /// Since when a proposal with early tips has been waiting for its lock votes.
+    pub fn early_since(&self) -> Option<Duration> {
+        (self.lock_certificate.is_none() && !self.early.is_empty()).then_some(self.proposed_at)
+    }
+
+    /// Once all its early tips have certificates, sends those to the validators that have not voted.
+    pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+        self.early.retain(|tip| !lanes.is_ordered(tip));
+        let (_, certificates) = lanes.certified(cx, &self.early_lanes());
+        if uncertified(&self.early, &certificates).next().is_none() {
+            self.early.clear();
+            let to = self.lock_votes.missing(&cx.env.everyone());
+            for certificate in certificates {
+                cx.send_now(to.iter(), DispersalMessage::Certified(certificate));
+            }
+        }
+    }
+
+    fn early_lanes(&self) -> ValidatorSet {
+        self.early.iter().map(|tip| tip.lane).collect()
     }
 
     fn message(&self, body: ViewMessage) -> AgreementMessage {
@@ -59,7 +92,10 @@ impl Proposer {
 
     pub fn on_want_cut(&self, cx: &mut Context, voter: ValidatorId, lanes: &ValidatorSet) {
         let Some((cut, certificates)) = &self.proposal.fresh else { return };
-        if cx.admits(voter, 1) {
+        // For an early tip it has nothing to show, and the voter's chunk is most likely on its way.
+        let early = self.early_lanes();
+        let can_help = lanes.is_empty() || lanes.iter().any(|lane| !early.contains(lane));
+        if can_help && cx.admits(voter, 1) {
             let asked = certificates.iter().filter(|it| lanes.contains(it.header.lane));
             cx.answer(voter, self.message(ViewMessage::Cut(cut.clone(), asked.cloned().collect())));
         }
@@ -84,6 +120,14 @@ impl Proposer {
             }
         }
     }
+}
+
+fn uncertified(
+    tips: &[Tip],
+    certificates: &[AvailabilityCertificate],
+) -> impl Iterator<Item = Tip> {
+    let certified: BTreeSet<_> = certificates.iter().map(|it| it.header.tip()).collect();
+    tips.iter().copied().filter(move |tip| !certified.contains(tip))
 }
 
 /// Adds a vote to `tally`, and returns the certificate if that completes a quorum.

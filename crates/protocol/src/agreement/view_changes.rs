@@ -26,6 +26,10 @@ impl ViewChanges {
         self.tallies.values().map(Tally::len).sum()
     }
 
+    pub fn has(&self, sender: ValidatorId) -> bool {
+        self.tallies.values().any(|tally| tally.has(sender))
+    }
+
     /// What a view change signs that reports `lock`.
     pub fn statement(&self, lock: Option<&ElectedCertificate>) -> Statement {
         let lock = lock.map(|lock| lock.ballot().view);
@@ -33,7 +37,7 @@ impl ViewChanges {
     }
 
     pub fn add(&mut self, cx: &mut Context, from: ValidatorId, view_change: ViewChange) {
-        if self.tallies.values().any(|tally| tally.has(from)) {
+        if self.has(from) {
             return;
         }
         let ViewChange { lock, vote, .. } = view_change;

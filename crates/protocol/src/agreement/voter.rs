@@ -2,6 +2,7 @@
 //! (rules A2 and A3). Each is on disk before it leaves, and a repeated request gets it again.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
 
@@ -13,22 +14,32 @@ use crate::wire::{
     ViewMessage,
 };
 
+/// The time between two requests in one view. In an asynchronous view every proposal may have the
+/// same batch that a voter lacks, and one answer then serves for all.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
 pub(super) struct Voter {
     /// The cut that each proposer got a lock vote for.
     lock_votes: BTreeMap<ValidatorId, (Digest, Option<Vote>)>,
     /// The lock certificate that each proposer got a commit vote for.
     commit_votes: BTreeMap<ValidatorId, (QuorumCertificate, Option<Vote>)>,
+    /// The lock certificates that have come since the last poll, and are verified together.
+    unverified: BTreeMap<ValidatorId, QuorumCertificate>,
     /// Fresh proposals with a tip that this validator cannot yet vouch for.
     waiting: BTreeMap<ValidatorId, Waiting>,
     /// The version of the lanes at which those were last tried.
     tried_at: u64,
+    /// When it may next ask a proposer for certificates.
+    next_request: Duration,
 }
 
 struct Waiting {
     ballot: Ballot,
     compact: CompactCut,
     cut: Option<Cut>,
+    /// The lanes to ask its proposer for, unless that has been done.
+    to_ask: Option<ValidatorSet>,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -100,10 +111,8 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let proposal = known.unwrap_or(Waiting { ballot, compact, cut: None });
-        if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
-            reply(cx, &ballot, ViewMessage::WantCut(lacking));
-        }
+        let (cut, to_ask) = (known.and_then(|it| it.cut), Some(ValidatorSet::default()));
+        self.try_to_vote(cx, lanes, records, Waiting { ballot, compact, cut, to_ask });
     }
 
     /// Takes a proposer's answer to `WantCut`.
@@ -126,31 +135,41 @@ impl Voter {
         if lacking.is_empty() {
             self.vote(cx, records, ballot, Some(cut));
         } else if proposal.cut.replace(cut).is_none() {
-            reply(cx, &ballot, ViewMessage::WantCut(lacking));
+            proposal.to_ask = Some(lacking);
         }
     }
 
     /// Tries the waiting proposals again, if the lanes have learned anything since the last try.
+    /// Then asks the next proposer for what is still lacking.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
         if std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version() {
             for proposal in std::mem::take(&mut self.waiting).into_values() {
                 self.try_to_vote(cx, lanes, records, proposal);
             }
         }
+        for Waiting { ballot, to_ask, .. } in self.waiting.values_mut() {
+            if let Some(lacking) = to_ask.take_if(|_| cx.env.reached(self.next_request)) {
+                self.next_request = cx.now() + REQUEST_INTERVAL;
+                reply(cx, ballot, ViewMessage::WantCut(lacking));
+            }
+        }
     }
 
-    /// Votes, or else keeps the proposal and returns the lanes that it cannot vouch for.
+    /// Votes, or else keeps the proposal with the lanes that it cannot vouch for.
     fn try_to_vote(
         &mut self,
         cx: &mut Context,
         lanes: &mut Lanes,
         records: &mut Records,
         mut proposal: Waiting,
-    ) -> Option<ValidatorSet> {
-        let Waiting { ballot, compact, cut } = &mut proposal;
+    ) {
+        let Waiting { ballot, compact, cut, to_ask } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
-            Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?,
+            Some(cut) => match lanes.unvouched(cx, ballot.instance, &cut.tips, &[]) {
+                Some(lacking) => lacking,
+                None => return,
+            },
             None => {
                 let unknown =
                     compact.tips.iter().filter(|it| lanes.likely_tip(it.0, it.1).is_none());
@@ -158,32 +177,47 @@ impl Voter {
             }
         };
         if cut.is_some() && lacking.is_empty() {
-            self.vote(cx, records, proposal.ballot, proposal.cut);
-            return None;
+            return self.vote(cx, records, proposal.ballot, proposal.cut);
         }
+        *to_ask = to_ask.is_some().then_some(lacking);
         self.waiting.insert(proposal.ballot.proposer, proposal);
-        Some(lacking)
     }
 
-    /// Keeps a proposer's lock certificate, and answers with a commit vote.
-    pub fn on_lock_certificate(
-        &mut self,
-        cx: &mut Context,
-        records: &mut Records,
-        certificate: QuorumCertificate,
-    ) {
-        let (ballot, proposer) = (certificate.ballot, certificate.ballot.proposer);
-        if !self.commit_votes.contains_key(&proposer) {
-            if proposer != cx.me()
-                && !cx.verifier.verify_quorum(Statement::Lock(ballot), &certificate.votes)
-            {
-                return cx.env.ignore(proposer, "a false lock certificate");
-            }
-            records.add(cx, &Record::CommitVote(certificate.clone()));
-            self.note_commit_vote(certificate);
+    /// Takes a proposer's lock certificate, for [`Self::cast_commit_votes`].
+    pub fn on_lock_certificate(&mut self, cx: &mut Context, certificate: QuorumCertificate) {
+        let ballot = certificate.ballot;
+        match self.commit_votes.contains_key(&ballot.proposer) {
+            true => self.send_commit_vote(cx, ballot),
+            false => _ = self.unverified.entry(ballot.proposer).or_insert(certificate),
         }
+    }
+
+    /// Keeps the true lock certificates, and answers each with a commit vote. They are verified one
+    /// by one only if they fail together.
+    pub fn cast_commit_votes(&mut self, cx: &mut Context, records: &mut Records) {
+        let (certificates, me) = (std::mem::take(&mut self.unverified), cx.me());
+        let hold = |cx: &Context, these: &[&QuorumCertificate]| {
+            let others = these.iter().filter(|it| it.ballot.proposer != me);
+            let claims = Vec::from_iter(others.map(|it| (Statement::Lock(it.ballot), &it.votes)));
+            claims.iter().all(|(_, votes)| votes.signers.len() >= cx.thresholds().q)
+                && cx.verifier.verify_aggregates(&claims)
+        };
+        let all_hold = certificates.len() > 1 && hold(cx, &Vec::from_iter(certificates.values()));
+        for certificate in certificates.into_values() {
+            let ballot = certificate.ballot;
+            if all_hold || hold(cx, &[&certificate]) {
+                records.add(cx, &Record::CommitVote(certificate.clone()));
+                self.note_commit_vote(certificate);
+                self.send_commit_vote(cx, ballot);
+            } else {
+                cx.env.ignore(ballot.proposer, "a false lock certificate");
+            }
+        }
+    }
+
+    fn send_commit_vote(&mut self, cx: &mut Context, ballot: Ballot) {
         if let Some((_, vote)) =
-            self.commit_votes.get_mut(&proposer).filter(|it| it.0.ballot == ballot)
+            self.commit_votes.get_mut(&ballot.proposer).filter(|it| it.0.ballot == ballot)
         {
             let vote = *vote.get_or_insert_with(|| cx.signer.vote(&Statement::Commit(ballot)));
             reply(cx, &ballot, ViewMessage::CommitVote(vote));

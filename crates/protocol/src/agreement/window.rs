@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSet, View};
 
@@ -169,14 +170,38 @@ impl Agreement {
         cx: &mut Context,
         lanes: &mut Lanes,
         number: BlockNumber,
+        early: &ValidatorSet,
         leader: ValidatorId,
     ) {
-        self.instance(cx, number).propose(cx, lanes, leader);
+        self.instance(cx, number).propose(cx, lanes, early, leader);
+    }
+
+    /// Since when an own proposal with early tips has been waiting for lock votes (rule V5).
+    pub fn early_since(&self) -> Option<Duration> {
+        self.undecided().iter().filter_map(|it| self.instances.get(it)?.early_since()).min()
+    }
+
+    /// Helps such proposals on with the certificates, if they have all come.
+    pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+        self.instances.values_mut().for_each(|it| it.certify_early_tips(cx, lanes));
+    }
+
+    /// Leaves the views of all such proposals, which makes everybody leave them.
+    pub fn withdraw(&mut self, cx: &mut Context) {
+        for number in self.undecided() {
+            if self.instances.get(&number).is_some_and(|it| it.early_since().is_some()) {
+                tracing::info!(instance = %number, "withdrawing a proposal: a batch in it has no certificate");
+                self.instance(cx, number).leave_view(cx, true);
+            }
+        }
     }
 
     fn leave_if_abandoned(&mut self, cx: &mut Context, number: BlockNumber) {
-        if self.is_abandoned(cx, number) {
-            self.instance(cx, number).leave_view(cx);
+        let (view, _) = self.view(cx, number);
+        if self.is_abandoned(cx, number, view) {
+            // A leader that is passed over too cannot be relied on to open its view.
+            let everybody = self.is_abandoned(cx, number, view.next());
+            self.instance(cx, number).leave_view(cx, everybody);
         }
     }
 
@@ -212,9 +237,8 @@ impl Agreement {
         &self.leaders
     }
 
-    fn is_abandoned(&self, cx: &Context, number: BlockNumber) -> bool {
-        let (view, leader) = self.view(cx, number);
-        leader.is_some() && number <= self.abandoned.0[view.0 as usize]
+    fn is_abandoned(&self, cx: &Context, number: BlockNumber, view: View) -> bool {
+        cx.rules().has_leader(view) && number <= self.abandoned.0[view.0 as usize]
     }
 
     /// A fresh cut that this validator voted for.
@@ -239,9 +263,17 @@ impl Agreement {
             || self.instances.range(number.next()..).any(|it| it.1.is_under_way())
     }
 
-    /// Whether `tip` is in a proposal of this validator's that is still current.
+    /// Whether waiting to propose would gain nothing: others have proposed, or a lock dictates the cut.
+    pub fn is_pressing(&self, number: BlockNumber) -> bool {
+        self.instances.get(&number).is_some_and(|it| it.has_voted() || it.dictated().is_some())
+    }
+
+    /// Whether a proposal of this validator's that is still current reaches as far as `tip`.
     pub fn has_proposed(&self, tip: &Tip) -> bool {
-        self.instances.values().any(|it| it.proposed().binary_search(tip).is_ok())
+        self.instances.values().map(Instance::proposed).any(|tips| {
+            let place = tips.binary_search_by_key(&tip.lane, |it| it.lane);
+            place.is_ok_and(|place| tips[place].id() >= tip.id())
+        })
     }
 }
 

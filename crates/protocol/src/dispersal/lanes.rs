@@ -14,6 +14,8 @@ use crate::wire::{AvailabilityCertificate, DispersalMessage, Offer, Record, Sign
 
 /// How many of its last ordered tips a lane remembers, for compact cuts that are a little behind.
 const PAST_TIPS: usize = 8;
+/// After this many versions there are about half as many new claims.
+const VERIFY_AFTER: u64 = 16;
 
 pub(crate) struct Lanes {
     lanes: Vec<Lane>,
@@ -24,6 +26,8 @@ pub(crate) struct Lanes {
     waiting: ValidatorSet,
     /// Rises whenever more tips may be relied on than before.
     version: u64,
+    /// The version at which all claims were last verified ahead of a proposal.
+    verified_at: u64,
 }
 
 struct Lane {
@@ -54,7 +58,7 @@ impl Lanes {
                 _ => {}
             }
         }
-        Self { lanes, fences, waiting: ValidatorSet::default(), version: 0 }
+        Self { lanes, fences, waiting: ValidatorSet::default(), version: 0, verified_at: 0 }
     }
 
     fn head(&self) -> (BlockNumber, &Fences) {
@@ -181,14 +185,42 @@ impl Lanes {
         self.lanes[lane.index()].certificates.end()
     }
 
+    /// Whether its lane is ordered as far as `tip`.
+    pub fn is_ordered(&self, tip: &Tip) -> bool {
+        tip.id() <= self.lanes[tip.lane.index()].voter.ordered.id()
+    }
+
+    /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.
+    pub fn uncertified(&self, lane: ValidatorId) -> impl Iterator<Item = Tip> {
+        let voter = &self.lanes[lane.index()].voter;
+        let child = move |parent: &Tip| {
+            let id = BatchId { height: parent.height.next(), ..parent.id() };
+            voter.voted(id).filter(|it| it.1.parent_tip() == *parent).map(|it| *it.0)
+        };
+        std::iter::successors(child(self.claim(lane).unwrap_or(&voter.ordered)), child)
+    }
+
+    /// Verifies the claims that have come, if they are enough to share the work. A proposer would
+    /// otherwise have to verify them all just when its proposal is due.
+    pub fn verify_ahead(&mut self, cx: &mut Context) {
+        if self.version >= self.verified_at + VERIFY_AFTER {
+            self.verified_at = self.version;
+            self.verify_chains(cx, &cx.env.everyone());
+        }
+    }
+
+    fn verify_chains(&mut self, cx: &mut Context, lanes: &ValidatorSet) {
+        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
+        self.verify_claims(cx, chains.map(|held| held.tip).collect());
+    }
+
     /// How far each of `lanes` is truly certified, and the certificates that prove it.
     pub fn certified(
         &mut self,
         cx: &mut Context,
         lanes: &ValidatorSet,
     ) -> (Vec<Tip>, Vec<AvailabilityCertificate>) {
-        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
-        self.verify_claims(cx, chains.map(|held| held.tip).collect());
+        self.verify_chains(cx, lanes);
         let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
         let tips = lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect();
         (tips, chains.map(|held| held.certificate.clone()).collect())

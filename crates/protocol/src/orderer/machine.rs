@@ -217,7 +217,7 @@ impl Orderer {
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
         if let Some((nonce, report)) = policy.ping(&mut cx.env, busy, fit_to_lead) {
             // A complaint that was lost is repeated with the pings.
-            let complaint = policy.complaint(&cx.env, head, true).map(LinkMessage::Complaint);
+            let complaint = policy.complaint(&mut cx.env, head, true).map(LinkMessage::Complaint);
             for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
                 cx.send_now(cx.thresholds().validators(), message);
             }
@@ -281,7 +281,9 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
-            Input::Bandwidth { uplink, downlinks } => self.policy.on_bandwidth(uplink, &downlinks),
+            Input::Bandwidth { uplink, downlinks } => {
+                self.policy.on_bandwidth(&cx.env, uplink, &downlinks)
+            }
             Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
                 it.policy.on_submitted(&transactions);
                 let room = it.policy.queue_bytes(&it.cx.env);

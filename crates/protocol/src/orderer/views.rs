@@ -1,7 +1,7 @@
 //! Agreement, with the policy's choices of when to propose and when to give up on a leader
-//! (rules V2 to V4).
+//! (rules V2 to V5).
 
-use tidelog_core::{BlockNumber, Tip, View};
+use tidelog_core::{BlockNumber, Tip, ValidatorSet, View};
 
 use crate::agreement::Agreement;
 use crate::context::Context;
@@ -48,8 +48,14 @@ impl Views<'_> {
         let leaders = agreement.leaders().values().flatten().copied().collect();
         let head = ledger.head().block.number;
         agreement.abandoned = policy.watch_leaders(&mut cx.env, head, &views, leaders, &certified);
-        if let Some(complaint) = policy.complaint(&cx.env, head, false) {
+        if let Some(complaint) = policy.complaint(&mut cx.env, head, false) {
             cx.send_now(cx.thresholds().validators(), LinkMessage::Complaint(complaint));
+        }
+        if agreement.early_since().is_some_and(|since| policy.votes_are_late(&mut cx.env, since)) {
+            agreement.certify_early_tips(cx, lanes);
+        }
+        if agreement.early_since().is_some_and(|since| policy.withdraws(&mut cx.env, since)) {
+            agreement.withdraw(cx);
         }
         let late = policy.lanes_to_forward(&mut cx.env);
         if !late.is_empty() {
@@ -62,22 +68,48 @@ impl Views<'_> {
         }
     }
 
-    /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
-    /// the policy's pace, and only if it has a certificate that it has not yet proposed.
-    fn propose(&mut self) {
+    /// The lanes that it may propose beyond their certificates, if it is a first leader.
+    fn early_lanes(&mut self) -> ValidatorSet {
         let Self { cx, policy, lanes, agreement, .. } = self;
-        for number in agreement.undecided() {
+        let leads = agreement.leaders().values().any(|leaders| leaders[0] == cx.me());
+        if !leads || !cx.rules().has_leader(View(0)) {
+            return ValidatorSet::default();
+        }
+        let lowest = cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
+        policy.early_lanes(&cx.env, &Vec::from_iter(lowest))
+    }
+
+    /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
+    /// the policy's pace, and only if it has a batch that it has not yet proposed.
+    fn propose(&mut self) {
+        let (early, none) = (self.early_lanes(), ValidatorSet::default());
+        let Self { cx, policy, lanes, agreement, .. } = self;
+        for (place, number) in agreement.undecided().into_iter().enumerate() {
             if !agreement.may_propose(cx, number) {
                 continue;
             }
             let ((view, leader), begun) = (agreement.view(cx, number), agreement.has_begun(number));
-            let awaited =
-                view > View(0) || (begun && leader.is_none()) || agreement.is_overtaken(number);
-            let has_news = || begun || !lanes.claimed().all(|tip| agreement.has_proposed(tip));
-            if awaited || (has_news() && policy.may_start_instance(&mut cx.env)) {
+            let awaited = match (view, leader) {
+                (View(0), _) => (begun && leader.is_none()) || agreement.is_overtaken(number),
+                // When a leader fails, all open instances change view together. Proposed together
+                // they would all have the same cut, fill thin links, and stay in a bunch.
+                _ if cx.rules().has_leader(view.minus(1)) => {
+                    place == 0 || agreement.is_pressing(number)
+                }
+                _ => true,
+            };
+            let early = if view == View(0) { &early } else { &none };
+            let has_news = || {
+                let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
+                let mut tips = lanes.claimed().copied().chain(early);
+                begun || !tips.all(|tip| agreement.has_proposed(&tip))
+            };
+            if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
                 let incumbent = agreement.leaders().values().map(|it| it[0]).min();
-                let leader = policy.nominate(&cx.env, incumbent.unwrap_or(cx.me()));
-                agreement.propose(cx, lanes, number, leader);
+                let leader = policy.nominate(&cx.env, view, incumbent.unwrap_or(cx.me()));
+                agreement.propose(cx, lanes, number, early, leader);
+            } else {
+                lanes.verify_ahead(cx);
             }
         }
     }

@@ -11,6 +11,7 @@ use super::batch_limit::BatchLimit;
 use super::batch_timer::BatchTimer;
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
+use super::early_tips::EarlyTips;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
@@ -18,7 +19,7 @@ use super::tuning::{Tuning, duration};
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::env::Env;
-use crate::wire::{Complaint, Leaders, RoundTrips};
+use crate::wire::{Complaint, ComplaintReport, Leaders, RoundTrips};
 
 pub(crate) struct Policy {
     links: Links,
@@ -29,6 +30,7 @@ pub(crate) struct Policy {
     unordered: Unordered,
     complaints: Complaints,
     leader_election: LeaderElection,
+    early_tips: EarlyTips,
     /// Who leads the instances to come. `None` if nobody does, and everybody proposes.
     leaders: Option<ValidatorSet>,
     acks: AckSchedule,
@@ -54,6 +56,7 @@ impl Policy {
             unordered: Unordered::new(env),
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
+            early_tips: EarlyTips::new(env),
             leaders: None,
             acks: AckSchedule::new(env),
             catch_up: CatchUp::default(),
@@ -73,8 +76,8 @@ impl Policy {
 /// Measuring the links.
 impl Policy {
     /// The mesh's estimates of the own `uplink` and the peers' `downlinks`, in bytes a second.
-    pub fn on_bandwidth(&mut self, uplink: f64, downlinks: &[Option<f64>]) {
-        self.links.on_uplink_rate(uplink);
+    pub fn on_bandwidth(&mut self, env: &Env, uplink: f64, downlinks: &[Option<f64>]) {
+        self.links.on_uplink_rate(env, uplink);
         self.offers.uplink.set_rate(uplink);
         self.offers.peers.on_downlinks(downlinks);
     }
@@ -185,14 +188,32 @@ impl Policy {
 
 /// Agreement.
 impl Policy {
-    /// Whether an instance that nobody waits for may start now.
-    pub fn may_start_instance(&self, env: &mut Env) -> bool {
-        self.view_timer.may_start(env)
+    /// Whether a view that nobody waits for may start now.
+    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
+        self.view_timer.may_start(env, view)
     }
 
-    /// The leader to name in a proposal that is being made.
-    pub fn nominate(&mut self, env: &Env, incumbent: ValidatorId) -> ValidatorId {
-        self.view_timer.on_proposed(env, &self.links);
+    /// The lanes that a leader may propose beyond their certificates. `uncertified` has the lowest
+    /// such batch of each lane, by rising lane.
+    pub fn early_lanes(&mut self, env: &Env, uncertified: &[Tip]) -> ValidatorSet {
+        self.early_tips.lanes(env, uncertified, self.view_timer.timeout(env, &self.links))
+    }
+
+    /// Whether a proposal with early tips, which has lacked lock votes `since` then, needs help.
+    pub fn votes_are_late(&mut self, env: &mut Env, since: Duration) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.early_tips.are_late(env, since, timeout)
+    }
+
+    /// Whether to give such a proposal up, if there is no help.
+    pub fn withdraws(&mut self, env: &mut Env, since: Duration) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.early_tips.withdraws(env, since, timeout)
+    }
+
+    /// The leader to name in a proposal that is being made in `view`.
+    pub fn nominate(&mut self, env: &Env, view: View, incumbent: ValidatorId) -> ValidatorId {
+        self.view_timer.on_proposed(env, &self.links, view);
         self.leader_election.nominate(env, &self.links, incumbent)
     }
 
@@ -208,50 +229,73 @@ impl Policy {
     ) -> Complaint {
         self.leaders = Some(leaders);
         for it in views.iter().filter(|it| it.view > View(0)) {
-            self.leader_election.on_failure(env, it.instance, it.leaders[0]);
-        }
-        let leader_views = env.rules.leader_views.into();
-        for view in 0..leader_views {
-            // A complaint covers all earlier instances, so it must stop at the first live leader.
-            let is_over = |it: &&OpenView| {
-                // The rotation may come round to a leader that has failed before it is known to be silent.
-                let has_failed = view > 0 && self.leader_election.is_banned(env, it.leaders[view]);
-                it.view.0 as usize > view
-                    || has_failed
-                    || self.links.has_gone_silent(env, it.leaders[view])
-            };
-            let silent = views.iter().take_while(is_over).filter(|it| it.view.0 as usize <= view);
-            if let Some(last) = silent.last() {
-                self.complaints.add(env, env.me, view, last.instance);
+            // A view ends by complaints, or because its leader withdraws, which is an owner's fault.
+            if self.complaints.covers(env, 0, it.instance) {
+                self.leader_election.on_failure(env, it.instance, it.leaders[0]);
+                self.early_tips.pause(env);
             }
         }
+        self.skip_unfit_leaders(env, views);
         let next = views.first().filter(|it| !env.rules.has_leader(it.view));
         self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
         self.unordered.on_certified(env, certified);
 
         let timeout = self.view_timer.timeout(env, &self.links);
         let due = self.unordered.due(env, timeout);
-        let passed_over = self.complaints.covers(env, head.next());
+        let passed_over = self.complaints.covers(env, 0, head.next());
         let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
+        // The last fit leader keeps the time of those after it, and is left only by refusing. If the
+        // network is what is slow, what follows it is slower still, and a complaint would last.
+        let is_fit = |view: &usize| views.first().is_none_or(|it| !self.is_unfit(env, it, *view));
+        let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
+        let expired = expired.min(last_fit.unwrap_or(1));
         // The cuts of the W open instances may be locked already, and they name the next W leaders.
         let last = head.plus(2 * env.window());
-        (0..expired).for_each(|view| self.complaints.add(env, env.me, view, last));
+        (0..expired).for_each(|view| self.complaints.make(env, view, last));
         // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
         match ViewTimer::refuses(env, timeout, due) {
             true => Complaint::of_all(last),
-            false => self.complaints.upheld(),
+            false => self.complaints.upheld(env),
         }
     }
 
-    pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, complaint: Complaint) {
-        for (view, last) in complaint.0.into_iter().enumerate() {
-            self.complaints.add(env, from, view, last);
+    /// Complains at once of the views whose leaders are not worth waiting for.
+    fn skip_unfit_leaders(&mut self, env: &Env, views: &[OpenView]) {
+        for view in 0..env.rules.leader_views.into() {
+            // A complaint covers all earlier instances, so it must stop at the first fit leader.
+            let is_left = |it: &OpenView| it.view.0 as usize > view;
+            let over = views.iter().take_while(|it| is_left(it) || self.is_unfit(env, it, view));
+            // Most instances never come to their later views.
+            let is_reached = |it: &&OpenView| match view.checked_sub(it.view.0 as usize) {
+                Some(1..) => self.complaints.covers(env, view - 1, it.instance),
+                ahead => ahead.is_some(),
+            };
+            if let Some(last) = over.filter(is_reached).last() {
+                self.complaints.make(env, view, last.instance);
+            }
         }
+    }
+
+    fn is_unfit(&self, env: &Env, open: &OpenView, view: usize) -> bool {
+        let leader = open.leaders[view];
+        // The rotation may come round to a leader that has failed before it is known to be silent.
+        (view > 0 && self.leader_election.is_banned(env, leader))
+            || self.links.has_gone_silent(env, leader)
+            || self.links.is_too_thin_to_lead(leader)
+    }
+
+    pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, report: ComplaintReport) {
+        self.complaints.add(env, from, report);
     }
 
     /// What to complain of to everybody now. Unless it is wanted `again`, only what is new.
-    pub fn complaint(&mut self, env: &Env, head: BlockNumber, again: bool) -> Option<Complaint> {
-        self.complaints.take_due(env, head, again)
+    pub fn complaint(
+        &mut self,
+        env: &mut Env,
+        head: BlockNumber,
+        again: bool,
+    ) -> Option<ComplaintReport> {
+        self.complaints.take_due(env, &self.links, head, again)
     }
 
     /// The lanes whose certificates to forward to the leaders now.

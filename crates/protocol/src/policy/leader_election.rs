@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, ValidatorId};
 
+use super::ban::Ban;
 use super::links::Links;
-use super::parameters::ordering::views::{LONGEST_BAN, MARGIN, MEMORY};
+use super::parameters::ordering::views::{MARGIN, MEMORY};
 use crate::env::Env;
 
 pub(super) struct LeaderElection {
-    /// Until when each validator is banned, and for how long it was last time.
-    bans: Vec<(Duration, Duration)>,
+    bans: Vec<Ban>,
     /// The newest instance whose first leader has failed, and when that was seen.
     failure: Option<(BlockNumber, Duration)>,
 }
@@ -27,23 +27,20 @@ impl LeaderElection {
         Self { bans: vec![Default::default(); env.thresholds.n], failure: None }
     }
 
-    /// A quorum has left the first view of `instance`, which `leader` led.
+    /// A quorum has left the first view of `instance`, which `leader` led. One complaint ends the
+    /// first views of 2W instances, and the leaders of all but the lowest have not been tried.
     pub fn on_failure(&mut self, env: &Env, instance: BlockNumber, leader: ValidatorId) {
-        if self.failure.is_some_and(|(newest, _)| instance <= newest) {
+        if self.failure.is_some_and(|(last, _)| instance < last.plus(2 * env.window())) {
             return;
         }
         self.failure = Some((instance, env.now));
-        let (until, length) = &mut self.bans[leader.index()];
-        if env.now >= *until {
-            let forgiven = env.now > *until + LONGEST_BAN;
-            *length = if forgiven { MEMORY } else { (*length * 4).clamp(MEMORY, LONGEST_BAN) };
-            *until = env.now + *length;
+        if let Some(length) = self.bans[leader.index()].impose(env) {
             tracing::info!(%leader, "passing over a leader for {} s: its view failed", length.as_secs());
         }
     }
 
     pub fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {
-        env.now < self.bans[id.index()].0
+        self.bans[id.index()].holds(env)
     }
 
     /// The first validator that is placed well enough, counting from the `incumbent`, or after a
@@ -85,7 +82,8 @@ mod tests {
             election.is_banned(&env, leader)
         };
         assert!(is_banned_after(1, Duration::ZERO) && !is_banned_after(1, MEMORY));
-        assert!(is_banned_after(2, MEMORY) && is_banned_after(2, MEMORY * 4));
-        assert!(!is_banned_after(2, MEMORY * 5));
+        assert!(!is_banned_after(8, MEMORY), "the same complaint has ended that view");
+        assert!(is_banned_after(9, MEMORY) && is_banned_after(9, MEMORY * 4));
+        assert!(!is_banned_after(9, MEMORY * 5));
     }
 }

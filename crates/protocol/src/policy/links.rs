@@ -82,9 +82,21 @@ impl Links {
         Some(to_quorum + link.report.get(id)?)
     }
 
-    pub fn on_uplink_rate(&mut self, bytes_per_s: f64) {
+    /// If the uplink has collapsed, its peers learn of that at once.
+    pub fn on_uplink_rate(&mut self, env: &Env, bytes_per_s: f64) {
         let bytes = LEADER_BYTES * self.links.len() as f64;
         self.leader_send_time = Duration::from_secs_f64(bytes / bytes_per_s);
+        let reported = self.links[env.me.index()].report.get(env.me);
+        if reported.is_some_and(|it| self.leader_send_time.min(RoundTrips::LONGEST) > it + THIN) {
+            self.next_ping = env.now;
+        }
+    }
+
+    /// Whether `peer` says that its uplink is much thinner than this validator's. By that word it
+    /// can only lose its own turn.
+    pub fn is_too_thin_to_lead(&self, peer: ValidatorId) -> bool {
+        let reported = self.links[peer.index()].report.get(peer);
+        reported.is_some_and(|it| it > self.leader_send_time + THIN)
     }
 
     /// The smoothed round trip to `peer`, or zero before the first answer.

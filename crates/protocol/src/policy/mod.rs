@@ -14,17 +14,20 @@
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
-//! | `leader_election` | whom to name as leader |
+//! | `leader_election`, `ban` | whom to name as leader |
+//! | `early_tips` | which batches a leader proposes without a certificate |
 //! | `ack_schedule` | whom to send an order ack, and when |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
 //! | [`retrieval`] | the same for downloads, behind an interface of its own |
 //! | `parameters` | the table of all their constants |
 
 mod ack_schedule;
+mod ban;
 mod batch_limit;
 mod batch_timer;
 mod catch_up;
 mod complaints;
+mod early_tips;
 mod interface;
 mod leader_election;
 mod links;

@@ -18,7 +18,8 @@ use crate::env::Env;
 pub(super) struct ViewTimer {
     configured_interval: Option<Duration>,
     configured_timeout: Option<Duration>,
-    next_start: Duration,
+    /// When the next asynchronous view may start, and the next leader view.
+    next_start: [Duration; 2],
     debt: Duration,
     /// When the debt was brought up to date, and whether the order was overdue then.
     counted: (Duration, bool),
@@ -33,7 +34,7 @@ impl ViewTimer {
         Self {
             configured_interval: duration(tuning.block_interval_ms),
             configured_timeout: duration(tuning.view_timeout_ms),
-            next_start: Duration::ZERO,
+            next_start: Default::default(),
             debt: Duration::ZERO,
             counted: Default::default(),
             asynchronous: None,
@@ -41,21 +42,18 @@ impl ViewTimer {
         }
     }
 
-    fn least_interval(&self, env: &Env) -> Duration {
-        let each =
-            if env.rules.leader_views > 0 { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
-        self.configured_interval.unwrap_or(each * env.thresholds.n as u32)
-    }
-
-    pub fn may_start(&self, env: &mut Env) -> bool {
-        env.reached(self.next_start)
+    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
+        env.reached(self.next_start[usize::from(env.rules.has_leader(view))])
     }
 
     /// W instances should evenly span the time that each takes: two round trips, and some slack.
-    pub fn on_proposed(&mut self, env: &Env, links: &Links) {
+    pub fn on_proposed(&mut self, env: &Env, links: &Links, view: View) {
+        let has_leader = env.rules.has_leader(view);
+        let each = if has_leader { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
         let spread = links.quorum_round_trip() * 5 / 2 / env.rules.window.into();
-        self.next_start =
-            env.now + self.configured_interval.unwrap_or(spread.max(self.least_interval(env)));
+        let interval = spread.max(each * env.thresholds.n as u32);
+        self.next_start[usize::from(has_leader)] =
+            env.now + self.configured_interval.unwrap_or(interval);
     }
 
     /// A certificate takes a healthy leader three round trips to a quorum, after a wait for the next
@@ -104,17 +102,13 @@ impl ViewTimer {
         };
         let in_debt = overdue && env.reached(env.now + (timeout / 2).saturating_sub(self.debt));
         let later = 1..env.rules.leader_views;
-        let last = later.rev().find(|view| Self::has_expired(env, timeout, due, *view));
+        let end = |view: u8| due.map(|due| due + timeout / 2 + timeout * view.into());
+        let last = later.rev().find(|view| end(*view).is_some_and(|end| env.reached(end)));
         last.map_or(in_debt.into(), |view| usize::from(view) + 1)
     }
 
-    /// Whether all leader views have had their time, and complaints have had time to take effect.
+    /// Whether all leader views have had their time, which is a timeout each.
     pub fn refuses(env: &mut Env, timeout: Duration, due: Option<Duration>) -> bool {
-        let due = due.map(|due| due + timeout / 2);
-        Self::has_expired(env, timeout, due, env.rules.leader_views - 1)
-    }
-
-    fn has_expired(env: &mut Env, timeout: Duration, due: Option<Duration>, view: u8) -> bool {
-        due.is_some_and(|due| env.reached(due + timeout / 2 + timeout * view.into()))
+        due.is_some_and(|due| env.reached(due + timeout * env.rules.leader_views.into()))
     }
 }

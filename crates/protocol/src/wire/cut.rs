@@ -8,7 +8,7 @@ use super::fits::Fits;
 /// The proposers of an instance's leader views.
 pub type Leaders = [ValidatorId; Rules::LEADER_VIEWS];
 
-/// One certified tip for each lane that its proposer wants to advance.
+/// One tip for each lane that its proposer wants to advance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
     /// The tips, by rising lane.

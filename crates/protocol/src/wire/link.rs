@@ -17,7 +17,23 @@ pub enum LinkMessage {
         nonce: u64,
     },
     /// I want these views left.
-    Complaint(Complaint),
+    Complaint(ComplaintReport),
+}
+
+/// Where a validator stands on leaving leader views (rule V2).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComplaintReport {
+    /// What it complains of.
+    pub made: Complaint,
+    /// What it knows a quorum to complain of.
+    pub upheld: Complaint,
+}
+
+impl ComplaintReport {
+    /// Of a validator that upholds `complaint`.
+    pub fn upholding(complaint: Complaint) -> Self {
+        Self { made: complaint, upheld: complaint }
+    }
 }
 
 /// For each leader view, the last instance in which it should be left (rule V2).
@@ -29,6 +45,11 @@ impl Complaint {
     pub fn of_all(last: BlockNumber) -> Self {
         Self([last; Rules::LEADER_VIEWS])
     }
+
+    /// Of all that either is of.
+    pub fn join(self, other: Self) -> Self {
+        Self(std::array::from_fn(|view| self.0[view].max(other.0[view])))
+    }
 }
 
 /// The sender's round trip to each validator, in a byte each. Its own entry is what its uplink would
@@ -37,10 +58,12 @@ impl Complaint {
 pub struct RoundTrips(pub(super) Bytes);
 
 impl RoundTrips {
+    /// Any longer time is reported as this.
+    pub const LONGEST: Duration = Duration::from_millis((Self::UNKNOWN as u64 - 1) * Self::UNIT_MS);
     const UNIT_MS: u64 = 4;
     const UNKNOWN: u8 = u8::MAX;
 
-    /// The entry for `id`, if it is known. None is longer than about a second.
+    /// The entry for `id`, if it is known.
     pub fn get(&self, id: ValidatorId) -> Option<Duration> {
         let units = self.0.get(id.index()).filter(|units| **units != Self::UNKNOWN)?;
         Some(Duration::from_millis(u64::from(*units) * Self::UNIT_MS))
@@ -49,9 +72,8 @@ impl RoundTrips {
 
 impl FromIterator<Option<Duration>> for RoundTrips {
     fn from_iter<T: IntoIterator<Item = Option<Duration>>>(times: T) -> Self {
-        let units = |time: Duration| {
-            (time.as_millis() as u64 / Self::UNIT_MS).min(u64::from(Self::UNKNOWN) - 1) as u8
-        };
+        let units =
+            |time: Duration| (time.min(Self::LONGEST).as_millis() as u64 / Self::UNIT_MS) as u8;
         Self(times.into_iter().map(|time| time.map_or(Self::UNKNOWN, units)).collect())
     }
 }

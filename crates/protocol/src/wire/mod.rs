@@ -21,7 +21,7 @@ pub use cut::{CompactCut, Cut, Leaders};
 pub use dispersal::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
 pub(crate) use fits::Fits;
 pub use ledger::{Decision, LedgerMessage};
-pub use link::{Complaint, LinkMessage, RoundTrips};
+pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message};
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};
 pub use recovery::{Newest, RecoveryMessage, Stamp};

@@ -56,6 +56,20 @@ fn only_q_lock_votes_on_that_very_ballot_get_a_commit_vote() {
     assert!(solo.show_lock_certificate(3, 0, &cut(1)).has_commit_vote());
 }
 
+#[test]
+fn of_lock_certificates_that_come_together_only_the_true_ones_get_commit_votes() {
+    let mut solo = Solo::new();
+    let answers = solo.say_at_once(&OTHERS, |proposer| {
+        let ballot = ballot(0, proposer, &cut(1));
+        ViewMessage::LockCertificate(match proposer {
+            2 => commit_certificate(ballot),
+            _ => lock_certificate(ballot),
+        })
+    });
+    let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::CommitVote(_)));
+    assert_eq!((votes.count(), solo.ignored()), (2, vec![2]));
+}
+
 /// The leader's lock of `cut(1)` in the first view of `instance`.
 fn leaders_lock(instance: BlockNumber) -> ElectedCertificate {
     ElectedCertificate {

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Signature, ValidatorId};
+use tidelog_core::{BlockNumber, Signature, Statement, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
-    Complaint, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips, ViewMessage,
+    Complaint, ComplaintReport, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips,
+    ViewChange, ViewMessage,
 };
+
+use tidelog_protocol::Input;
 
 use crate::harness::*;
 use crate::{any, find};
@@ -27,12 +30,28 @@ fn link(answers: &Answers) -> impl Iterator<Item = &LinkMessage> {
 /// The last instances of its newest complaint.
 fn complaint(answers: &Answers) -> Option<[u64; 3]> {
     let complaints = link(answers).filter_map(|it| find!([it], LinkMessage::Complaint(it) => it));
-    complaints.last().map(|it| it.0.map(|last| last.0))
+    complaints.last().map(|it| it.made.0.map(|last| last.0))
 }
 
 fn complain(solo: &mut Solo, from: u16, last: u64) -> Answers {
-    let complaint = Complaint([last, 0, 0].map(BlockNumber));
-    solo.tell(from, LinkMessage::Complaint(complaint))
+    complain_of(solo, from, [last, 0, 0])
+}
+
+fn complain_of(solo: &mut Solo, from: u16, last: [u64; 3]) -> Answers {
+    let report = ComplaintReport { made: Complaint(last.map(BlockNumber)), ..Default::default() };
+    solo.tell(from, LinkMessage::Complaint(report))
+}
+
+/// Who is sent its view changes.
+fn told(answers: &Answers) -> ValidatorSet {
+    let is_view_change = |message: &Message| matches!(message, Message::Agreement(it) if matches!(it.body, ViewMessage::ViewChange(_)));
+    answers.sent().filter(|it| is_view_change(&it.message)).flat_map(|it| it.to.iter()).collect()
+}
+
+/// Has `id` say that a leader's messages would take its uplink a second.
+fn report_thin(solo: &mut Solo, id: u16) -> Answers {
+    let report = RoundTrips::from_iter((0..4).map(|it| (it == id).then_some(SECOND)));
+    solo.tell(id, LinkMessage::Ping(0, report))
 }
 
 fn left(answers: &Answers) -> Vec<u64> {
@@ -52,9 +71,63 @@ fn a_validator_joins_the_complaint_of_f_plus_one_and_leaves_the_views_that_q_com
     let alone = complain(&mut solo, 2, 1_000_000);
     assert_eq!((complaint(&alone), left(&alone)), (None, vec![]));
     let joined = complain(&mut solo, 3, 6);
-    assert_eq!((complaint(&joined), left(&joined)), (Some([6, 0, 0]), vec![5, 6]));
+    assert_eq!(complaint(&joined), Some([6, 0, 0]));
     assert!(!solo.propose_in(6, 1, &cut(1)).has_lock_vote());
     assert!(solo.propose_in(7, 1, &cut(1)).has_lock_vote());
+    assert_eq!(left(&solo.wait(2 * SECOND)), [5, 6]);
+}
+
+#[test]
+fn a_view_change_goes_to_the_next_leader_and_to_everybody_if_that_fails_too() {
+    for repeated in [false, true] {
+        let mut solo = Solo::with(with_leaders());
+        complain(&mut solo, 2, 1);
+        assert_eq!(told(&complain(&mut solo, 3, 1)), set(&[1]));
+        if repeated {
+            assert_eq!(told(&solo.wait(2 * SECOND)), set(&OTHERS));
+        } else {
+            complain_of(&mut solo, 2, [1, 1, 0]);
+            assert_eq!(told(&complain_of(&mut solo, 3, [1, 1, 0])), set(&[2, 3]));
+        }
+    }
+}
+
+#[test]
+fn the_view_change_of_its_leader_ends_a_view_and_that_of_another_does_not() {
+    for (from, votes) in [(2, true), (1, false)] {
+        let mut solo = follower();
+        let (instance, view) = (BlockNumber(5), View(0));
+        let vote = signer(from).vote(&Statement::ViewChange { instance, view, lock: None });
+        let view_change = ViewChange { coin: None, lock: None, vote };
+        solo.say_in(5, from, ViewMessage::ViewChange(Box::new(view_change)));
+        assert_eq!(solo.propose_in(5, 1, &cut(1)).has_lock_vote(), votes);
+    }
+}
+
+#[test]
+fn a_leader_that_says_its_link_is_thin_is_complained_of_by_those_with_better_ones() {
+    for (uplink, expected) in [(1e8, Some([8, 0, 0])), (1e4, None)] {
+        let mut solo = follower();
+        solo.input(Input::Bandwidth { uplink, downlinks: Vec::new() });
+        assert_eq!(complaint(&report_thin(&mut solo, 1)), expected);
+    }
+}
+
+#[test]
+fn a_validator_whose_uplink_collapses_says_so_before_its_next_ping_is_due() {
+    let mut solo = follower();
+    while !any!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(..)) {}
+    solo.input(Input::Bandwidth { uplink: 2e4, downlinks: Vec::new() });
+    let report = find!(link(&solo.wait(MOMENT / 10)), LinkMessage::Ping(_, it) => it.clone());
+    assert_eq!(report.unwrap().get(ValidatorId(0)), Some(8 * MOMENT));
+}
+
+#[test]
+fn the_last_fit_leader_is_left_by_no_complaint() {
+    let mut solo = Solo::with(with_leaders());
+    report_thin(&mut solo, 3);
+    show_certificates(&mut solo, &[2, 3]);
+    assert_eq!(complaint(&solo.wait(TIMEOUT * 3)).map(|it| it[..2].to_vec()), Some(vec![8, 0]));
 }
 
 #[test]
@@ -66,7 +139,7 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
     assert_eq!(left(&complain(&mut solo, 2, 12)), []);
     assert!(solo.propose_in(5, 1, &cut(1)).has_lock_vote());
     assert_eq!(complaint(&solo.wait(TIMEOUT / 2)), Some([12, 12, 0]));
-    assert_eq!(complaint(&solo.wait(TIMEOUT)), Some([12, 12, 12]));
+    assert_eq!(complaint(&solo.wait(2 * TIMEOUT)), Some([12, 12, 0]), "the last is only refused");
 }
 
 /// A censor that is a little faster than all complaints and view changes could otherwise get a lock

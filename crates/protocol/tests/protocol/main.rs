@@ -8,6 +8,7 @@ mod bounds;
 mod certificates;
 mod checkpoints;
 mod durability;
+mod early_tips;
 mod false_proofs;
 mod fast_forward;
 mod harness;

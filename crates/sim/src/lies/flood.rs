@@ -11,9 +11,9 @@ use tidelog_core::{
     Generation, Header, Height, Mac, Signature, Statement, Tip, ValidatorId, View, Vote,
 };
 use tidelog_protocol::wire::{
-    AgreementMessage, AvailabilityCertificate, Complaint, Cut, DispersalMessage, LedgerMessage,
-    LinkMessage, Message, Offer, Proposal, QuorumCertificate, RecoveryMessage, RoundTrips,
-    SignedHeader, Stamp, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Complaint, ComplaintReport, Cut, DispersalMessage,
+    LedgerMessage, LinkMessage, Message, Offer, Proposal, QuorumCertificate, RecoveryMessage,
+    RoundTrips, SignedHeader, Stamp, ViewMessage,
 };
 
 use super::liar::{Context, Strategy};
@@ -88,7 +88,7 @@ fn far_future(cx: &mut Context) -> Message {
         })
         .into(),
         4 => LinkMessage::Ping(far(cx), RoundTrips::default()).into(),
-        5 => LinkMessage::Complaint(Complaint::of_all(instance)).into(),
+        5 => LinkMessage::Complaint(ComplaintReport::upholding(Complaint::of_all(instance))).into(),
         6 => {
             let id = BatchId { generation: Generation(1), height: Height(far(cx)) };
             DispersalMessage::WantVote(id, BlockNumber(far(cx))).into()

@@ -68,7 +68,7 @@ impl Strategy for SlowLeader {
         }
         match message {
             Message::Link(LinkMessage::Complaint(it))
-                if it.0[0] > cx.head && !cx.is_liar(*from) =>
+                if it.made.0[0] > cx.head && !cx.is_liar(*from) =>
             {
                 self.back_off(cx)
             }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
-    AgreementMessage, Complaint, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips,
-    ViewMessage,
+    AgreementMessage, Complaint, ComplaintReport, DispersalMessage, LedgerMessage, LinkMessage,
+    Message, RoundTrips, ViewMessage,
 };
 use tidelog_protocol::{Input, Outgoing};
 
@@ -135,7 +135,9 @@ impl Strategy for FalseReports {
                     cx.thresholds.validators().map(|id| is_near(id).then_some(NEAR)).collect();
                 cx.send(
                     cx.peers(),
-                    LinkMessage::Complaint(Complaint::of_all(BlockNumber(u64::MAX))),
+                    LinkMessage::Complaint(ComplaintReport::upholding(Complaint::of_all(
+                        BlockNumber(u64::MAX),
+                    ))),
                 );
             }
             Message::Link(LinkMessage::Pong { .. }) => {

@@ -98,6 +98,43 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
     assert_bounded(&[censor, Lie::SlowLeader, Lie::HideDecision]);
 }
 
+/// How long payments take from submission to receipt, over `time`, shortest first. `spoiler` submits too.
+fn waits(cluster: &mut Cluster, spoiler: u16, time: Duration) -> Vec<Duration> {
+    let (mut open, mut waits, end) = (Vec::new(), Vec::new(), cluster.now() + time);
+    for owner in all_but(&[spoiler]).into_iter().cycle() {
+        cluster.submit_any(spoiler, 100);
+        open.push((cluster.submit_any(owner, 100), cluster.now()));
+        let now = cluster.run_for(MOMENT / 5).now();
+        let over = open.extract_if(.., |(request, _)| now >= end || cluster.is_saved(*request));
+        waits.extend(over.map(|(_, since)| now - since));
+        if now >= end {
+            break;
+        }
+    }
+    waits.sort_unstable();
+    waits
+}
+
+/// Again and again it is prompt for a second, and then shows what it has only to the leader (rule V5).
+#[test]
+fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
+    const SPOILER: u16 = 5;
+    let mut cluster = on_four_continents(&[]);
+    let calm = waits(&mut cluster, SPOILER, 5 * SECOND);
+    let (mut all, mut slow_rounds) = (Vec::new(), 0);
+    for _ in 0..20 {
+        all.extend(waits(cluster.release(), SPOILER, SECOND));
+        cluster.hold(|it| it.from.0 == SPOILER && it.to.0 != 0 && it.lane().is_some());
+        let spoilt = waits(&mut cluster, SPOILER, 2 * SECOND);
+        slow_rounds += usize::from(spoilt[spoilt.len() - 1] > calm[calm.len() - 1] + 5 * MOMENT);
+        all.extend(spoilt);
+    }
+    all.sort_unstable();
+    assert!((1..=3).contains(&slow_rounds), "{slow_rounds}");
+    assert!(all[all.len() / 2] < calm[calm.len() / 2] + ROUND_TRIP);
+    assert_eq!(cluster.highest_view().0, 1);
+}
+
 #[test]
 fn dead_leaders_in_a_row_cost_no_timeout_each() {
     let (mut cluster, dead) = (on_four_continents(&[]), [0, 1]);

@@ -115,7 +115,8 @@ fn replaying_works_with_real_keys_and_gets_the_liar_ignored() {
     cluster.lie(0, [Lie::Replay]);
     // It may hold back for the first 30 s.
     cluster.run_for(30 * SECOND);
-    for _ in 0..200 {
+    // It forges at its own pace, however fast the blocks come.
+    while cluster.now() < 90 * SECOND {
         if (1..4).all(|id| cluster.run_for_blocks(id, 1).summary(id).ignored == [ValidatorId(0)]) {
             return;
         }

@@ -20,6 +20,8 @@ pub mod links {
     /// About what a leader sends each peer for one block, with the certificates that it is asked
     /// for.
     pub const LEADER_BYTES: f64 = 4000.0;
+    /// A leader is passed over by those whose uplinks would send that this much sooner.
+    pub const THIN: Duration = ms(200);
     /// No round trip or queue is believed to be longer.
     pub const LONGEST_DELAY: Duration = ms(5000);
 }
@@ -113,6 +115,10 @@ pub mod views {
     pub const MEMORY: Duration = ms(10_000);
     /// Each further ban is four times as long, up to this.
     pub const LONGEST_BAN: Duration = ms(640_000);
+    /// A certificate or a quorum of votes that takes longer than this is never prompt.
+    pub const PROMPT: Duration = ms(500);
+    /// After slow votes, a leader proposes only certified batches for this long.
+    pub const EARLY_PAUSE: Duration = ms(2500);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }

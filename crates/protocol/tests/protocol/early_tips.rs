@@ -1,0 +1,94 @@
+//! A leader proposes batches before their certificates exist (rule V5).
+
+use std::time::Duration;
+
+use tidelog_core::{Header, Height};
+use tidelog_protocol::wire::{Cut, DispersalMessage, Message, ViewMessage};
+
+use crate::harness::*;
+use crate::{any, find};
+
+/// With no round trip measured.
+const TIMEOUT: Duration = Duration::from_millis(358);
+const INSTANT: Duration = Duration::from_millis(10);
+
+/// The height that its first proposal has for the one lane in use.
+fn proposed(answers: &Answers) -> Option<Height> {
+    let compact = find!(answers.said(), ViewMessage::Propose(it) => it.compact.clone())??;
+    Some(compact.tips.first()?.1.height)
+}
+
+fn offer(solo: &mut Solo, header: Header) -> Answers {
+    solo.send(2, DispersalMessage::Offer(Box::new(empty_offer(header))));
+    solo.wait(INSTANT)
+}
+
+fn announce(solo: &mut Solo, header: Header) -> Answers {
+    solo.send(2, DispersalMessage::Certified(certificate(header)));
+    solo.wait(INSTANT)
+}
+
+/// Validator 0, which leads, and lane 2, whose newest certificate has followed its chunk by `delay`.
+fn leader(delay: Duration) -> (Solo, Vec<Header>) {
+    let (mut solo, lane) = (Solo::with(with_leaders()), chain(2, 1, 9));
+    announce(&mut solo, lane[0]);
+    solo.decide(1, &naming_itself(lane[0]), &[]);
+    assert_eq!(proposed(&offer(&mut solo, lane[1])), None, "the lane has yet to be prompt");
+    solo.wait(delay);
+    announce(&mut solo, lane[1]);
+    solo.decide(2, &naming_itself(lane[1]), &[]);
+    (solo, lane)
+}
+
+fn naming_itself(tip: Header) -> Cut {
+    Cut { tips: vec![tip.tip()], ..cut(0) }
+}
+
+#[test]
+fn a_leader_proposes_what_it_has_voted_for_if_the_last_certificate_of_the_lane_was_prompt() {
+    for (delay, height) in [(INSTANT, Some(Height(3))), (TIMEOUT / 3, None)] {
+        let (mut solo, lane) = leader(delay);
+        assert_eq!(proposed(&offer(&mut solo, lane[2])), height);
+    }
+}
+
+#[test]
+fn an_early_tip_ends_below_a_batch_that_the_leader_lacks() {
+    let (mut solo, lane) = leader(INSTANT);
+    assert_eq!(proposed(&offer(&mut solo, lane[3])), None);
+}
+
+#[test]
+fn when_votes_are_late_it_sends_the_certificates_after_and_pauses() {
+    let (mut solo, lane) = leader(INSTANT);
+    offer(&mut solo, lane[2]);
+    announce(&mut solo, lane[2]);
+    let answers = solo.wait(TIMEOUT);
+    let message = Message::from(DispersalMessage::Certified(certificate(lane[2])));
+    assert!(answers.sent().any(|it| it.message == message && it.to == set(&OTHERS)));
+    assert!(!answers.has_view_change());
+
+    solo.decide(3, &naming_itself(lane[2]), &[]);
+    assert_eq!(proposed(&offer(&mut solo, lane[3])), None);
+}
+
+#[test]
+fn without_the_certificate_of_that_very_tip_it_withdraws_and_pauses_for_longer() {
+    let (mut solo, lane) = leader(INSTANT);
+    offer(&mut solo, lane[2]);
+    announce(&mut solo, offer_after(&lane[1].tip(), b"a fork").signed.header);
+    let answers = solo.wait(TIMEOUT / 2);
+    assert!(any!(answers.said(), ViewMessage::ViewChange(_)));
+
+    solo.decide(3, &naming_itself(lane[2]), &[]);
+    solo.decide(4, &cut(0), &[]);
+    let mut is_early_after = |wait, next: usize| {
+        solo.wait(wait);
+        let is_early = proposed(&offer(&mut solo, lane[next])).is_some();
+        announce(&mut solo, lane[next]);
+        solo.decide(next as u64 + 2, &naming_itself(lane[next]), &[]);
+        is_early
+    };
+    assert!(!is_early_after(5 * SECOND, 3) && !is_early_after(INSTANT, 4));
+    assert!(is_early_after(5 * SECOND, 5));
+}
