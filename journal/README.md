@@ -64,6 +64,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [bounding-clients](bounding-clients.md) | A charge that lives in the bytes lasts until they are written, so a stalled client pays for what it holds. |
 | [untying-node-and-client](untying-node-and-client.md) | No circles of imports, and a test that says so. Which caches and limiters are libraries, and why the others are not. |
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
+| [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |
+| [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
 
