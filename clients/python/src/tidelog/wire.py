@@ -1,7 +1,10 @@
 """The messages of the `Submit` stream, and their proofs in the JSON form that is verified.
 
 `tidelog.binpb` is proto/tidelog/v1/tidelog.proto, compiled. Unlike generated code it ties this
-package to no version of protobuf, and leaves the schema's names free for the application.
+package to no version of protobuf, and leaves the schema's names free for the application. After a
+change to the stream's messages, run this at the top of the repository:
+
+    python -m grpc_tools.protoc -Iproto -oclients/python/src/tidelog/tidelog.binpb tidelog/v1/tidelog.proto
 """
 
 from base64 import b64encode
