@@ -7,8 +7,10 @@
 //! | same bytes | two verdicts on one slot differ, or an honest batch is unclean |
 //! | no stale reads | a barrier passes before a slot that was ordered when it was asked for |
 //! | all committed | [`Audit::owed`] stays non-empty in a calm network |
+//! | counts once | a reader of payments differs from [`Counting`] |
 //!
-//! Besides, a transaction that was refused is never in the log, and no other is in it twice.
+//! Besides, a transaction that was refused is never in the log, and no other is in it more often than it
+//! was handed in.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -20,6 +22,8 @@ use tidelog_core::{
 };
 use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::{Event, Refusal, Ticket};
+
+use crate::counting::Counting;
 
 /// A transaction or a barrier that a client has handed in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +42,8 @@ pub struct Outcome {
     pub saved: Option<Position>,
     /// Where readers have found it.
     pub positions: Vec<Position>,
+    /// How many of those are in its validator's lane. A liar can put a copy before them.
+    own_copies: usize,
     /// How long the log was when it was handed in.
     floor: Slot,
     /// Its validator has since lost a disk, which may have held the only copy.
@@ -54,8 +60,9 @@ pub(crate) struct Audit {
     pub ordered: Slot,
     /// How many transactions of mended batches have page receipts.
     pub proven_in_mended: usize,
+    pub counting: Counting,
     outcomes: Vec<Outcome>,
-    by_bytes: BTreeMap<Bytes, usize>,
+    by_bytes: BTreeMap<Bytes, BTreeMap<ValidatorId, usize>>,
     by_root: BTreeMap<(ValidatorId, Digest), Vec<usize>>,
 }
 
@@ -74,13 +81,18 @@ fn agree<K: Ord + Debug + Copy, V: PartialEq + Debug>(
 }
 
 impl Audit {
-    /// Notes a transaction, which must differ from all before it, or with `None` a barrier.
+    /// Notes a transaction, which must be new to that validator, or with `None` a barrier.
     pub fn hand_in(&mut self, validator: ValidatorId, transaction: Option<Bytes>) -> Request {
         let number = self.outcomes.len();
         self.outcomes.push(Outcome { validator, floor: self.ordered, ..Outcome::default() });
-        let repeated = transaction.and_then(|bytes| self.by_bytes.insert(bytes, number));
+        let repeated = transaction
+            .and_then(|bytes| self.by_bytes.entry(bytes).or_default().insert(validator, number));
         assert_eq!(repeated, None, "the audit tells transactions apart by their bytes");
         Request(Ticket(number as u64))
+    }
+
+    pub fn was_handed(&self, validator: ValidatorId, transaction: &[u8]) -> bool {
+        self.by_bytes.get(transaction).is_some_and(|it| it.contains_key(&validator))
     }
 
     pub fn outcome(&self, request: Request) -> &Outcome {
@@ -187,17 +199,32 @@ impl Audit {
         if !agree("same bytes", &mut self.leaves, slot, leaf) {
             return;
         }
+        entry.batch.iter().for_each(|batch| self.counting.on_batch(leaf, batch));
         for (index, bytes) in (0..).zip(entry.batch.iter().flat_map(|batch| batch.transactions())) {
-            let Some(outcome) = self.by_bytes.get(bytes).map(|it| &mut self.outcomes[*it]) else {
-                continue;
-            };
+            let Some(handed) = self.by_bytes.get(bytes) else { continue };
+            let Some(number) = handed.get(&lane).or(handed.values().next()) else { continue };
+            let outcome = &mut self.outcomes[*number];
             outcome.positions.push(Position { slot, index });
-            let once = outcome.positions.len() == 1 && outcome.refused.is_none();
+            let is_own = outcome.validator == lane;
+            outcome.own_copies += usize::from(is_own);
+            let once = is_own && outcome.own_copies == 1 && outcome.refused.is_none();
             assert!(
                 once || outcome.excused || self.liars.contains(lane),
                 "in the log too often: {outcome:?}"
             );
         }
+    }
+
+    /// Checks what counts in the log, as far as it has been read without a gap.
+    pub fn check_payments(&mut self) {
+        let end = (0..).zip(self.leaves.keys()).take_while(|(nth, slot)| slot.0 == *nth).count();
+        let receipts = self.by_bytes.iter().flat_map(|(bytes, handed)| {
+            handed
+                .values()
+                .filter_map(|number| self.outcomes[*number].saved)
+                .map(move |at| (bytes, at))
+        });
+        self.counting.check(Slot(end as u64), receipts);
     }
 
     /// Checks every saved transaction against what readers found at its position.

@@ -21,6 +21,7 @@
 mod audit;
 mod chaos;
 mod cluster;
+mod counting;
 mod keys;
 pub mod lies;
 mod network;

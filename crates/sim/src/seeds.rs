@@ -30,6 +30,8 @@ pub struct Tally {
     pub blocks: u64,
     /// Their saved transactions and passed barriers.
     pub saved: usize,
+    /// How many copies of payments counted in them, and how many did not.
+    pub copies: [usize; 2],
     /// The longest that one took to converge, and its seed.
     pub slowest: (Duration, u64),
     /// How many of them had each highest view.
@@ -77,6 +79,7 @@ impl Tally {
         self.hash = self.hash.wrapping_add(history.fingerprint);
         self.blocks += history.blocks;
         self.saved += history.saved;
+        self.copies = [0, 1].map(|kind| self.copies[kind] + history.copies[kind]);
         *self.highest_views.entry(history.highest_view).or_default() += 1;
         for (name, times) in history.troubles {
             *self.troubles.entry(name).or_default() += times;
@@ -89,6 +92,7 @@ impl fmt::Display for Tally {
         let Self { passed, events, blocks, saved, .. } = self;
         writeln!(f, "{passed} histories kept every promise, and {} did not", self.failures.len())?;
         writeln!(f, "{events} events, {blocks} blocks, {saved} transactions and barriers saved")?;
+        writeln!(f, "{} payments counted, and {} copies did not", self.copies[0], self.copies[1])?;
         writeln!(f, "hash of all histories: {:016x}", self.hash)?;
         writeln!(f, "slowest to converge: seed {}, in {:.1?}", self.slowest.1, self.slowest.0)?;
         let views = self.highest_views.iter().map(|(view, count)| format!("{count} to {view}"));

@@ -13,6 +13,7 @@
 
 mod draw;
 mod nemesis;
+mod payments;
 mod replacements;
 mod topics;
 
@@ -39,6 +40,8 @@ pub struct History {
     pub blocks: u64,
     /// How many transactions were saved, and barriers passed.
     pub saved: usize,
+    /// How many copies of payments counted, and how many did not.
+    pub copies: [usize; 2],
     /// The highest view in which an honest validator spoke.
     pub highest_view: View,
     /// The longest that the cluster took to converge after a phase.
@@ -59,6 +62,7 @@ impl History {
             events: cluster.world.events,
             blocks: cluster.newest_block().0,
             saved: cluster.world.audit.saved(),
+            copies: cluster.world.audit.counting.tally,
             highest_view: cluster.highest_view(),
             slowest_convergence,
             troubles,
@@ -90,6 +94,7 @@ pub fn play(seed: u64, n: Option<usize>) -> History {
         phase(&mut cluster, &mut rng, &mut troubles, Theme::TooManyWipes);
         cluster.run_for(Duration::from_secs(2)).world.audit.check_saved();
     }
+    cluster.world.audit.check_payments();
     History::of(&cluster, slowest_convergence, troubles)
 }
 
@@ -131,7 +136,8 @@ fn use_the_log(cluster: &mut Cluster, usual_bytes: usize, rng: &mut ChaCha8Rng) 
             cluster.ask_for_proofs(at, slot);
         }
         3 => _ = cluster.submit_any(at, rng.random_range(0..8000)),
-        4..14 => _ = cluster.submit_any(at, rng.random_range(0..usual_bytes)),
+        4..8 => payments::pay(cluster, at, rng),
+        8..14 => _ = cluster.submit_any(at, rng.random_range(0..usual_bytes)),
         _ => {}
     }
 }

@@ -41,7 +41,7 @@ impl Cluster {
         Self { world: World::new(shape) }
     }
 
-    /// Hands a validator a transaction, which must differ from all earlier ones.
+    /// Hands a validator a transaction, which must be new to it.
     pub fn submit(&mut self, at: u16, transaction: impl AsRef<[u8]>) -> Request {
         let bytes = Bytes::copy_from_slice(transaction.as_ref());
         let request = self.world.audit.hand_in(ValidatorId(at), Some(bytes.clone()));

@@ -19,6 +19,7 @@ fn three_thousand_histories_keep_every_promise() {
 
     let in_a_fourth_view: u64 = tally.highest_views.range(View(3)..).map(|(_, count)| count).sum();
     assert!(in_a_fourth_view > 500);
+    assert!(tally.copies.iter().all(|copies| *copies > 10_000), "{:?}", tally.copies);
     assert_eq!(tally.troubles.len(), FAULTS + LIES);
     for (trouble, times) in tally.troubles {
         // An owner can be silenced only from n = 7 on, and once in a phase.
