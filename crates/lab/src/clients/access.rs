@@ -33,6 +33,8 @@ pub struct Accesses {
     pub direct: Access,
     /// The loads' clients that run on this machine, by their numbers.
     pub clients: BTreeMap<u32, Access>,
+    /// The readers of payments that run on this machine, by their place in the scenario and their node.
+    pub payees: BTreeMap<(usize, Node), Access>,
     runtimes: Vec<Runtime>,
 }
 
@@ -74,16 +76,31 @@ impl Accesses {
             }
         }
         let direct = access(Dialer::DirectClient, None, Handle::current());
-        let mut all = Self { direct, clients: BTreeMap::new(), runtimes: Vec::new() };
+        let (clients, payees, runtimes) = Default::default();
+        let mut all = Self { direct, clients, payees, runtimes };
         for (namespace, clients) in by_namespace {
-            let own = namespace.map(|path| runtime_in(&path, clients.len())).transpose()?;
-            let runtime = own.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
-            all.runtimes.extend(own);
+            let runtime = all.runtime(namespace, clients.len())?;
             for (dialer, source) in clients {
                 all.clients.insert(source.client, access(dialer, Some(&source), runtime.clone()));
             }
         }
+        for (reader, _, nodes) in scenario.payees() {
+            for &node in nodes {
+                let dialer = links.sites().reader(reader, node);
+                if links.runs_client(dialer, node) {
+                    let runtime = all.runtime(links.namespace(dialer), 1)?;
+                    all.payees.insert((reader, node), access(dialer, None, runtime));
+                }
+            }
+        }
         Ok(all)
+    }
+
+    fn runtime(&mut self, namespace: Option<PathBuf>, clients: usize) -> std::io::Result<Handle> {
+        let own = namespace.map(|path| runtime_in(&path, clients)).transpose()?;
+        let runtime = own.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
+        self.runtimes.extend(own);
+        Ok(runtime)
     }
 }
 

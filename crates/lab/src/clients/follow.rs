@@ -5,18 +5,20 @@
 //!
 //! One follower on each machine is its *witness*: it also sums what stands at the positions of that
 //! machine's receipts. A slot can be read before its receipts are in, so it holds slots for a
-//! while.
+//! while. And it works out which payments should count.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_client::{Client, Read, SlotContent};
-use tidelog_core::Slot;
+use tidelog_core::{Payment, Position, Slot};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Scene;
+use super::payee::Reference;
 use super::tally::second;
+use super::traffic::Met;
 use crate::record::{Reading, STRETCH_SLOTS, grown};
 use crate::scenario::Node;
 
@@ -41,42 +43,52 @@ pub async fn follow(
     Followed { node, verify }: Followed,
     client: Client,
     witness: bool,
-    mut end: watch::Receiver<Option<Slot>>,
+    end: watch::Receiver<Option<Slot>>,
 ) -> Reading {
     let mut follower = Follower {
         scene,
         reading: Reading { node, ..Reading::default() },
         held: witness.then(Held::default),
-        met: Vec::new(),
-        met_again: Vec::new(),
+        reference: witness.then(Reference::default),
+        met: Met::default(),
+        met_again: Met::default(),
     };
-    let (next, mut reached) = watch::channel(Slot(0));
-    let finished = async {
-        let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
-        if let Some(end) = end.filter(|_| !scene.stage.scenario.liars.contains(&node)) {
-            // If it does not get there, the report says how much was covered.
-            let latest = Instant::now() + GRACE;
-            while *reached.borrow_and_update() < end
-                && Instant::now() < latest
-                && let Ok(Ok(())) = timeout(STALL_TIMEOUT, reached.changed()).await
-            {}
-        }
-    };
+    let (next, reached) = watch::channel(Slot(0));
     tokio::select! {
         () = follower.read(client, verify, next) => {}
-        () = finished => {}
+        () = finished(scene, node, end, reached) => {}
     }
     follower.release_down_to(0);
-    follower.reading
+    let passed_over = follower.reference.as_ref().map(|it| it.passed_over);
+    let counted = follower.reference.unwrap_or_default().counted;
+    Reading { counted, passed_over, ..follower.reading }
+}
+
+/// Returns once the log's `end` is known, and a reader of `node` has `reached` it or had its time.
+pub async fn finished(
+    scene: &Scene,
+    node: Node,
+    mut end: watch::Receiver<Option<Slot>>,
+    mut reached: watch::Receiver<Slot>,
+) {
+    let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
+    if let Some(end) = end.filter(|_| !scene.stage.scenario.liars.contains(&node)) {
+        // If it does not get there, the report says how much was covered.
+        let latest = Instant::now() + GRACE;
+        while *reached.borrow_and_update() < end
+            && Instant::now() < latest
+            && let Ok(Ok(())) = timeout(STALL_TIMEOUT, reached.changed()).await
+        {}
+    }
 }
 
 struct Follower<'a> {
     scene: &'a Scene,
     reading: Reading,
     held: Option<Held>,
-    /// For each client, a bit for each of its transactions.
-    met: Vec<Vec<u64>>,
-    met_again: Vec<Vec<u64>>,
+    reference: Option<Reference>,
+    met: Met,
+    met_again: Met,
 }
 
 #[derive(Default)]
@@ -125,12 +137,20 @@ impl Follower<'_> {
         stretch.add(*slot, header, *valid, transactions);
 
         let (traffic, now_ms) = (&self.scene.traffic, self.scene.now_ms());
-        for label in transactions.iter().filter_map(|bytes| traffic.recognise(bytes)) {
+        for (index, bytes) in (0..).zip(transactions) {
+            let payment = Payment::parse(bytes.clone());
+            let Some(label) = traffic.recognise(payment.as_ref().map_or(bytes, Payment::key))
+            else {
+                continue;
+            };
+            if let Some((reference, payment)) = self.reference.as_mut().zip(payment) {
+                reference.take(self.scene, Position { slot: *slot, index }, &payment, label);
+            }
             let (client, second) = (label.client as usize, second(label.due_ms));
-            if set(grown(&mut self.met, client), label.number) {
+            if self.met.insert(label) {
                 grown(&mut self.reading.readable, second)
                     .record(now_ms.saturating_sub(label.due_ms));
-            } else if set(grown(&mut self.met_again, client), label.number) {
+            } else if self.met_again.insert(label) {
                 let load = traffic.sources()[client].load;
                 *grown(grown(&mut self.reading.repeated, load), second) += 1;
             }
@@ -141,10 +161,4 @@ impl Follower<'_> {
 fn weight(content: &SlotContent) -> usize {
     let transactions = content.transactions.iter().map(|bytes| size_of_val(bytes) + bytes.len());
     size_of_val(content) + transactions.sum::<usize>()
-}
-
-/// Sets one of `bits`, and says whether it was clear.
-fn set(bits: &mut Vec<u64>, number: u32) -> bool {
-    let (word, bit) = (grown(bits, (number / u64::BITS) as usize), 1 << (number % u64::BITS));
-    std::mem::replace(word, *word | bit) & bit == 0
 }

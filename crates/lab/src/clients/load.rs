@@ -7,10 +7,14 @@
 use std::collections::VecDeque;
 use std::iter::Peekable;
 use std::ops::Range;
+use std::time::Duration;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tidelog_client::{Client, Error, Options, Saves, Sender, Traffic};
-use tokio::time::timeout_at;
+use tidelog_core::Validity;
+use tokio::time::{sleep_until, timeout_at};
 
 use super::Scene;
 use super::tally::{next_second_ms, second_between};
@@ -19,6 +23,9 @@ use crate::scenario::Load;
 
 /// A busy client hands over its transactions this often, as a gateway would.
 const GATHER_MS: u32 = 4;
+
+/// A payer asks for its first head this long before its load begins, if the run has begun by then.
+const HEAD_START: Duration = Duration::from_secs(2);
 
 /// The most that a client which has fallen behind makes at once.
 const MAX_GATHERED_BYTES: usize = 1 << 20;
@@ -49,6 +56,27 @@ struct Gateway<'a> {
     unsaved: Mutex<Unsaved>,
 }
 
+/// Sends some payments to a second validator too, as a payer does that has lost its receipts.
+struct Resender {
+    sender: Sender,
+    saves: Saves,
+    share: f64,
+    owed: f64,
+}
+
+impl Resender {
+    /// It never holds up the load: what its pipeline has no room for is not sent again.
+    fn offer(&mut self, payments: &[Bytes]) {
+        self.owed += self.share * payments.len() as f64;
+        let count = payments.len().min(self.owed as usize);
+        self.owed -= count as f64;
+        while let Some(Some(Ok(_))) = self.saves.next().now_or_never() {}
+        if count > 0 {
+            self.sender.send(payments[..count].to_vec()).now_or_never();
+        }
+    }
+}
+
 /// Sends all that `source` has to send, and returns when it is saved or settling is over.
 pub async fn submit(scene: &Scene, source: Source) {
     let load = &scene.stage.scenario.loads[source.load];
@@ -59,7 +87,15 @@ pub async fn submit(scene: &Scene, source: Source) {
         let Load { failover, receipts, .. } = *load;
         let options = Options { failover, receipts, ..Options::default() };
         let access = &scene.stage.accesses.clients[&source.client];
-        gateway.run(&scene.client(access, source.node, options)?, &mut arrivals).await
+        let resender = match load.payments.filter(|terms| terms.resent_share > 0.0) {
+            Some(terms) => {
+                let other = (source.node + 1) % scene.stage.scenario.nodes;
+                let (sender, saves) = scene.client(access, other, options.clone())?.pipeline();
+                Some(Resender { sender, saves, share: terms.resent_share, owed: 0.0 })
+            }
+            None => None,
+        };
+        gateway.run(&scene.client(access, source.node, options)?, resender, &mut arrivals).await
     };
     let outcome = timeout_at(scene.deadline(), work).await;
     if let Ok(Err(error)) = outcome {
@@ -73,10 +109,14 @@ impl Gateway<'_> {
     async fn run(
         &self,
         client: &Client,
+        resender: Option<Resender>,
         arrivals: &mut Peekable<impl Iterator<Item = Arrival>>,
     ) -> Result<(), Error> {
         let (sender, saves) = client.pipeline();
-        let both = futures::future::join(self.send(sender, arrivals), self.receive(saves));
+        let both = futures::future::join(
+            self.send(client, sender, resender, arrivals),
+            self.receive(saves),
+        );
         tokio::pin!(both);
         let (mut counted_ms, mut counted) = (0, client.traffic());
         loop {
@@ -109,11 +149,16 @@ impl Gateway<'_> {
 
     async fn send(
         &self,
+        client: &Client,
         mut sender: Sender,
+        mut resender: Option<Resender>,
         arrivals: &mut Peekable<impl Iterator<Item = Arrival>>,
     ) -> Result<(), Error> {
         let scene = self.scene;
         let mut rested_ms = 0;
+        // A payer that is running has a head at hand. To wait for the first would make a burst of the load.
+        sleep_until(scene.stage.start + self.load.from - HEAD_START).await;
+        self.make(client, &[]).await?;
         while let Some(next) = arrivals.peek() {
             let wake_ms = next.label.due_ms.max(rested_ms);
             let slept = wake_ms >= scene.now_ms();
@@ -137,9 +182,24 @@ impl Gateway<'_> {
             }
             let due_ms = gathered.iter().map(|arrival| Some(arrival.label.due_ms));
             self.unsaved.lock().due_ms.extend(due_ms);
-            sender.send(scene.traffic.make(&gathered)).await?;
+            let transactions = self.make(client, &gathered).await?;
+            resender.iter_mut().for_each(|it| it.offer(&transactions));
+            sender.send(transactions).await?;
         }
         Ok(())
+    }
+
+    async fn make(&self, client: &Client, arrivals: &[Arrival]) -> Result<Vec<Bytes>, Error> {
+        let traffic = &self.scene.traffic;
+        let Some(terms) = self.load.payments else { return Ok(traffic.make(arrivals)) };
+        let head = loop {
+            // The pipeline outlasts a cluster that is down, and so must this.
+            match client.head().await {
+                Err(Error::Unavailable { .. }) => {}
+                head => break head?,
+            }
+        };
+        Ok(traffic.make_payments(arrivals, Validity::after(head, terms.lifetime)))
     }
 
     async fn receive(&self, mut saves: Saves) -> Result<(), Error> {

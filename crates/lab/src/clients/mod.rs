@@ -14,6 +14,7 @@ mod access;
 mod audit;
 mod follow;
 mod load;
+mod payee;
 mod probe;
 mod progress;
 mod scrape;
@@ -104,6 +105,19 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
             });
         }
     }
+    let mut payees = JoinSet::new();
+    for (index, terms, nodes) in scenario.payees() {
+        for &node in nodes {
+            let Some(access) = accesses.payees.get(&(index, node)) else { continue };
+            let (scene, options, end) = (scene.clone(), pinned.clone(), log_end.clone());
+            let read = async move {
+                let access = &scene.stage.accesses.payees[&(index, node)];
+                let client = scene.client(access, node, options)?;
+                Ok(payee::read(&scene, (index, node), terms, client, end).await)
+            };
+            payees.spawn_on(read, &access.runtime);
+        }
+    }
     for &source in scene.traffic.sources() {
         let Some(access) = accesses.clients.get(&source.client) else { continue };
         let scene = scene.clone();
@@ -137,8 +151,9 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     last_reads.join_all().await;
     let mut readings = readings.join_all().await;
     readings.sort_by_key(|reading| reading.node);
+    let payees = payees.join_all().await.into_iter().collect::<Result<_, Error>>()?;
     let seen = std::mem::take(&mut scene.tally.lock().seen);
-    Ok(Seen { readings, ..seen })
+    Ok(Seen { readings, payees, ..seen })
 }
 
 /// The nodes with a follower. One honest node always has one, so that the whole log is read once.

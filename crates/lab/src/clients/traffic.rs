@@ -2,7 +2,8 @@
 //!
 //! A transaction is the AES encryption of one block after another of (client, number, due time,
 //! block index). So its bytes are fresh and incompressible and cost a few nanoseconds a block, and
-//! a reader on any machine learns from the first block whose it is and when it was due.
+//! a reader on any machine learns from the first block whose it is and when it was due. A payment has
+//! such bytes as its data, and their first block as its key.
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Block};
@@ -10,7 +11,9 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Payment, Validity};
 
+use crate::record::grown;
 use crate::scenario::{Node, Scenario};
 
 /// A shorter transaction is saved and audited like any other, but no reader can recognise it.
@@ -40,6 +43,19 @@ pub struct Label {
     pub due_ms: u32,
 }
 
+/// A set of labels: for each client, a bit for each of its transactions.
+#[derive(Default)]
+pub struct Met(Vec<Vec<u64>>);
+
+impl Met {
+    /// Adds `label`, and says whether it is new.
+    pub fn insert(&mut self, Label { client, number, .. }: Label) -> bool {
+        let word = grown(grown(&mut self.0, client as usize), (number / u64::BITS) as usize);
+        let bit = 1 << (number % u64::BITS);
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+}
+
 /// A transaction that is yet to be made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Arrival {
@@ -52,6 +68,8 @@ pub struct Arrival {
 /// All the transactions of a run.
 pub struct Traffic {
     sources: Vec<Source>,
+    /// For each load that sends payments, how many topics they have.
+    topics: Vec<Option<u32>>,
     cipher: Aes128,
 }
 
@@ -72,7 +90,8 @@ impl Traffic {
             }
         }
         let key: [u8; 16] = scenario.rng("transactions").random();
-        Self { sources, cipher: Aes128::new(&key.into()) }
+        let topics = scenario.loads.iter().map(|load| Some(load.payments?.topics)).collect();
+        Self { sources, topics, cipher: Aes128::new(&key.into()) }
     }
 
     /// Every client, on whichever machine it runs.
@@ -101,6 +120,21 @@ impl Traffic {
                 bytes
             })
             .collect()
+    }
+
+    /// The same as payments, if their load sends those.
+    pub fn make_payments(&self, arrivals: &[Arrival], validity: Validity) -> Vec<Bytes> {
+        let wrap = |(data, arrival): (Bytes, &Arrival)| {
+            let topic = self.topic(arrival.label).map(topic_name);
+            let payment = Payment::new(validity, &data[..TRACEABLE_BYTES], topic, &data);
+            payment.expect("the scenario's terms were checked").bytes().clone()
+        };
+        self.make(arrivals).into_iter().zip(arrivals).map(wrap).collect()
+    }
+
+    /// The topic of the transaction with `label`, if that is a payment.
+    pub fn topic(&self, Label { client, number, .. }: Label) -> Option<u32> {
+        Some((client + number) % self.topics[self.sources[client as usize].load]?)
     }
 
     /// The label of `transaction`, if one of this run's clients made it.
@@ -143,6 +177,11 @@ impl Source {
             Arrival { label: Label { client, number, due_ms }, bytes: bytes.min(max) }
         })
     }
+}
+
+/// What payments call the topic with this number.
+pub fn topic_name(topic: u32) -> String {
+    format!("member-{topic:02}")
 }
 
 /// The moments of a Poisson process during `seconds`, in milliseconds.

@@ -6,6 +6,7 @@
 //! | --- | --- | --- | --- |
 //! | one for each member | a validator and its `member` clients | the file's | the validator's |
 //! | one for each `outside` client | that client | its load's `mbps` | its first validator's |
+//! | one for each payee with `mbps` | that reader | its `mbps` | its validator's |
 //! | the last | all `remote` clients | no cap | that of whomever they call |
 //!
 //! Only members are ever inside a cut. When the load ends, the caps of outside clients lift too.
@@ -56,13 +57,14 @@ impl Route {
 #[derive(Debug)]
 pub struct Sites {
     scenario: Arc<Scenario>,
-    /// By load, and then by first validator.
+    /// By table, and then by first validator.
     outside: Vec<OutsideClient>,
 }
 
 #[derive(Debug)]
 struct OutsideClient {
-    load: usize,
+    /// The place of its load, or of its reader counted on from the last load.
+    table: usize,
     home: Node,
     mbps: f64,
 }
@@ -81,9 +83,13 @@ impl Sites {
         for (index, load) in scenario.loads.iter().enumerate() {
             let Place::Outside { mbps } = load.place else { continue };
             for &home in &load.nodes {
-                let client = |_| OutsideClient { load: index, home, mbps };
+                let client = |_| OutsideClient { table: index, home, mbps };
                 outside.extend((0..load.clients_per_node).map(client));
             }
+        }
+        for (index, terms, nodes) in scenario.payees() {
+            let (table, Some(mbps)) = (scenario.loads.len() + index, terms.mbps) else { continue };
+            outside.extend(nodes.iter().map(|&home| OutsideClient { table, home, mbps }));
         }
         Arc::new(Self { scenario, outside })
     }
@@ -125,10 +131,17 @@ impl Sites {
             it if it.place == Place::Anywhere => Dialer::DirectClient,
             it if it.place == Place::Member => Dialer::MemberClient(home),
             _ => {
-                let first = self.outside.partition_point(|it| (it.load, it.home) < (load, home));
+                let first = self.outside.partition_point(|it| (it.table, it.home) < (load, home));
                 Dialer::OutsideClient(self.members() + first + nth as usize)
             }
         }
+    }
+
+    /// How the scenario's `reader` calls `home`.
+    pub fn reader(&self, reader: usize, home: Node) -> Dialer {
+        let table = self.scenario.loads.len() + reader;
+        let found = self.outside.iter().position(|it| (it.table, it.home) == (table, home));
+        found.map_or(Dialer::DirectClient, |at| Dialer::OutsideClient(self.members() + at))
     }
 
     /// Where `dialer` is. A direct client is behind no link.

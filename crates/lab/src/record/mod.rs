@@ -23,7 +23,8 @@ pub use histogram::Histogram;
 pub use outside::{Machine, Outside, Process};
 pub use scraped::{BothWays, Reconnects, STAGES, Scraped};
 pub use seen::{
-    CurrentRead, Group, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch, TICK_MS, Ticks,
+    CurrentRead, Group, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch, TICK_MS,
+    Ticks,
 };
 pub use sum::Sum;
 
@@ -63,6 +64,9 @@ pub struct Setting {
     pub settle_seconds: f64,
     /// The names of the loads. Other parts of a record refer to a load by its place here.
     pub loads: Vec<String>,
+    /// Whether any of them sends payments.
+    #[serde(default)]
+    pub payments: bool,
     /// The validators that lie at any time.
     pub liars: Vec<Node>,
     /// The validators that vote without downloading the log.
@@ -125,6 +129,7 @@ impl Setting {
             seconds: scenario.length.as_secs_f64(),
             settle_seconds: scenario.settle.as_secs_f64(),
             loads: scenario.loads.iter().map(|load| load.name.clone()).collect(),
+            payments: scenario.loads.iter().any(|load| load.payments.is_some()),
             liars: scenario.liars.clone(),
             vote_only: scenario.vote_only.clone(),
             marks: marks.collect(),

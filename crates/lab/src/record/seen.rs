@@ -31,6 +31,9 @@ pub struct Seen {
     pub saved_end: Vec<Slot>,
     /// What readers read of the log.
     pub readings: Vec<Reading>,
+    /// What the readers of payments counted.
+    #[serde(default)]
+    pub payees: Vec<Payee>,
     /// The current reads that each node was asked for.
     pub current_reads: BTreeMap<Node, Vec<CurrentRead>>,
     /// What each node said of itself when asked at the start of each second, if it answered.
@@ -100,6 +103,35 @@ pub struct Reading {
     pub readable: Vec<Histogram>,
     /// The transactions that a follower met more than once, by load and the second they were due.
     pub repeated: Vec<Vec<u64>>,
+    /// For each reader of payments, by its place in the scenario, what should count in each stretch.
+    #[serde(default)]
+    pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
+    /// How many copies of payments do not count, if this follower has worked that out.
+    #[serde(default)]
+    pub passed_over: Option<u64>,
+}
+
+/// What the client library returned to one reader of payments.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Payee {
+    /// Its place among the scenario's readers.
+    pub reader: usize,
+    /// The node that it read.
+    pub node: Node,
+    /// The slot at which it started, which is the first of a stretch.
+    pub from: Slot,
+    /// The slot after the last that it read.
+    pub next: Slot,
+    /// The payments in each stretch.
+    pub counted: BTreeMap<u64, Sum>,
+    /// How many of its payments were due, from its start on.
+    pub due: Vec<u64>,
+    /// Their time from due until read, by the second in which they were due.
+    pub latency: Vec<Histogram>,
+    /// The bytes of the payments that it got, with their envelopes.
+    pub payment_bytes: Vec<u64>,
+    /// All that it received, with TLS but without TCP/IP.
+    pub received_bytes: Vec<u64>,
 }
 
 /// Why a node was read.

@@ -52,6 +52,10 @@ pub enum Metric {
     CurrentReadsAnswered,
     /// The 99th percentile of the time from due until a node's follower has the transaction.
     ReadableP99Ms,
+    /// The same for the payments that a node's payee follows.
+    PayeeP99Ms,
+    /// The bytes that a node's payee received, for each byte of its payments.
+    PayeeBytesRatio,
     /// The rate at which transaction bytes join a node's whole log.
     ReadMbps,
     /// That rate as a share of its downlink.
@@ -74,7 +78,7 @@ pub enum Metric {
 
 impl Metric {
     /// Every one of them.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 22] = [
         Self::SavedTxPerS,
         Self::SavedP50Ms,
         Self::SavedP99Ms,
@@ -86,6 +90,8 @@ impl Metric {
         Self::ReceiptBytesPerTx,
         Self::CurrentReadsAnswered,
         Self::ReadableP99Ms,
+        Self::PayeeP99Ms,
+        Self::PayeeBytesRatio,
         Self::ReadMbps,
         Self::ReadLinkShare,
         Self::LagSeconds,

@@ -80,6 +80,9 @@ pub struct Load {
     pub place: Option<Place>,
     pub mbps: Option<Spanned<Amount>>,
     pub receipts: Option<Receipts>,
+    pub topics: Option<Spanned<u32>>,
+    pub lifetime: Option<Spanned<u16>>,
+    pub resent_share: Option<Spanned<Amount>>,
     pub from: Option<Spanned<Amount>>,
     pub until: Option<Spanned<Amount>>,
 }
@@ -106,7 +109,10 @@ pub struct Reader {
     pub nodes: Option<Spanned<String>>,
     pub mode: Option<Mode>,
     pub reads_per_s: Option<Spanned<Amount>>,
-    pub verify: Option<bool>,
+    pub verify: Option<Spanned<bool>>,
+    pub topic: Option<Spanned<u32>>,
+    pub mbps: Option<Spanned<Amount>>,
+    pub from: Option<Spanned<Amount>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -114,6 +120,7 @@ pub struct Reader {
 pub enum Mode {
     Follow,
     Current,
+    Payee,
 }
 
 #[derive(Deserialize)]

@@ -12,6 +12,7 @@ mod expect;
 mod file;
 mod mistake;
 mod node_set;
+mod payments;
 mod resolve;
 mod timeline;
 mod trace;
@@ -28,6 +29,7 @@ use tidelog_client::Receipts;
 pub use episode::{Episode, Fault, How, Lies};
 pub use expect::{Expect, Metric};
 pub use mistake::Mistake;
+pub use payments::{PayeeTerms, PayerTerms};
 pub use weather::{Link, Network, Weather};
 
 /// A validator's index.
@@ -106,6 +108,8 @@ pub struct Load {
     pub place: Place,
     /// Which receipts its clients ask for.
     pub receipts: Receipts,
+    /// If it sends payments, and not plain bytes.
+    pub payments: Option<PayerTerms>,
     /// When it starts.
     pub from: Duration,
     /// When it ends.
@@ -148,6 +152,8 @@ pub enum ReadMode {
         /// How often, at each node.
         reads_per_s: f64,
     },
+    /// It follows the payments that count.
+    Payee(PayeeTerms),
 }
 
 impl Scenario {
@@ -171,6 +177,14 @@ impl Scenario {
     /// The honest nodes that download the log.
     pub fn readable(&self) -> Vec<Node> {
         self.honest().into_iter().filter(|node| !self.vote_only.contains(node)).collect()
+    }
+
+    /// The readers of payments: the place of each among all readers, its terms, and its nodes.
+    pub fn payees(&self) -> impl Iterator<Item = (usize, PayeeTerms, &[Node])> {
+        self.readers.iter().enumerate().filter_map(|(index, reader)| match reader.mode {
+            ReadMode::Payee(terms) => Some((index, terms, &reader.nodes[..])),
+            _ => None,
+        })
     }
 
     /// Randomness that the seed fixes. Each purpose has its own, so that drawing more for one

@@ -11,7 +11,8 @@ use super::timeline::Timeline;
 use super::trace::Trace;
 use super::weather::{DEFAULT_QUEUE, LinkEntry};
 use super::{
-    Expect, Limits, Load, Mistake, Network, Node, Place, ReadMode, Reader, Scenario, seeded,
+    Expect, Limits, Load, Mistake, Network, Node, Place, ReadMode, Reader, Scenario, payments,
+    seeded,
 };
 
 const DEFAULT_SEED: u64 = 1;
@@ -271,15 +272,19 @@ impl Context<'_> {
             remote: load.remote == Some(true) && place == Place::Anywhere,
             place,
             receipts: load.receipts.unwrap_or_default(),
+            payments: payments::payer(self.source, load, tx_bytes)?,
             from,
             until,
         })
     }
 
     fn reader(&self, index: usize, reader: &file::Reader) -> Result<Reader, Mistake> {
+        let terms = payments::payee(self.source, reader)?;
+        self.window(&reader.from, &None, self.length)?;
         let mode = match (reader.mode.unwrap_or(Mode::Follow), &reader.reads_per_s) {
             (Mode::Follow, None) => ReadMode::Follow,
-            (Mode::Follow, Some(rate)) => {
+            (Mode::Payee, None) => ReadMode::Payee(terms),
+            (Mode::Follow | Mode::Payee, Some(rate)) => {
                 return Err(self.source.at(rate, "expected this key only with mode = \"current\""));
             }
             (Mode::Current, rate) => ReadMode::Current {
@@ -292,7 +297,7 @@ impl Context<'_> {
             return Err(self.source.at(text, "expected no node that is `vote_only`"));
         }
         nodes.retain(|node| !is_vote_only(node));
-        Ok(Reader { nodes, mode, verify: reader.verify.unwrap_or(false) })
+        Ok(Reader { nodes, mode, verify: reader.verify.as_ref().is_some_and(|it| *it.get_ref()) })
     }
 
     fn expect(

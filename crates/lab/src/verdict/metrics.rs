@@ -50,7 +50,7 @@ impl Window {
         total as f64 / (self.until - self.from) as f64
     }
 
-    fn merged<'a>(self, series: impl Iterator<Item = &'a Vec<Histogram>>) -> Histogram {
+    pub(super) fn merged<'a>(self, series: impl Iterator<Item = &'a Vec<Histogram>>) -> Histogram {
         let mut merged = Histogram::default();
         series.flat_map(|seconds| self.of(seconds)).for_each(|second| merged.merge(second));
         merged
@@ -115,6 +115,8 @@ impl Run {
                 None
             }
             Metric::ReadableP99Ms => self.readable_p99_ms(node?, window),
+            Metric::PayeeP99Ms => self.payee_p99_ms(node?, window),
+            Metric::PayeeBytesRatio => self.payee_bytes_ratio(node?, window),
             Metric::ReadMbps => Some(self.rate(node?, window, |status| status.read_kb)? * 8e-3),
             Metric::ReadLinkShare => {
                 let read = self.measure(Metric::ReadMbps, scope, window)?;
@@ -252,6 +254,6 @@ impl Run {
 }
 
 /// Infinite if there is something for nothing, and `None` if there is neither.
-fn ratio(part: u64, whole: u64) -> Option<f64> {
+pub(super) fn ratio(part: u64, whole: u64) -> Option<f64> {
     (part > 0 || whole > 0).then(|| part as f64 / whole as f64)
 }

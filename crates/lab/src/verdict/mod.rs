@@ -8,6 +8,7 @@
 mod bottleneck;
 mod breakdown;
 mod metrics;
+mod payees;
 mod promises;
 mod reconnects;
 mod run;

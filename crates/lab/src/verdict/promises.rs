@@ -8,6 +8,8 @@
 //! | `no_stale_reads` | an honest node's current read ends before a slot that was already saved |
 //! | `all_committed` | when settling ends, a transaction is unsaved or an honest node is behind |
 //!
+//! A run with payments has a sixth, `counts_once`, which is in `payees.rs`.
+//!
 //! Only catching up is taken from what a node says of itself, and the audit then reads the end of
 //! its log. Each finding says how much it covered, since a long log is audited by samples. A
 //! promise for which the run saw no case at all is *untested*, and neither held nor broken.
@@ -41,24 +43,33 @@ pub struct Promises<T> {
     pub no_stale_reads: T,
     /// Whatever is submitted to an honest node is committed.
     pub all_committed: T,
+    /// Every payee counts the first valid copy of each payment, and no other. Only runs with payments have it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counts_once: Option<T>,
 }
 
 impl<T> Promises<T> {
     /// Each with its name.
-    pub fn named(&self) -> [(&'static str, &T); 5] {
-        [
+    pub fn named(&self) -> Vec<(&'static str, &T)> {
+        let always = [
             ("saved_stays", &self.saved_stays),
             ("prefix", &self.prefix),
             ("same_bytes", &self.same_bytes),
             ("no_stale_reads", &self.no_stale_reads),
             ("all_committed", &self.all_committed),
-        ]
+        ];
+        always.into_iter().chain(self.counts_once.iter().map(|it| ("counts_once", it))).collect()
     }
 
     pub(super) fn map<U>(&self, change: fn(&T) -> U) -> Promises<U> {
-        let [saved_stays, prefix, same_bytes, no_stale_reads, all_committed] =
-            self.named().map(|(_, value)| change(value));
-        Promises { saved_stays, prefix, same_bytes, no_stale_reads, all_committed }
+        Promises {
+            saved_stays: change(&self.saved_stays),
+            prefix: change(&self.prefix),
+            same_bytes: change(&self.same_bytes),
+            no_stale_reads: change(&self.no_stale_reads),
+            all_committed: change(&self.all_committed),
+            counts_once: self.counts_once.as_ref().map(change),
+        }
     }
 }
 
@@ -87,7 +98,7 @@ impl Finding {
         self.breaches.iter().cloned().chain(more)
     }
 
-    fn breach(&mut self, how: String) {
+    pub(super) fn breach(&mut self, how: String) {
         if self.breaches.len() < MAX_BREACHES {
             self.breaches.push(how);
         } else {
@@ -104,6 +115,7 @@ pub(super) fn check(run: &Run) -> Promises<Finding> {
         same_bytes,
         no_stale_reads: no_stale_reads(run),
         all_committed: all_committed(run),
+        counts_once: run.setting().payments.then(|| super::payees::counts_once(run)),
     }
 }
 
@@ -301,7 +313,7 @@ fn first(stretch: u64) -> u64 {
     stretch * STRETCH_SLOTS
 }
 
-fn slots(stretch: u64) -> String {
+pub(super) fn slots(stretch: u64) -> String {
     format!("slots {}..{}", first(stretch), first(stretch + 1))
 }
 

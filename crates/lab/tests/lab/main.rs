@@ -5,6 +5,7 @@ mod links;
 mod made_up;
 mod metrics;
 mod packets;
+mod payments;
 mod placed;
 mod promises;
 mod report;

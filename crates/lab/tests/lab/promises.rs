@@ -28,7 +28,7 @@ fn an_honest_record_passes_with_all_of_it_covered() {
     let verdict = MadeUp::with("").verdict();
     assert!(verdict.passed);
     assert_eq!(
-        verdict.findings.named().map(|(_, finding)| finding.covered.as_str()),
+        Vec::from_iter(verdict.findings.named().iter().map(|(_, it)| it.covered.as_str())),
         [
             "400 receipts, 100% found in the log, 100% after settling",
             "100% of 200 slots compared between 4 honest nodes",

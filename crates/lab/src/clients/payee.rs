@@ -1,0 +1,107 @@
+//! A reader of payments, as a firm would run it: the library verifies them, and counts each once.
+//!
+//! It adds up what the library returns. The verdict holds that against the [`Reference`], which applies the
+//! counting rule to a raw read from slot 0 with none of the library's code for it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidelog_client::{Client, Entry, Select};
+use tidelog_core::{Payment, Position, Slot, Validity};
+use tokio::sync::watch;
+
+use super::Scene;
+use super::follow::finished;
+use super::tally::second;
+use super::traffic::{Label, Met, topic_name};
+use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
+use crate::scenario::{Node, PayeeTerms};
+
+/// Follows the payments that the scenario's `reader` selects, until it has got to the log's `end`.
+pub async fn read(
+    scene: &Scene,
+    (reader, node): (usize, Node),
+    terms: PayeeTerms,
+    client: Client,
+    end: watch::Receiver<Option<Slot>>,
+) -> Payee {
+    let from_ms = terms.from.as_millis() as u32;
+    scene.sleep_until(from_ms).await;
+    let from = Slot(scene.tally.lock().saved_end.0 / STRETCH_SLOTS * STRETCH_SLOTS);
+    let mut payee = Payee { reader, node, from, next: from, ..Payee::default() };
+    let (next, reached) = watch::channel(from);
+    let topic = terms.topic.map(|topic| Bytes::from(topic_name(topic)));
+    let mut entries = client.entries(Select { from, topic, follow: true, ..Select::default() });
+    let read = async {
+        let mut received = 0;
+        while let Some(page) = entries.next().await {
+            let page = match page {
+                Ok(page) => page,
+                Err(error) => return scene.reader_failed(node, &error),
+            };
+            let now_ms = scene.now_ms();
+            for Entry { position, payment, .. } in &page.entries {
+                let Some(payment) = payment else { continue };
+                let Some(Label { due_ms, .. }) = scene.traffic.recognise(payment.key()) else {
+                    continue;
+                };
+                add(&mut payee.counted, *position, payment);
+                *grown(&mut payee.payment_bytes, second(now_ms)) += payment.bytes().len() as u64;
+                if due_ms >= from_ms {
+                    grown(&mut payee.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
+                }
+            }
+            let total = client.traffic().iter().map(|it| it.received_bytes).sum();
+            *grown(&mut payee.received_bytes, second(now_ms)) += total - received;
+            (received, payee.next) = (total, page.next);
+            next.send_replace(page.next);
+        }
+    };
+    tokio::select! {
+        () = read => {}
+        () = finished(scene, node, end, reached) => {}
+    }
+    // The seed says what was due on all machines.
+    for source in scene.traffic.sources() {
+        let labels = source.arrivals(&scene.stage.scenario).map(|arrival| arrival.label);
+        for label in labels.filter(|it| it.due_ms >= from_ms && selects(scene, terms, *it)) {
+            *grown(&mut payee.due, second(label.due_ms)) += 1;
+        }
+    }
+    payee
+}
+
+fn selects(scene: &Scene, terms: PayeeTerms, label: Label) -> bool {
+    scene.traffic.topic(label).is_some_and(|topic| terms.topic.is_none_or(|it| it == topic))
+}
+
+fn add(sums: &mut BTreeMap<u64, Sum>, position: Position, payment: &Payment) {
+    *sums.entry(position.slot.0 / STRETCH_SLOTS).or_default() += Sum::of(position, payment.bytes());
+}
+
+/// Works out what each reader of payments should count. It knows a payment by its label, and never forgets.
+#[derive(Default)]
+pub struct Reference {
+    met: Met,
+    /// As in [`Reading::counted`](crate::record::Reading::counted).
+    pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
+    /// The copies that do not count.
+    pub passed_over: u64,
+}
+
+impl Reference {
+    /// Takes the next copy in the log.
+    pub fn take(&mut self, scene: &Scene, position: Position, payment: &Payment, label: Label) {
+        let Validity { expiry, lifetime } = payment.validity();
+        let left = expiry.0.checked_sub(position.slot.0);
+        if left.is_none_or(|left| left >= lifetime.into()) || !self.met.insert(label) {
+            self.passed_over += 1;
+            return;
+        }
+        for (reader, terms, _) in scene.stage.scenario.payees() {
+            if selects(scene, terms, label) {
+                add(self.counted.entry(reader).or_default(), position, payment);
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The keys by which a load sends payments, and a reader follows them.
+
+use std::time::Duration;
+
+use tidelog_core::Validity;
+
+use super::Mistake;
+use super::file::{self, Mode};
+use super::mistake::Source;
+
+/// A payment's key is the start of its data, and its envelope must still fit a transaction.
+const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_900;
+
+/// How a load makes its payments.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PayerTerms {
+    /// Each has one of this many topics, which are numbered from 0 and take turns.
+    pub topics: u32,
+    /// For how many slots each is valid.
+    pub lifetime: u16,
+    /// The share of them that is sent to a second validator as well.
+    pub resent_share: f64,
+}
+
+/// Which payments a reader follows, and how.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct PayeeTerms {
+    /// The topic that it reads, or `None` for the whole log.
+    pub topic: Option<u32>,
+    /// The rate of its own link, if it is behind one.
+    pub mbps: Option<f64>,
+    /// When it starts, near where the log then ends.
+    pub from: Duration,
+}
+
+pub(super) fn payer(
+    source: &Source,
+    load: &file::Load,
+    (least, most): (usize, usize),
+) -> Result<Option<PayerTerms>, Mistake> {
+    let file::Load { topics, lifetime, resent_share, .. } = load;
+    let Some(topics) = topics else {
+        let stray = lifetime.as_ref().map(|it| it.span());
+        return match stray.or(resent_share.as_ref().map(|it| it.span())) {
+            Some(span) => Err(source.at_byte(span.start, "expected this key only with `topics`")),
+            None => Ok(None),
+        };
+    };
+    if *topics.get_ref() == 0 {
+        return Err(source.at(topics, "expected at least one topic"));
+    }
+    if !DATA_BYTES.contains(&least) || !DATA_BYTES.contains(&most) {
+        return Err(source.at(topics, "expected `tx_bytes` from 16 to 999900 for payments"));
+    }
+    if let Some(key) =
+        lifetime.as_ref().filter(|it| !(1..=Validity::LONGEST).contains(it.get_ref()))
+    {
+        return Err(source.at(key, "expected 1 to 32768 slots"));
+    }
+    if let Some(key) = resent_share.as_ref().filter(|it| it.get_ref().0 > 1.0) {
+        return Err(source.at(key, "expected a share from 0 to 1"));
+    }
+    Ok(Some(PayerTerms {
+        topics: *topics.get_ref(),
+        lifetime: lifetime.as_ref().map_or(Validity::LONGEST, |it| *it.get_ref()),
+        resent_share: resent_share.as_ref().map_or(0.0, |it| it.get_ref().0),
+    }))
+}
+
+/// The terms of `reader`, which must not have any unless it is a payee.
+pub(super) fn payee(source: &Source, reader: &file::Reader) -> Result<PayeeTerms, Mistake> {
+    let file::Reader { mode, verify, topic, mbps, from, .. } = reader;
+    let is_payee = matches!(mode, Some(Mode::Payee));
+    let amounts = mbps.iter().chain(from).map(|it| it.span());
+    if let Some(span) = topic.iter().map(|it| it.span()).chain(amounts).find(|_| !is_payee) {
+        return Err(source.at_byte(span.start, "expected this key only with mode = \"payee\""));
+    }
+    if let Some(key) = verify.as_ref().filter(|it| is_payee && !it.get_ref()) {
+        return Err(source.at(key, "expected true, since a payee always verifies"));
+    }
+    if let Some(key) = mbps.as_ref().filter(|it| it.get_ref().0 == 0.0) {
+        return Err(source.at(key, "expected a rate above 0"));
+    }
+    Ok(PayeeTerms {
+        topic: topic.as_ref().map(|it| *it.get_ref()),
+        mbps: mbps.as_ref().map(|it| it.get_ref().0),
+        from: from.as_ref().map_or(Duration::ZERO, |it| it.get_ref().seconds()),
+    })
+}
