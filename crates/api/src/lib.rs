@@ -22,10 +22,11 @@ pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The largest response, which has room for the largest batch with its proofs.
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
 
-/// What to tell whoever has a submission whose outcome is unknown. It states guarantee G8.
-pub const RETRY_ADVICE: &str = "a retry is safe at the same validator within its retry cache (its \
-    newest 64 MB, 400,000 transactions or 8,192 batches, which can pass in seconds); later, or at \
-    another validator, it can save the bytes twice";
+/// What to tell whoever has a submission whose outcome is unknown. It states guarantees G8 and G13.
+pub const RETRY_ADVICE: &str = "a retry is safe for a payment (see `submit --key`), at any validator \
+    and at any time; for plain bytes only at the same validator within its retry cache (its newest \
+    64 MB, 400,000 transactions or 8,192 batches, which can pass in seconds), and otherwise it can \
+    save them twice";
 
 impl State {
     /// The word for this state in JSON, metrics and tables.

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use tidelog_core::{Digest, Receipt};
+use tidelog_core::{Digest, Payment, Receipt};
 
 use crate::access::Access;
-use crate::read::printable;
+use crate::read::{describe, printable};
 use crate::submit::open;
 
 #[derive(clap::Args)]
@@ -44,13 +44,25 @@ pub fn run(args: Args) -> Result<()> {
             )
         })?;
         let Receipt { slot, index, transaction, .. } = receipt;
+        let (id, payment) = (Digest::of(&transaction), Payment::parse(transaction.clone()));
+        ensure!(
+            payment.as_ref().is_none_or(|payment| payment.validity().contains(slot)),
+            "{name} proves a copy of a payment at {position}, where it is not valid and does not count\n\
+             remedy: do not take it as paid without the receipt of a valid copy"
+        );
         let line = if args.access.json {
-            let id = Digest::of(&transaction);
-            json!({"valid": true, "id": id, "slot": slot, "index": index, "acks": acks}).to_string()
+            let mut line =
+                json!({"valid": true, "id": id, "slot": slot, "index": index, "acks": acks});
+            payment.iter().for_each(|payment| describe(payment, &mut line));
+            line.to_string()
         } else {
-            let start = printable(&transaction);
+            let data = payment.as_ref().map_or(transaction, Payment::data);
+            let start = printable(&data);
             let more = if start.chars().count() > 60 { "…" } else { "" };
-            format!("valid: saved at {position} with {acks} of {n} acks: {start:.60}{more}")
+            // One payment can have receipts at several positions, so its holder must go by the id.
+            let what = payment.map(|_| format!("payment {id}, which counts once, "));
+            let what = what.unwrap_or_default();
+            format!("valid: {what}saved at {position} with {acks} of {n} acks: {start:.60}{more}")
         };
         writeln!(io::stdout(), "{line}")?;
     }

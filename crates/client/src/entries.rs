@@ -82,6 +82,7 @@ pub struct EntryReader {
     unjudged: Option<Entries>,
     /// The read of the slots from this one up to `known_from`.
     look_back: Option<(Slot, Reader)>,
+    wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
     failed: bool,
 }
 
@@ -94,10 +95,18 @@ impl EntryReader {
             known_from: select.from,
             unjudged: None,
             look_back: None,
+            wanted: Box::new(|_| true),
             failed: false,
             validators,
             select,
         }
+    }
+
+    /// Passes over the payments for which `wanted` is false, such as those that no known payer has signed.
+    /// They cost no memory and no look back. Its answer must depend on the payment alone.
+    #[must_use]
+    pub fn keep_only(self, wanted: impl Fn(&Payment) -> bool + Send + Sync + 'static) -> Self {
+        Self { wanted: Box::new(wanted), ..self }
     }
 
     /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
@@ -126,19 +135,24 @@ impl EntryReader {
     async fn advance(&mut self) -> Result<Option<Entries>, Error> {
         if self.unjudged.is_none() {
             let Some(page) = self.reader.next().await.transpose()? else { return Ok(None) };
-            let page = parse(&page);
+            let page = parse(&page, &self.wanted);
             self.look_back = self.reach(&page).map(|from| {
                 let select = Select { from, current: false, ..self.select.clone() };
                 (from, open(&self.validators, &select, Some(self.known_from)))
             });
             self.unjudged = Some(page);
         }
-        while let Some((from, reader)) = &mut self.look_back {
+        loop {
+            let most = self.validators.options.remembered_payments;
+            if self.seen.remembered() > most {
+                return Err(Error::TooManyPayments(most));
+            }
+            let Some((from, reader)) = &mut self.look_back else { break };
             let Some(page) = reader.next().await.transpose()? else {
                 (self.known_from, self.look_back) = (*from, None);
-                break;
+                continue;
             };
-            for Entry { position, payment, .. } in parse(&page).entries {
+            for Entry { position, payment, .. } in parse(&page, &self.wanted).entries {
                 // A liar can send more than was asked for, and so copies that are yet to be judged.
                 if let Some(payment) = payment.filter(|_| position.slot < self.known_from) {
                     self.seen.counts(position.slot, &payment);
@@ -175,12 +189,13 @@ fn open(validators: &Validators, select: &Select, until: Option<Slot>) -> Reader
     Reader::new(validators.clone(), read, Scope { topic: topic.clone(), until })
 }
 
-fn parse(page: &Page) -> Entries {
+fn parse(page: &Page, wanted: &dyn Fn(&Payment) -> bool) -> Entries {
     let entry = |(position, bytes): (_, &Bytes)| Entry {
         position,
         transaction: bytes.clone(),
         payment: Payment::parse(bytes.clone()),
     };
     let Page { next, retrieved, current, validator, .. } = *page;
-    Entries { entries: page.entries().map(entry).collect(), next, retrieved, current, validator }
+    let entries = page.entries().map(entry).filter(|it| it.payment.as_ref().is_none_or(wanted));
+    Entries { entries: entries.collect(), next, retrieved, current, validator }
 }

@@ -24,7 +24,7 @@ pub struct Options {
     /// The validator to use first.
     pub home: ValidatorId,
     /// Whether to use others while that one is slow, overloaded, down or lying. A transaction that
-    /// was sent to two validators can be in the log twice.
+    /// was sent to two validators can be in the log twice, and only a payment then counts once.
     pub failover: bool,
     /// Which receipts to ask for.
     pub receipts: Receipts,
@@ -34,6 +34,9 @@ pub struct Options {
     pub timeout: Duration,
     /// How much a pipeline holds that is not yet saved, before [`Sender::send`](crate::Sender::send) waits.
     pub pipeline_bytes: u32,
+    /// The most payments that an [`EntryReader`](crate::EntryReader) remembers, at up to 40 bytes each.
+    /// It fails rather than forget one.
+    pub remembered_payments: usize,
 }
 
 impl Default for Options {
@@ -45,6 +48,7 @@ impl Default for Options {
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),
             pipeline_bytes: 64 << 20,
+            remembered_payments: 64_000_000,
         }
     }
 }

@@ -1,21 +1,25 @@
 //! `tidelog submit`: sends transactions, and waits for a receipt that verifies.
 
 mod lines;
+mod payer;
 
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use tidelog_client::{Client, Options, RETRY_ADVICE, Receipts};
+use tidelog_client::{Client, Error, Options, RETRY_ADVICE, Receipts};
 use tidelog_core::{Cluster, Digest, MAX_TRANSACTION_BYTES, Position, Receipt, Verifier};
 
+use self::payer::{Payer, Terms};
 use crate::access::{Access, with_remedy};
+use crate::read::describe;
 use crate::status;
 
 /// How long to wait before asking whether any validator is there at all.
@@ -33,7 +37,7 @@ pub struct Args {
     #[arg(long)]
     compact: bool,
     /// Keep to --node even when it is slow or down, so that only a retry beyond its retry cache
-    /// can save anything twice
+    /// can save plain bytes twice
     #[arg(long)]
     no_failover: bool,
     /// Give up after this long with nothing saved
@@ -41,6 +45,8 @@ pub struct Args {
     timeout: u32,
     #[command(flatten)]
     access: Access,
+    #[command(flatten)]
+    terms: Terms,
 }
 
 #[derive(clap::Args)]
@@ -59,9 +65,32 @@ struct Source {
 struct Job {
     cluster: Cluster,
     client: Client,
+    /// If it sends payments, and not plain bytes.
+    payer: Option<Arc<Payer>>,
     receipts: Option<ReceiptFile>,
     json: bool,
     timeout: Duration,
+}
+
+impl Job {
+    /// What to do if the outcome is unknown.
+    fn advice(&self) -> String {
+        self.payer.as_ref().map_or(RETRY_ADVICE.into(), |payer| payer.advice())
+    }
+
+    /// The library advises to send the same payment again, which here takes a key.
+    fn explain(&self, error: Error) -> anyhow::Error {
+        match (error, &self.payer) {
+            (Error::Timeout { after, trouble } | Error::Unpaid { after, trouble }, Some(payer)) => {
+                let why = trouble.map(|it| format!(" ({it})")).unwrap_or_default();
+                let advice = payer.advice();
+                anyhow!(
+                    "no receipt after {after:?}{why}, so the outcome is unknown\nremedy: {advice}"
+                )
+            }
+            (error, _) => with_remedy(error),
+        }
+    }
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -77,36 +106,54 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let cluster = args.access.load()?;
     let client = args.access.client(&cluster, options).await?;
-    let job = || -> Result<Job> {
+    let job = async |data: Option<&[u8]>| -> Result<Job> {
         let receipts = args.receipt.map(ReceiptFile::create).transpose()?;
-        Ok(Job { cluster, client, receipts, json: args.access.json, timeout })
+        let mut payer = None;
+        if args.terms.are_given() {
+            payer = Some(Arc::new(args.terms.payer(&cluster, client.clone(), data).await?));
+        }
+        Ok(Job { cluster, client, payer, receipts, json: args.access.json, timeout })
     };
     let transaction = match (lines, text) {
         (Some(path), _) => {
             let input = open(&path)?;
-            return lines::submit(job()?, input).await;
+            return lines::submit(job(None).await?, input).await;
         }
         (None, Some(text)) if text != "-" => text.into_vec(),
         _ => read_transaction(&file.unwrap_or("-".into()))?,
     };
-    submit_one(job()?, transaction.into()).await
+    submit_one(job(Some(&transaction)).await?, transaction.into()).await
 }
 
 async fn submit_one(job: Job, transaction: Bytes) -> Result<()> {
-    let (id, start) = (Digest::of(&transaction), Instant::now());
-    let saved = tokio::select! {
-        saved = job.client.submit(transaction) => saved.map_err(with_remedy)?,
-        error = nobody_answers(&job.cluster, &job.client) => return Err(error),
+    let payment = match &job.payer {
+        Some(payer) => Some(payer.make(payer.validity().await?, None, &transaction)?),
+        None => None,
     };
-    let (ms, acks, n) = (start.elapsed().as_millis(), saved.acks(), job.cluster.addresses.len());
-    let (receipt, position @ Position { slot, index }) = (saved.receipt(0), saved.position);
+    let save = async {
+        match &payment {
+            Some(payment) => job.client.pay(payment).await,
+            None => job.client.submit(transaction).await.map(|saved| saved.receipt(0)),
+        }
+    };
+    let start = Instant::now();
+    let receipt = tokio::select! {
+        receipt = save => receipt.map_err(|error| job.explain(error))?,
+        error = nobody_answers(&job.cluster, &job.client, job.advice()) => return Err(error),
+    };
+    let (ms, n) = (start.elapsed().as_millis(), job.cluster.addresses.len());
+    let (id, acks) = (Digest::of(&receipt.transaction), receipt.acks().len());
+    let position @ Position { slot, index } = receipt.position();
     if let Some(mut file) = job.receipts {
         let written = file.append(&receipt).and_then(|()| file.finish());
         written.with_context(|| format!("saved at {position}, but the receipt is not written"))?;
     }
     let line = if job.json {
-        json!({"id": id, "slot": slot, "index": index, "acks": acks, "ms": ms, "receipt": receipt})
-            .to_string()
+        let mut line = json!({
+            "id": id, "slot": slot, "index": index, "acks": acks, "ms": ms, "receipt": receipt,
+        });
+        payment.iter().for_each(|payment| describe(payment, &mut line));
+        line.to_string()
     } else {
         format!("saved at {position} with {acks} of {n} acks in {ms} ms")
     };
@@ -114,12 +161,11 @@ async fn submit_one(job: Job, transaction: Bytes) -> Result<()> {
 }
 
 /// Returns only if no validator can be reached, which is not worth a whole timeout.
-async fn nobody_answers(cluster: &Cluster, client: &Client) -> anyhow::Error {
+async fn nobody_answers(cluster: &Cluster, client: &Client, advice: String) -> anyhow::Error {
     tokio::time::sleep(FIRST_DOUBT).await;
     let answers = status::ask(client, cluster.committee.thresholds().validators()).await;
     let Some(error) = status::total_failure(answers) else { return std::future::pending().await };
-    with_remedy(error)
-        .context(format!("no validator answers, so the outcome is unknown; {RETRY_ADVICE}"))
+    with_remedy(error).context(format!("no validator answers, so the outcome is unknown; {advice}"))
 }
 
 /// The file at `path`, or standard input for `-`.

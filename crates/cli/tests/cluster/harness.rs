@@ -145,6 +145,7 @@ impl Cluster {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidelog"));
         command.args(args).current_dir(self.folder.path());
         command.env_remove("TIDELOG_CLUSTER").env_remove("TIDELOG_LOG").env_remove("TIDELOG_VIA");
+        command.env("TIDELOG_STATE", self.path("state"));
         command
     }
 

@@ -9,6 +9,7 @@ mod gateway;
 mod harness;
 mod operators;
 mod outsiders;
+mod payments;
 mod read_errors;
 mod refusals;
 mod reloads;

@@ -28,6 +28,7 @@ pub struct Metrics {
     pub recognised: Counter,
     pub page_receipts: Counter,
     pub page_proof_bytes: Counter,
+    pub topic_indexed_bytes: Counter,
     pub compact_receipts: Counter,
     pub save_seconds: WeightedHistogram,
     stage_seconds: Labelled<WeightedHistogram>,
@@ -40,7 +41,7 @@ type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
 impl Metrics {
     pub fn new(status: StatusSource, overview: OverviewSource) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
-        let page_proof_bytes = Counter::default();
+        let (page_proof_bytes, topic_indexed_bytes) = (Counter::default(), Counter::default());
         let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
         let save_seconds = WeightedHistogram::default();
         let stage_seconds = Labelled::<WeightedHistogram>::default();
@@ -55,6 +56,8 @@ impl Metrics {
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
         let help = "Bytes of pages, paths and fingerprints that were streamed in page receipts";
         registry.register("page_proof_bytes", help, page_proof_bytes.clone());
+        let help = "Bytes of batches that were indexed for readers of topics";
+        registry.register("topic_indexed_bytes", help, topic_indexed_bytes.clone());
         let help = "From the arrival of a transaction to the order acks of its batch";
         registry.register("save_seconds", help, save_seconds.clone());
         let help =
@@ -74,6 +77,7 @@ impl Metrics {
             recognised: outcome("recognised"),
             page_receipts: kind("pages"),
             page_proof_bytes,
+            topic_indexed_bytes,
             compact_receipts: kind("compact"),
             save_seconds,
             stage_seconds,

@@ -108,7 +108,7 @@ impl Port {
             self.shared.metrics.clone(),
             self.shared.status.clone(),
         );
-        let topics = TopicIndexes::new(log.clone());
+        let topics = TopicIndexes::new(log.clone(), self.shared.metrics.clone());
         *self.shared.services.write() =
             Some(Arc::new(Services { submissions, receipts, log, order, topics }));
     }

@@ -18,6 +18,7 @@ use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until};
 
 use super::listener::Permit;
+use super::metrics::Metrics;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 use crate::reading::Reader;
@@ -72,15 +73,16 @@ type Turn = OwnedMutexGuard<Instant>;
 
 pub struct TopicIndexes {
     log: Reader,
+    metrics: Arc<Metrics>,
     kept: Mutex<Kept>,
     new: Arc<Queue<Instant>>,
     old: Arc<Queue<Instant>>,
 }
 
 impl TopicIndexes {
-    pub fn new(log: Reader) -> Self {
+    pub fn new(log: Reader, metrics: Arc<Metrics>) -> Self {
         let queue = || Arc::new(Queue::new(Instant::now()));
-        Self { log, kept: Mutex::default(), new: queue(), old: queue() }
+        Self { log, metrics, kept: Mutex::default(), new: queue(), old: queue() }
     }
 
     /// The indexes of one or more slots from `from` on, which must be retrieved.
@@ -115,11 +117,13 @@ impl TopicIndexes {
     }
 
     async fn make(&self, from: Slot, mut turn: Turn) -> Result<Vec<Arc<Indexed>>, Rejection> {
-        let log = self.log.clone();
+        let (log, metrics) = (self.log.clone(), self.metrics.clone());
         // The thread holds the turn, so that a reader that hangs up does not free it while the work goes on.
         let work = move || {
             let began = Instant::now();
-            let made = Vec::from_iter(log.at_hand(from, TURN_BYTES).into_iter().map(Indexed::of));
+            let entries = log.at_hand(from, TURN_BYTES);
+            metrics.topic_indexed_bytes.inc_by(entries.iter().map(|it| it.bytes() as u64).sum());
+            let made = Vec::from_iter(entries.into_iter().map(Indexed::of));
             *turn = Instant::now() + began.elapsed();
             (made, turn)
         };

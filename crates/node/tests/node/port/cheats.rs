@@ -8,11 +8,13 @@ use tidelog_api::slot_proof::Body;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
     Ack, BarrierProof, Page, Placement, ReadRequest, SlotProof, SubmitRequest, SubmitResponse,
+    TopicSlot,
 };
-use tidelog_client::{Error, Options, Read, Receipts};
-use tidelog_core::{Batch, ValidatorId};
+use tidelog_client::{Error, Options, Outcome as Fate, Read, Receipts};
+use tidelog_core::{Batch, Slot, ValidatorId, Validity};
 use tidelog_node::port::{PortConfig, Tamper};
 
+use super::payments::{copy, counted, make};
 use crate::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
 
 enum Cheat {
@@ -181,4 +183,46 @@ async fn a_current_read_with_no_barrier() {
 #[tokio::test]
 async fn a_current_read_with_a_true_but_old_barrier() {
     reads_survive(Cheat::OldBarrier(Mutex::default())).await;
+}
+
+/// A reader of a topic that must keep to the cheater is told so, and any other finds every payment.
+async fn topic_reads_survive(cheat: fn(&mut Page)) {
+    let (cluster, _) = cheating(Cheat::Page(cheat)).await;
+    let payer = cluster.pinned(1);
+    let paid = make(&payer, Validity::LONGEST, &[&["alice"], &["bob"], &["alice"]]).await;
+    let saved = copy(&payer, &paid).await;
+
+    let told = counted(&cluster.pinned(0), Slot(0), Some("alice")).await;
+    assert!(matches!(told, Err(Error::FalseAnswer { .. })), "{told:?}");
+    assert!(cluster.pinned(0).outcomes(&paid[2..]).await.is_err(), "it is not called unpaid");
+    let roaming = cluster.roaming();
+    assert_eq!(counted(&roaming, Slot(0), Some("alice")).await.unwrap(), [saved[0], saved[2]]);
+    assert_eq!(roaming.outcomes(&paid[2..]).await.unwrap(), [Fate::Counted(saved[2])]);
+}
+
+fn topic_slots(page: &mut Page) -> impl Iterator<Item = &mut TopicSlot> {
+    page.topic.iter_mut().flat_map(|it| &mut it.slots)
+}
+
+#[tokio::test]
+async fn a_payment_left_out_of_its_topic() {
+    topic_reads_survive(|page| {
+        topic_slots(page).flat_map(|it| &mut it.topic).for_each(|it| drop(it.payments.pop()));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_batch_with_payments_of_a_topic_called_invalid() {
+    topic_reads_survive(|page| topic_slots(page).for_each(|slot| slot.topic = None)).await;
+}
+
+#[tokio::test]
+async fn slots_passed_over_with_no_proof_that_they_lack_the_topic() {
+    topic_reads_survive(|page| page.topic = None).await;
+}
+
+#[tokio::test]
+async fn a_topic_proven_by_too_few_acks() {
+    topic_reads_survive(|page| page.topic.iter_mut().for_each(|it| it.acks.truncate(1))).await;
 }

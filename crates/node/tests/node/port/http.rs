@@ -14,11 +14,11 @@ async fn send(cluster: &Cluster, method: Method, path: &str, body: &[u8]) -> Res
     client.request(method, url).body(body.to_vec()).send().await.unwrap()
 }
 
-async fn get(cluster: &Cluster, path: &str) -> Response {
+pub async fn get(cluster: &Cluster, path: &str) -> Response {
     send(cluster, Method::GET, path, &[]).await
 }
 
-async fn json(response: Response) -> Value {
+pub async fn json(response: Response) -> Value {
     serde_json::from_slice(&response.bytes().await.unwrap()).unwrap()
 }
 

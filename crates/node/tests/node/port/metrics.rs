@@ -14,7 +14,7 @@ async fn page(cluster: &Cluster, id: usize) -> String {
 }
 
 /// Each series, without the common prefix.
-async fn scrape(cluster: &Cluster, id: usize) -> BTreeMap<String, f64> {
+pub async fn scrape(cluster: &Cluster, id: usize) -> BTreeMap<String, f64> {
     let sample = |line: &str| {
         let (name, value) = line.strip_prefix("tidelog_")?.rsplit_once(' ')?;
         Some((name.replace('"', ""), value.parse().unwrap()))

@@ -15,5 +15,6 @@ mod reload;
 mod retry_cache;
 mod stalls;
 mod submissions;
+mod topics;
 mod vote_only;
 mod windows;

@@ -1,10 +1,10 @@
 //! Payments count once, whoever repeats them (rules E3 and E4).
 
 use bytes::Bytes;
-use tidelog_client::{Client, Entry, Error, Outcome, Select};
+use tidelog_client::{Client, Entry, Error, Options, Outcome, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
 
-use crate::cluster::{Cluster, positions, save};
+use crate::cluster::{Cluster, pinned, positions, save};
 
 /// One payment for each of `topics`, valid for `lifetime` slots from now.
 pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
@@ -111,4 +111,24 @@ async fn a_head_needs_no_download_and_no_particular_validator() {
     let saved = cluster.pinned(1).submit("before".into()).await.unwrap().position;
     cluster.stop(0);
     assert!(cluster.roaming().head().await.unwrap() > saved.slot);
+}
+
+#[tokio::test]
+async fn a_reader_stops_rather_than_forget_and_junk_that_it_passes_over_costs_it_nothing() {
+    let cluster = Cluster::start();
+    let client = cluster.client(Options { remembered_payments: 10, ..pinned(0) });
+    let mine = make(&client, Validity::LONGEST, &[&["alice"]]).await;
+    let first = copy(&client, &mine).await;
+    copy(&client, &make(&client, Validity::LONGEST, &[&["junk"][..]; 20]).await).await;
+    let from = copy(&cluster.pinned(1), &mine).await[0].slot;
+
+    let stuffed = counted(&client, from, None).await;
+    assert!(matches!(stuffed, Err(Error::TooManyPayments(10))), "{stuffed:?}");
+    assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), first);
+    let reader = client.entries(Select { from, current: true, ..Select::default() });
+    let mut reader = reader.keep_only(|payment| payment.topics().all(|it| it != b"junk"));
+    while let Some(page) = reader.next().await {
+        assert_eq!(page.unwrap().entries, []);
+    }
+    assert_eq!(reader.remembered(), 1);
 }

@@ -1,0 +1,138 @@
+//! `submit --key` and `--topic`: puts transactions in envelopes, so that each counts once.
+//!
+//! A payment is its bytes, and those hold its expiry. So before anything is sent under a key, its expiry
+//! is written to a file, and the same command run again makes the same payment.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tempfile::NamedTempFile;
+use tidelog_client::Client;
+use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
+
+use crate::access::with_remedy;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Payments, which count once however often they are sent")]
+pub struct Terms {
+    /// Make it a payment. The same command can then be run again safely. With --lines, each line is a
+    /// payment under K/NUMBER
+    #[arg(long, value_name = "K")]
+    key: Option<String>,
+    /// Make it a payment that `read --topic T` finds; up to 8 times. Without --key, each run is a new one
+    #[arg(long = "topic", value_name = "T")]
+    topics: Vec<String>,
+    /// For how many slots it is valid
+    #[arg(long, default_value_t = Validity::LONGEST, value_name = "SLOTS")]
+    lifetime: u16,
+    /// Where the expiry of each key is kept [default: $XDG_STATE_HOME/tidelog, or ~/.local/state/tidelog]
+    #[arg(long, env = "TIDELOG_STATE", value_name = "DIR")]
+    state: Option<PathBuf>,
+}
+
+pub(super) struct Payer {
+    client: Client,
+    terms: Terms,
+    key: String,
+    /// That of the user's key. A random key needs none, and takes a fresh one each time.
+    validity: Option<Validity>,
+}
+
+impl Terms {
+    pub(super) fn are_given(&self) -> bool {
+        self.key.is_some() || !self.topics.is_empty()
+    }
+
+    /// The payer of `data`, or with `None` of lines.
+    pub(super) async fn payer(
+        self,
+        cluster: &Cluster,
+        client: Client,
+        data: Option<&[u8]>,
+    ) -> Result<Payer> {
+        let key = self.key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let mut payer = Payer { client, terms: self, key, validity: None };
+        // Made with no expiry, this stands for all else that must be the same in each run.
+        let timeless = Validity::after(Slot(0), payer.terms.lifetime);
+        let draft = payer.make(timeless, data.is_none().then_some(0), data.unwrap_or_default())?;
+        if payer.terms.key.is_some() {
+            let name = Hasher::new(&cluster.committee.id().0).bytes(payer.key.as_bytes()).finish();
+            let path = payer.terms.folder()?.join(name.to_string());
+            let expiry = payer.expiry(&path, Digest::of(draft.bytes())).await?;
+            payer.validity = Some(Validity { expiry, ..timeless });
+        }
+        Ok(payer)
+    }
+
+    fn folder(&self) -> Result<PathBuf> {
+        let set = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+        let usual = set("XDG_STATE_HOME").or_else(|| Some(set("HOME")?.join(".local/state")));
+        let folder = self.state.clone().or(usual.map(|it| it.join("tidelog")));
+        folder.context("there is no home folder to keep the key in\nremedy: name one with --state")
+    }
+}
+
+impl Payer {
+    pub async fn validity(&self) -> Result<Validity> {
+        if let Some(validity) = self.validity {
+            return Ok(validity);
+        }
+        let head = self.client.head().await.map_err(with_remedy).context("nothing was sent")?;
+        Ok(Validity::after(head, self.terms.lifetime))
+    }
+
+    /// The payment of `data`, which may be the line with this `number`.
+    pub fn make(&self, validity: Validity, number: Option<u64>, data: &[u8]) -> Result<Payment> {
+        let key = number.map_or_else(|| self.key.clone(), |it| format!("{}/{it}", self.key));
+        Ok(Payment::new(validity, key.as_bytes(), &self.terms.topics, data)?)
+    }
+
+    /// What to do if the outcome is unknown.
+    pub fn advice(&self) -> String {
+        match self.terms.key {
+            Some(_) => "run the same command again, and each payment counts at most once".into(),
+            None => format!(
+                "another run would pay again, so look for the key {} with `read --json`, and give \
+                 --key next time",
+                self.key
+            ),
+        }
+    }
+
+    /// The expiry in the file at `path`, which is written first if this is the key's first use.
+    async fn expiry(&self, path: &Path, draft: Digest) -> Result<Slot> {
+        let trouble = || format!("cannot keep the key in {}; see --state", path.display());
+        if !path.try_exists().with_context(trouble)? {
+            let expiry = self.validity().await?.expiry;
+            create(path, &format!("{expiry} {draft}\n")).with_context(trouble)?;
+        }
+        let text = fs::read_to_string(path).with_context(trouble)?;
+        // The run that made the file may have been stopped before this.
+        path.parent().map_or(Ok(()), |it| File::open(it)?.sync_all()).with_context(trouble)?;
+        let fields = text.split_once(' ').and_then(|(slot, rest)| Some((slot.parse().ok()?, rest)));
+        let (expiry, known) =
+            fields.ok_or_else(|| anyhow!("it is damaged")).with_context(trouble)?;
+        ensure!(
+            known.trim() == draft.to_string(),
+            "the key {} was used for other data, topics or lifetime, and nothing was sent\n\
+             remedy: give a new payment a new --key",
+            self.key
+        );
+        Ok(Slot(expiry))
+    }
+}
+
+/// Writes the file whole or not at all. If another run has just made it, that one's stays.
+fn create(path: &Path, text: &str) -> std::io::Result<()> {
+    let folder = path.parent().unwrap_or(Path::new("."));
+    fs::create_dir_all(folder)?;
+    let mut file = NamedTempFile::new_in(folder)?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,96 @@
+//! Payments count once, through `submit --key`, `read` and `verify`.
+
+use std::collections::BTreeSet;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harness::{Cluster, Process, until};
+
+fn has_accepted(cluster: &Cluster, node: usize, count: usize) -> bool {
+    let mut port = TcpStream::connect(("127.0.0.1", cluster.client_port(node))).unwrap();
+    port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    let mut metrics = String::new();
+    port.read_to_string(&mut metrics).unwrap();
+    metrics.contains(&format!("transactions_total{{outcome=\"accepted\"}} {count}\n"))
+}
+
+fn read(cluster: &Cluster, more: &[&str]) -> Vec<Value> {
+    let read = cluster.ok(&[&["read", "--current", "--json"], more].concat());
+    read.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn a_thousand_payments_count_once_though_their_validator_dies_after_accepting_them() {
+    let mut cluster = Cluster::running(4);
+    let submit =
+        ["submit", "--lines", "-", "--key", "run-1", "--topic", "alice", "--timeout", "120"];
+    // With no lines this only fixes the expiry, which takes a quorum.
+    cluster.ok(&submit);
+    (1..3).for_each(|node| cluster.signal(node, Signal::STOP));
+    let mut payer = Process(cluster.command(&submit).stdin(Stdio::piped()).spawn().unwrap());
+    let lines = "pay alice 10\n".repeat(1000);
+    payer.0.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
+    until("all are accepted", || has_accepted(&cluster, 0, 1000));
+    cluster.kill(0);
+    (1..3).for_each(|node| cluster.signal(node, Signal::CONT));
+    assert!(payer.0.wait().unwrap().success());
+    cluster.start(0);
+    until("each is in the log twice", || read(&cluster, &["--copies"]).len() >= 2000);
+
+    let counted = read(&cluster, &[]);
+    let keys: BTreeSet<_> = counted.iter().map(|entry| entry["key"].as_str().unwrap()).collect();
+    assert_eq!((counted.len(), keys.len()), (1000, 1000));
+    assert_eq!(read(&cluster, &["--topic", "alice", "--node", "0"]), counted);
+    let after = (counted[999]["slot"].as_u64().unwrap() + 1).to_string();
+    assert_eq!(read(&cluster, &["--from", &after]), [] as [Value; 0]);
+}
+
+#[test]
+fn the_same_command_pays_once_and_a_key_serves_one_payment() {
+    let cluster = Cluster::running(4);
+    let pay = |node| {
+        let terms = ["--key", "17", "--topic", "bob", "--topic", "alice"];
+        cluster.ok(&[&["submit", "pay alice 10", "--node", node], &terms[..]].concat())
+    };
+    let position = pay("0").split(' ').nth(2).unwrap().to_owned();
+    pay("1");
+    let plain = cluster.submit(2, "plain");
+    let paid = format!("{position} pay alice 10");
+    assert_eq!(cluster.log(3), [paid.clone(), plain]);
+    assert_eq!(cluster.ok(&["read", "--current", "--topic", "bob"]), paid + "\n");
+    assert_eq!(cluster.ok(&["read", "--current", "--topic", "carol"]), "");
+    assert_eq!(read(&cluster, &["--limit", "1"])[0]["topics"][1], "bob");
+
+    let refusal = cluster.refusal(&["submit", "pay alice 99", "--key", "17"]);
+    assert!(refusal.contains("nothing was sent"), "{refusal}");
+    assert_eq!(read(&cluster, &["--copies"]).len(), 3);
+}
+
+#[test]
+fn after_the_expiry_a_run_tells_what_counts_and_a_late_receipt_is_refused() {
+    let cluster = Cluster::running(4);
+    let submit =
+        |node| ["submit", "--lines", "-", "--key", "k", "--lifetime", "20", "--node", node];
+    cluster.piped(&submit("0"), b"in time\n");
+    let [counted] = &read(&cluster, &[])[..] else { panic!("one payment counts") };
+    (0..20).for_each(|tick| drop(cluster.submit(0, &format!("tick {tick}"))));
+
+    let again = cluster.run(&[&submit("1")[..], &["--json"]].concat(), b"in time\ntoo late\n");
+    let said: Vec<Value> =
+        serde_json::Deserializer::from_slice(&again.stdout).into_iter().flatten().collect();
+    assert_eq!((&said[0]["slot"], &said[1]["expired"]), (&counted["slot"], &true.into()));
+    assert!(String::from_utf8_lossy(&again.stderr).contains("1 expired"));
+    assert_eq!(again.status.code(), Some(1));
+
+    let late = read(&cluster, &["--copies"]).pop().unwrap();
+    let data = late["data"].as_str().unwrap();
+    let bytes = base64::Engine::decode(&base64::engine::general_purpose::STANDARD, data).unwrap();
+    cluster.piped(&["submit", "-", "--receipt", "late.json"], &bytes);
+    assert!(cluster.refusal(&["verify", "late.json"]).contains("does not count"));
+    cluster.ok(&["submit", "pay bob 5", "--key", "5", "--receipt", "good.json"]);
+    assert!(cluster.ok(&["verify", "good.json"]).contains("pay bob 5"));
+}

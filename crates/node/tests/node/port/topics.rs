@@ -1,0 +1,136 @@
+//! What reads by topic cost the reader and the validator, and how they look over HTTP (rule E7).
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::future::join_all;
+use serde_json::{Value, from_value};
+use tidelog_client::{Client, Select};
+use tidelog_core::{
+    Digest, OrderProof, Payment, Position, Slot, TopicPage, Validity, merkle, verify_acks,
+};
+
+use super::http::{get, json};
+use super::metrics::scrape;
+use super::payments::{copy, counted, make};
+use crate::cluster::Cluster;
+
+/// Saves `count` payments of about `bytes`, which go round the topics 0 to 99.
+async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let payment = |number: usize| {
+        let (key, topic) = (rand::random::<[u8; 16]>(), (number % 100).to_string());
+        Payment::new(validity, &key, [topic], &vec![7; bytes - 40]).unwrap()
+    };
+    copy(client, &Vec::from_iter((0..count).map(payment))).await
+}
+
+fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
+    let mut positions = Vec::from_iter(saved.iter().copied().skip(topic).step_by(100));
+    positions.sort();
+    positions
+}
+
+#[tokio::test]
+async fn a_hundredth_of_the_log_costs_little_more_than_its_bytes_and_a_bounded_proof_a_slot() {
+    let cluster = Cluster::start();
+    let saved = pay(&cluster.pinned(0), 40_000, 250).await;
+    let reader = cluster.pinned(1);
+    assert_eq!(counted(&reader, Slot(0), Some("17")).await.unwrap(), of_topic(&saved, 17));
+    let slots = saved.iter().max().unwrap().slot.0;
+    let received = reader.traffic()[1].received_bytes;
+    assert!(received < 400 * 265 + 450 * slots + 20_000, "{received} bytes for {slots} slots");
+}
+
+#[tokio::test]
+async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does_not_spoil_it() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
+    // This is more than the validator keeps indexes for.
+    let old = [pay(&client, 4000, 10_000).await, pay(&client, 4000, 10_000).await].concat();
+    let new = pay(&client, 1000, 10_000).await;
+    let from = new.iter().min().unwrap().slot;
+    let read_new = async |topic: usize| {
+        let topic = Some(format!("unused {topic}").into());
+        let mut reader = client.entries(Select { from, topic, current: true, ..Select::default() });
+        while reader.next().await.transpose().unwrap().is_some() {}
+    };
+    join_all((0..50).map(read_new)).await;
+    let once = indexed().await;
+    assert!((10e6..11e6).contains(&once), "{once}");
+
+    let both = [of_topic(&old, 4), of_topic(&new, 4)].concat();
+    for _ in 0..2 {
+        assert_eq!(counted(&client, Slot(0), Some("4")).await.unwrap(), both);
+    }
+    let before = indexed().await;
+    assert!(before > 100e6, "the oldest indexes are not kept: {before}");
+    join_all((0..50).map(read_new)).await;
+    assert_eq!(indexed().await, before);
+}
+
+#[tokio::test]
+async fn a_follower_of_a_topic_misses_and_repeats_nothing_across_restarts() {
+    let mut cluster = Cluster::start();
+    let select = Select { topic: Some("5".into()), follow: true, ..Select::default() };
+    let mut reader = cluster.pinned(0).entries(select);
+    for _ in 0..3 {
+        let (due, mut seen) = (of_topic(&pay(&cluster.pinned(2), 300, 100).await, 5), Vec::new());
+        while seen.len() < due.len() {
+            let page = reader.next().await.unwrap().unwrap();
+            seen.extend(page.entries.iter().map(|entry| entry.position));
+        }
+        assert_eq!(seen, due);
+        cluster.stop(0);
+        cluster.run(0);
+    }
+}
+
+#[tokio::test]
+async fn a_raw_read_by_topic_needs_no_download_but_that_of_its_validator() {
+    let mut cluster = Cluster::start();
+    (1..4).for_each(|id| cluster.restart_as(id, true));
+    let due = of_topic(&pay(&cluster.pinned(0), 100, 100).await, 5);
+    let select =
+        Select { topic: Some("5".into()), follow: true, verify: false, ..Select::default() };
+    let mut reader = cluster.pinned(0).entries(select);
+    let entry = loop {
+        if let Some(entry) = reader.next().await.unwrap().unwrap().entries.pop() {
+            break entry;
+        }
+    };
+    assert_eq!([entry.position], due[..]);
+}
+
+#[tokio::test]
+async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
+    let cluster = Cluster::start();
+    cluster.wait_until_ready().await;
+    let client = cluster.pinned(0);
+    let paid = make(&client, Validity::LONGEST, &[&["alice"], &["bob"]]).await;
+    let saved = copy(&client, &paid).await;
+
+    let challenge = Digest::of(b"fresh");
+    let mut head = json(get(&cluster, &format!("/v1/head?challenge={challenge}")).await).await;
+    let order: OrderProof = from_value(head["order"].take()).unwrap();
+    let path: Vec<Digest> = from_value(head["path"].take()).unwrap();
+    let [index, count] = ["index", "count"].map(|name| head[name].as_u64().unwrap());
+    let nonce = merkle::root_from_path(merkle::leaf(&challenge.0), index, count, &path);
+    assert_eq!((order.verify(&*cluster.committee), nonce), (Ok(()), Some(order.header.nonce)));
+    assert!(order.slot > saved[1].slot);
+
+    let plain = json(get(&cluster, "/v1/log?topic=bob&current=true").await).await;
+    let [entry] = &plain["entries"].as_array().unwrap()[..] else { panic!("{plain}") };
+    assert_eq!(entry["data"], STANDARD.encode(paid[1].bytes()));
+    assert_eq!(plain["next"], plain["retrieved"]);
+
+    let mut proven: Value = json(get(&cluster, "/v1/log?topic=bob&proofs=true").await).await;
+    let (mut next, mut found) = (Slot(0), Vec::new());
+    for page in from_value::<Vec<TopicPage>>(proven["topic_pages"].take()).unwrap() {
+        page.verify_paths(next, b"bob").unwrap();
+        verify_acks(&*cluster.committee, &page.checkpoint.statement(), &page.acks).unwrap();
+        found.extend(page.payments(next).map(|(position, _)| position));
+        next = next.plus(page.slots.len() as u64);
+    }
+    assert_eq!((found, &proven["next"]), (vec![saved[1]], &next.0.into()));
+}
