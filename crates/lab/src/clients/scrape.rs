@@ -32,6 +32,9 @@ pub async fn scrape(scene: &Scene, node: Node, mut end: watch::Receiver<Option<S
                     page.since(before).note(scraped, second_between(*last_ms, now_ms))?;
                 }
                 last = Some((now_ms, page));
+            } else {
+                // One that is away from the start has done all its work since.
+                last.get_or_insert((0, Page(BTreeMap::new())));
             }
             if is_over {
                 return anyhow::Ok(());
