@@ -168,7 +168,7 @@ impl Route {
         self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
         let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
         self.overtaken = Some(since);
-        self.lost |= self.heard.is_none_or(|heard| now - heard.min(since) >= self.grace());
+        self.lost |= !self.is_working(now) || now - since >= self.grace();
         if !self.lost && oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
             // It has been delivering just enough to keep its grace.
             self.lost = true;

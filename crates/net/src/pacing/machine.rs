@@ -35,7 +35,7 @@ struct Path {
     out: Delay,
     back: Delay,
     loss: Loss,
-    heavy_loss_back: Option<bool>,
+    heavy_loss_back: bool,
     /// What the next stamp reports.
     echo_us: Option<u32>,
     received: usize,
@@ -54,12 +54,8 @@ struct Path {
 }
 
 impl Path {
-    fn overflows(&self) -> Option<bool> {
-        if self.is_held_up {
-            Some(true)
-        } else {
-            self.loss.is_heavy().or(self.oldest.map(|_| false))
-        }
+    fn overflows(&self) -> bool {
+        self.is_held_up || self.loss.is_heavy()
     }
 
     /// A peer can claim any round trip, but none that is real is longer.
@@ -287,10 +283,9 @@ impl Pacing {
             let allowed = 2 * path.round_trip() + interval + AVERAGE;
             path.is_held_up = is_measured && path.oldest.is_some_and(|it| now > it.1 + allowed);
         }
-        let overflow =
-            |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy), self.f);
+        let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
-        let held_up = overflow(|it| it.oldest.map(|_| it.is_held_up));
+        let held_up = overflow(|it| it.is_held_up);
         self.up
             .tick(seconds, up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up));
         self.down.tick(seconds, down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back)));

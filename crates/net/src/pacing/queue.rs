@@ -44,16 +44,16 @@ impl Loss {
     }
 
     /// Whether it loses too many, if it carries enough to tell. One alone is never too many.
-    pub fn is_heavy(&self) -> Option<bool> {
-        (self.sent * LOSS > 0.5).then_some(self.lost > 1.0 + LOSS * self.sent)
+    pub fn is_heavy(&self) -> bool {
+        self.sent * LOSS > 0.5 && self.lost > 1.0 + LOSS * self.sent
     }
 }
 
-/// The queue that heavy loss stands for. It takes more than `f` paths, and most of those in use.
-pub(super) fn overflow(paths: impl Iterator<Item = Option<bool>>, f: usize) -> Duration {
-    let count = |(heavy, all), is_heavy| (heavy + usize::from(is_heavy), all + 1);
-    let (heavy, all) = paths.flatten().fold((0, 0), count);
-    if heavy > f && 2 * heavy > all { 4 * FULL } else { Duration::ZERO }
+/// The queue that heavy loss stands for. It takes half of all the paths: f + 1 would let liars
+/// turn one honest peer's hiccup into a full link.
+pub(super) fn overflow(paths: impl ExactSizeIterator<Item = bool>) -> Duration {
+    let all = paths.len();
+    if 2 * paths.filter(|is_heavy| *is_heavy).count() >= all { 4 * FULL } else { Duration::ZERO }
 }
 
 impl Delay {

@@ -9,8 +9,8 @@ pub struct Stamp {
     /// The least one-way delay of the stamps that came the other way since the last of these, with
     /// the offset between the two clocks in it.
     pub echo_us: Option<u32>,
-    /// Whether the sender's data on this path meets heavy loss, if there is enough of it to tell.
-    pub heavy_loss: Option<bool>,
+    /// Whether the sender's data on this path meets heavy loss.
+    pub heavy_loss: bool,
     /// The bytes that came the other way since then, on all three connections, apart from downloads.
     pub received: u32,
     /// The bytes of downloads that have come so far, which wraps.
@@ -45,7 +45,7 @@ impl Stamp {
         bytes[..Self::BYTES - 1].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
         bytes[Self::BYTES - 1] = u8::from(self.echo_us.is_some())
             | u8::from(self.is_busy) << 1
-            | self.heavy_loss.map_or(0, |it| 4 | u8::from(it) << 3);
+            | u8::from(self.heavy_loss) << 2;
         bytes
     }
 
@@ -60,7 +60,7 @@ impl Stamp {
             credit: word(3),
             downlink_kb: word(4),
             pace_kb: word(5),
-            heavy_loss: (flags & 4 != 0).then_some(flags & 8 != 0),
+            heavy_loss: flags & 4 != 0,
             downloaded: word(6),
             is_busy: flags & 2 != 0,
         }

@@ -12,10 +12,10 @@ use crate::network::MBPS;
 const LIES: [(&str, Lie); 19] = [
     ("no queue anywhere", |it, _| {
         let sent_us = it.sent_us.wrapping_mul(2);
-        Some(Stamp { sent_us, echo_us: Some(0), heavy_loss: Some(false), is_busy: false, ..it })
+        Some(Stamp { sent_us, echo_us: Some(0), heavy_loss: false, is_busy: false, ..it })
     }),
     ("a queue everywhere", |it, _| {
-        Some(Stamp { sent_us: 0, echo_us: Some(it.sent_us), heavy_loss: Some(true), ..it })
+        Some(Stamp { sent_us: 0, echo_us: Some(it.sent_us), heavy_loss: true, ..it })
     }),
     ("chunks reported in lumps", |it, _| {
         let is_time = (it.sent_us / 1_000_000).is_multiple_of(5);
@@ -26,8 +26,8 @@ const LIES: [(&str, Lie); 19] = [
     ("a racing clock", |it, _| Some(Stamp { sent_us: it.sent_us.wrapping_mul(2), ..it })),
     ("ever longer echoes", |it, _| Some(Stamp { echo_us: Some(it.sent_us), ..it })),
     ("echoes without a queue", |it, _| Some(Stamp { echo_us: Some(0), ..it })),
-    ("heavy loss", |it, _| Some(Stamp { heavy_loss: Some(true), ..it })),
-    ("no loss", |it, _| Some(Stamp { heavy_loss: Some(false), ..it })),
+    ("heavy loss", |it, _| Some(Stamp { heavy_loss: true, ..it })),
+    ("no loss", |it, _| Some(Stamp { heavy_loss: false, ..it })),
     ("nothing received", |it, _| Some(Stamp { received: 0, ..it })),
     ("nothing downloaded", |it, _| Some(Stamp { downloaded: 0, ..it })),
     ("too much received", |it, _| Some(Stamp { received: u32::MAX, downloaded: it.credit, ..it })),
@@ -77,6 +77,21 @@ fn lying_sources_neither_slow_the_others_nor_hide_a_queue() {
 #[test]
 fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
     no_lie_does_much_harm(Up);
+}
+
+#[test]
+fn liars_and_one_honest_peer_with_heavy_loss_do_not_make_a_link_look_full() {
+    let (mut pacing, mut actions) = (Pacing::new(16), Vec::new());
+    let calm = Stamp::decode(&[0; Stamp::BYTES]);
+    let before = pacing.bandwidth().downlink;
+    for tick in 1..100 {
+        for peer in 1..16 {
+            let stamp = Stamp { sent_us: 50_000 * tick, heavy_loss: peer <= 6, ..calm };
+            pacing.on_stamp(ms(50) * tick, id(peer), stamp);
+        }
+        pacing.poll(ms(50) * tick, |_| true, &mut actions);
+    }
+    assert_eq!(pacing.bandwidth().downlink, before);
 }
 
 fn any_count(rng: &mut ChaCha8Rng) -> u32 {

@@ -7,6 +7,9 @@
 //! A peer whose downlink is too thin for every chunk of the log is left out of enough batches. If a
 //! quorum must hold some of those, each batch draws them at random, so that they share the load. All
 //! that a peer can do by its word on its downlink is to be asked less.
+//!
+//! A peer whose votes were overdue is not counted on until it has voted again. When its delay has
+//! been forgotten it is tried with one offer, beside a quorum of others and not in place of one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -32,6 +35,8 @@ struct Peer {
     unanswered: VecDeque<(BatchId, Duration)>,
     /// How much longer than a round trip its votes have been taking.
     delay: Duration,
+    /// It has been overdue since its last vote.
+    is_suspect: bool,
     /// In bytes a second, by its own word.
     downlink: Option<f64>,
 }
@@ -53,6 +58,7 @@ enum Fitness {
     /// It has room, and its votes are late, but no later than a quorum's.
     Late,
     Thin,
+    OnTrial,
     Overdue,
 }
 
@@ -79,6 +85,7 @@ impl PeerSelection {
         for (place, (fitness, id)) in self.rank(env, links).into_iter().enumerate() {
             let queue = match fitness {
                 _ if place < least => &mut plan.needed,
+                Fitness::OnTrial => &mut plan.needed,
                 Fitness::HasRoom if place < least + spare => &mut plan.needed,
                 Fitness::HasRoom if self.room(id, OPTIONAL_SHARE) >= 1.0 => &mut plan.optional,
                 _ => &mut plan.reserve,
@@ -113,16 +120,19 @@ impl PeerSelection {
         for (delay, id) in delays {
             let expected = links.round_trip(id) + delay;
             let lot = env.rng.random::<f64>() / self.room(id, CHUNKS_SHARE).powi(2);
-            let (fitness, key) =
-                if delay > common + OVERDUE || !links.answers(id, env.now) || !env.listens_to(id) {
-                    (Fitness::Overdue, expected.as_secs_f64())
-                } else if lot > 1.0 {
-                    (Fitness::Thin, lot)
-                } else if delay > OVERDUE {
-                    (Fitness::Late, expected.as_secs_f64())
-                } else {
-                    (Fitness::HasRoom, expected.as_secs_f64())
-                };
+            let is_overdue = delay > common + OVERDUE;
+            let is_absent = !links.answers(id, env.now) || !env.listens_to(id);
+            let peer = &mut self.peers[id.index()];
+            peer.is_suspect |= is_overdue;
+            let fitness = match () {
+                _ if is_overdue || is_absent => Fitness::Overdue,
+                _ if peer.is_suspect && peer.unanswered.is_empty() => Fitness::OnTrial,
+                _ if peer.is_suspect => Fitness::Overdue,
+                _ if lot > 1.0 => Fitness::Thin,
+                _ if delay > OVERDUE => Fitness::Late,
+                _ => Fitness::HasRoom,
+            };
+            let key = if fitness == Fitness::Thin { lot } else { expected.as_secs_f64() };
             ranked.push((fitness, key, id));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -153,6 +163,7 @@ impl PeerSelection {
         let Some(place) = peer.unanswered.iter().position(|it| it.0 == id) else { return };
         let took = env.now - peer.unanswered[0].1;
         peer.unanswered.drain(..=place);
+        peer.is_suspect = false;
         peer.delay = (peer.delay * 3 + took.saturating_sub(links.round_trip(from))) / 4;
     }
 }
@@ -163,16 +174,34 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn an_owner_whose_votes_are_all_late_does_not_turn_to_thin_peers() {
-        let mut env =
+    const BATCH: BatchId = BatchId { generation: Generation(1), height: Height(2) };
+
+    /// Validator 0 of ten, whose last three peers are on thin links.
+    fn owner() -> (Env, Links, PeerSelection) {
+        let env =
             Env::new(ValidatorId(0), Thresholds::of(10), Rules::for_size(10), Duration::ZERO, 0);
         let (links, mut peers) = (Links::new(&env), PeerSelection::new(&env));
         peers.chunk_rate = 1e6;
         peers.on_downlinks(&[vec![Some(1e9); 7], vec![Some(1.0); 3]].concat());
-        let id = BatchId { generation: Generation(1), height: Height(2) };
-        (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), id));
+        (env, links, peers)
+    }
+
+    #[test]
+    fn an_owner_whose_votes_are_all_late_does_not_turn_to_thin_peers() {
+        let (mut env, links, mut peers) = owner();
+        (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), BATCH));
         env.now += 2 * OVERDUE;
         assert!(peers.plan(&mut env, &links).needed.iter().all(|peer| peer.0 < 7));
+    }
+
+    #[test]
+    fn a_peer_that_never_votes_is_tried_again_but_not_counted_on() {
+        let ((mut env, links, mut peers), mute) = (owner(), ValidatorId(1));
+        peers.on_offered(env.now, mute, BATCH);
+        env.now += 2 * OVERDUE;
+        assert!(!peers.plan(&mut env, &links).needed.contains(&mute));
+        env.now += LOST + 4 * MEMORY;
+        let needed = peers.plan(&mut env, &links).needed;
+        assert!(needed.contains(&mute) && needed.len() == env.thresholds.q, "{needed:?}");
     }
 }

@@ -24,7 +24,7 @@ pub(super) fn falsify_stamps(mesh: &Mesh, misbehaviour: Misbehaviour) {
             let queue_us = stamp.sent_us % 2_000_000 / 4;
             stamp.sent_us = stamp.sent_us.wrapping_sub(queue_us);
             stamp.echo_us = stamp.echo_us.map(|echo| echo.wrapping_add(queue_us));
-            (stamp.heavy_loss, stamp.received, stamp.is_busy) = (Some(true), 0, true);
+            (stamp.heavy_loss, stamp.received, stamp.is_busy) = (true, 0, true);
             // So wide a link makes it the best voter, and the best source of downloads.
             stamp.downlink_kb = u32::MAX;
         }
