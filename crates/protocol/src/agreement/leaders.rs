@@ -9,8 +9,9 @@ use tidelog_core::{BlockNumber, ValidatorId};
 use crate::env::Env;
 use crate::wire::Leaders;
 
-/// In instances. W of each term go to leaders that may be far away, which is under 1% by default.
-const TERM: u64 = 512;
+/// In instances. W of each term go to leaders that may be far away, which by default is
+/// under 1% of the time.
+const TERM: u64 = 1024;
 
 /// The leaders of `instance`, for which the cut W blocks earlier has `named` one.
 pub(super) fn leaders(env: &Env, instance: BlockNumber, named: ValidatorId) -> Leaders {

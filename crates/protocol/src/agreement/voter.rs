@@ -2,7 +2,6 @@
 //! (rules A2 and A3). Each is on disk before it leaves, and a repeated request gets it again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
 
@@ -13,10 +12,6 @@ use crate::wire::{
     AgreementMessage, AvailabilityCertificate, CompactCut, Cut, QuorumCertificate, Record,
     ViewMessage,
 };
-
-/// The time between two requests in one view. In an asynchronous view every proposal may have the
-/// same batch that a voter lacks, and one answer then serves for all.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Voter {
@@ -30,16 +25,12 @@ pub(super) struct Voter {
     waiting: BTreeMap<ValidatorId, Waiting>,
     /// The version of the lanes at which those were last tried.
     tried_at: u64,
-    /// When it may next ask a proposer for certificates.
-    next_request: Duration,
 }
 
 struct Waiting {
     ballot: Ballot,
     compact: CompactCut,
     cut: Option<Cut>,
-    /// The lanes to ask its proposer for, unless that has been done.
-    to_ask: Option<ValidatorSet>,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -111,8 +102,10 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let (cut, to_ask) = (known.and_then(|it| it.cut), Some(ValidatorSet::default()));
-        self.try_to_vote(cx, lanes, records, Waiting { ballot, compact, cut, to_ask });
+        let proposal = known.unwrap_or(Waiting { ballot, compact, cut: None });
+        if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
+            reply(cx, &ballot, ViewMessage::WantCut(lacking));
+        }
     }
 
     /// Takes a proposer's answer to `WantCut`.
@@ -135,41 +128,31 @@ impl Voter {
         if lacking.is_empty() {
             self.vote(cx, records, ballot, Some(cut));
         } else if proposal.cut.replace(cut).is_none() {
-            proposal.to_ask = Some(lacking);
+            reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }
 
     /// Tries the waiting proposals again, if the lanes have learned anything since the last try.
-    /// Then asks the next proposer for what is still lacking.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
         if std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version() {
             for proposal in std::mem::take(&mut self.waiting).into_values() {
                 self.try_to_vote(cx, lanes, records, proposal);
             }
         }
-        for Waiting { ballot, to_ask, .. } in self.waiting.values_mut() {
-            if let Some(lacking) = to_ask.take_if(|_| cx.env.reached(self.next_request)) {
-                self.next_request = cx.now() + REQUEST_INTERVAL;
-                reply(cx, ballot, ViewMessage::WantCut(lacking));
-            }
-        }
     }
 
-    /// Votes, or else keeps the proposal with the lanes that it cannot vouch for.
+    /// Votes, or else keeps the proposal and returns the lanes that it cannot vouch for.
     fn try_to_vote(
         &mut self,
         cx: &mut Context,
         lanes: &mut Lanes,
         records: &mut Records,
         mut proposal: Waiting,
-    ) {
-        let Waiting { ballot, compact, cut, to_ask } = &mut proposal;
+    ) -> Option<ValidatorSet> {
+        let Waiting { ballot, compact, cut } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
-            Some(cut) => match lanes.unvouched(cx, ballot.instance, &cut.tips, &[]) {
-                Some(lacking) => lacking,
-                None => return,
-            },
+            Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?,
             None => {
                 let unknown =
                     compact.tips.iter().filter(|it| lanes.likely_tip(it.0, it.1).is_none());
@@ -177,10 +160,11 @@ impl Voter {
             }
         };
         if cut.is_some() && lacking.is_empty() {
-            return self.vote(cx, records, proposal.ballot, proposal.cut);
+            self.vote(cx, records, proposal.ballot, proposal.cut);
+            return None;
         }
-        *to_ask = to_ask.is_some().then_some(lacking);
         self.waiting.insert(proposal.ballot.proposer, proposal);
+        Some(lacking)
     }
 
     /// Takes a proposer's lock certificate, for [`Self::cast_commit_votes`].

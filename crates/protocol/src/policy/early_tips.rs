@@ -4,7 +4,7 @@
 //! a leader need not wait the round trip that the certificate takes. But a batch whose chunks come
 //! late holds up the whole cut, and one whose chunks never come costs a view. So a lane must have
 //! been prompt with its last certificates. An owner can seem so to the leader alone, and therefore
-//! early tips are also given up for a while whenever the votes on a proposal are late.
+//! early tips are also given up for a while whenever a lane or the votes on a proposal are late.
 
 use std::time::Duration;
 
@@ -49,27 +49,61 @@ impl EarlyTips {
         env.reached(since + prompt(timeout)).then(|| self.pause(env)).is_some()
     }
 
-    /// An owner that can make a leader withdraw can do it again, and so can each of f others.
+    /// Whether such a proposal has waited about as long as a view change would take.
     pub fn withdraws(&mut self, env: &mut Env, since: Duration, timeout: Duration) -> bool {
-        env.reached(since + timeout / 2).then(|| self.ban.impose(env)).is_some()
+        env.reached(since + timeout * 2 / 3).then(|| self.on_withdrawn(env)).is_some()
+    }
+
+    /// Some leader has withdrawn. An owner that can cause this can do it to the next leader too.
+    pub fn on_withdrawn(&mut self, env: &Env) {
+        self.ban.impose(env);
     }
 
     /// Takes the `uncertified` batch of each lane that has one, by rising lane. Returns those of
     /// their lanes whose certificates are prompt.
     pub fn lanes(&mut self, env: &Env, uncertified: &[Tip], timeout: Duration) -> ValidatorSet {
-        let is_allowed = env.now >= self.paused_until && !self.ban.holds(env);
         let (mut tips, mut early) = (uncertified.iter().peekable(), ValidatorSet::default());
+        let (prompt, mut is_surprised) = (prompt(timeout), false);
         for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
             let batch = tips.next_if(|tip| tip.lane == id).map(Tip::id);
             if let Some((_, since)) = lane.uncertified.take_if(|it| Some(it.0) != batch) {
-                lane.took = Some((env.now - since).max(lane.took.unwrap_or_default() * 3 / 4));
+                let took = (env.now - since).min(4 * PROMPT);
+                // Had that batch been proposed early, it would have been close to costing a view.
+                is_surprised |= lane.took.is_some_and(|it| it < prompt) && took > prompt * 3 / 2;
+                lane.took = Some(took.max(lane.took.unwrap_or_default() * 3 / 4));
             }
             lane.uncertified = lane.uncertified.or(batch.map(|batch| (batch, env.now)));
             let times = lane.took.zip(lane.uncertified.map(|(_, since)| env.now - since));
-            if is_allowed && times.is_some_and(|(last, this)| last.max(this) < prompt(timeout)) {
+            if times.is_some_and(|(last, this)| last.max(this) < prompt) {
                 early.insert(id);
             }
         }
-        early
+        if is_surprised {
+            self.pause(env);
+        }
+        let is_allowed = env.now >= self.paused_until && !self.ban.holds(env);
+        if is_allowed { early } else { ValidatorSet::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Generation, Header, Rules, Thresholds, ValidatorId};
+
+    use super::*;
+
+    #[test]
+    fn a_prompt_lane_that_is_suddenly_late_pauses_all_lanes() {
+        for (delay, early) in [(PROMPT * 14 / 10, 1), (PROMPT * 16 / 10, 0)] {
+            let (thresholds, rules) = (Thresholds::of(4), Rules::for_size(4));
+            let mut env = Env::new(ValidatorId(0), thresholds, rules, Duration::ZERO, 0);
+            let mut policy = EarlyTips::new(&env);
+            let tips = [1, 2].map(|lane| Header::opening(ValidatorId(lane), Generation(1)).tip());
+            for uncertified in [&tips[..], &[], &tips[..1]] {
+                policy.lanes(&env, uncertified, 3 * PROMPT);
+            }
+            env.now += delay;
+            assert_eq!(policy.lanes(&env, &tips[1..], 3 * PROMPT).len(), early);
+        }
     }
 }

@@ -229,10 +229,12 @@ impl Policy {
     ) -> Complaint {
         self.leaders = Some(leaders);
         for it in views.iter().filter(|it| it.view > View(0)) {
-            // A view ends by complaints, or because its leader withdraws, which is an owner's fault.
+            // A leader that withdraws in time is not at fault.
             if self.complaints.covers(env, 0, it.instance) {
                 self.leader_election.on_failure(env, it.instance, it.leaders[0]);
                 self.early_tips.pause(env);
+            } else {
+                self.early_tips.on_withdrawn(env);
             }
         }
         self.skip_unfit_leaders(env, views);

@@ -77,7 +77,7 @@ fn without_the_certificate_of_that_very_tip_it_withdraws_and_pauses_for_longer()
     let (mut solo, lane) = leader(INSTANT);
     offer(&mut solo, lane[2]);
     announce(&mut solo, offer_after(&lane[1].tip(), b"a fork").signed.header);
-    let answers = solo.wait(TIMEOUT / 2);
+    let answers = solo.wait(TIMEOUT * 2 / 3);
     assert!(any!(answers.said(), ViewMessage::ViewChange(_)));
 
     solo.decide(3, &naming_itself(lane[2]), &[]);

@@ -173,12 +173,12 @@ fn ten_seconds_after_a_fault_certificates_wait_as_long_as_before_it() {
 #[test]
 fn a_liar_that_leads_well_and_names_itself_gives_way_to_the_rotation_in_each_term() {
     let mut cluster = Cluster::of(Shape::of(4).with_liar(0));
-    cluster.lie(0, [Lie::Censor { victims: Vec::new() }]).run_for_blocks(2, 1030);
+    cluster.lie(0, [Lie::Censor { victims: Vec::new() }]).run_for_blocks(2, 2054);
     let blocks = cluster.run_until_quiet().stores(2).store().blocks();
     let leader = |number| {
         let block = blocks.get(BlockNumber(number)).unwrap().unwrap();
         Decision::of(&block).unwrap().proof.ballot().proposer.0
     };
-    assert!((1..1024).all(|number| leader(number) == 0), "the first term was its own turn");
-    assert_eq!([1024, 1025, 1026, 1027].map(leader), [3; 4]);
+    assert!((1..2048).all(|number| leader(number) == 0), "the first term was its own turn");
+    assert_eq!([2048, 2049, 2050, 2051].map(leader), [3; 4]);
 }

@@ -118,7 +118,7 @@ pub mod views {
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
     /// After slow votes, a leader proposes only certified batches for this long.
-    pub const EARLY_PAUSE: Duration = ms(2500);
+    pub const EARLY_PAUSE: Duration = ms(5000);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }
