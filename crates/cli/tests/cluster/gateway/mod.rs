@@ -7,3 +7,4 @@ pub mod harness;
 mod http;
 mod liars;
 mod refusals;
+mod tutorial;

@@ -1,0 +1,121 @@
+//! Follows docs/tutorial.md as a newcomer would, on other ports.
+//!
+//! A `python` block is saved under the name in its first line. In a `console` block, each command must
+//! succeed and print what follows it, where `…` matches any part of a line. The first command runs in
+//! a terminal of its own, and all the others in one shell.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process_group};
+
+use crate::harness::{Cluster, Process, until};
+
+const PAGE: &str = include_str!("../../../../../docs/tutorial.md");
+/// The shell prints this after each command.
+const DONE: &str = "\u{1e}";
+
+struct Step {
+    command: String,
+    prints: Vec<String>,
+}
+
+impl Step {
+    fn check(&self, printed: &[impl AsRef<str> + std::fmt::Debug]) {
+        let Self { command, prints } = self;
+        let agree = prints.len() == printed.len()
+            && prints.iter().zip(printed).all(|(line, it)| matches(line, it.as_ref()));
+        assert!(agree, "`{command}` printed {printed:?}, and the page says {prints:?}");
+    }
+}
+
+fn matches(pattern: &str, line: &str) -> bool {
+    pattern.split_once('…').map_or(pattern == line, |(start, end)| {
+        line.strip_prefix(start).is_some_and(|rest| rest.ends_with(end))
+    })
+}
+
+fn blocks<'a>(page: &'a str, language: &'a str) -> impl Iterator<Item = &'a str> {
+    let fenced = page.split("```").skip(1).step_by(2);
+    fenced.filter_map(move |block| block.strip_prefix(language)?.strip_prefix('\n'))
+}
+
+fn steps(page: &str) -> Vec<Step> {
+    let mut steps = Vec::<Step>::new();
+    for line in blocks(&page.replace("\\\n", ""), "console").flat_map(str::lines) {
+        match line.strip_prefix("$ ") {
+            Some(command) => steps.push(Step { command: command.into(), prints: Vec::new() }),
+            None => steps.last_mut().unwrap().prints.push(line.into()),
+        }
+    }
+    steps
+}
+
+/// A shell that takes all that it has started with it.
+struct Terminal<'a> {
+    shell: Process,
+    cluster: &'a Cluster,
+}
+
+impl<'a> Terminal<'a> {
+    fn open(cluster: &'a Cluster, script: &str, output: impl Into<Stdio>) -> Self {
+        let programs = Path::new(env!("CARGO_BIN_EXE_tidelog")).parent().unwrap().display();
+        let errors = File::options().create(true).append(true).open(cluster.path("errors"));
+        let mut shell = Command::new("bash");
+        shell.args(["-e", "-o", "pipefail", "-c", script]).current_dir(cluster.path(""));
+        shell.env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
+        shell.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/src"));
+        shell.env("PYTHONDONTWRITEBYTECODE", "1").env("no_proxy", "127.0.0.1");
+        shell.env_remove("TIDELOG_CLUSTER").process_group(0);
+        shell.stdin(Stdio::null()).stdout(output).stderr(errors.unwrap());
+        Self { shell: Process(shell.spawn().unwrap()), cluster }
+    }
+}
+
+impl Drop for Terminal<'_> {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.shell.0), Signal::KILL);
+        if std::thread::panicking() {
+            eprintln!("{}", fs::read_to_string(self.cluster.path("errors")).unwrap());
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs curl, jq and Python packages: run checks/all"]
+fn the_tutorial_works_as_it_is_written() {
+    let cluster = Cluster::empty(4);
+    let (base, gateway) = (cluster.client_port(0), cluster.spare_port());
+    let page = PAGE.replace(":7400", &format!(":{base}")).replace(":7408", &format!(":{gateway}"));
+    for program in blocks(&page, "python") {
+        let name = program.lines().next().unwrap().strip_prefix("# ").unwrap();
+        fs::write(cluster.path(name), program).unwrap();
+    }
+    let steps = steps(&page);
+    let (dev, steps) = steps.split_first().unwrap();
+
+    let script = format!("{} --base-port {base}", dev.command);
+    let mut first = Terminal::open(&cluster, &script, Stdio::piped());
+    let said = BufReader::new(first.shell.0.stdout.as_mut().unwrap()).lines();
+    dev.check(&Vec::from_iter(said.take(dev.prints.len()).map(Result::unwrap)));
+
+    let script: String =
+        steps.iter().map(|it| format!("{}\nprintf {DONE}\n", it.command)).collect();
+    let output = File::create(cluster.path("output")).unwrap();
+    let mut second = Terminal::open(&cluster, &script, output);
+    for (number, step) in steps.iter().enumerate() {
+        let mut printed = None;
+        until(&format!("`{}` ends", step.command), || {
+            let has_ended = second.shell.0.try_wait().unwrap().is_some();
+            let output = fs::read_to_string(cluster.path("output")).unwrap();
+            let own = output.split_inclusive(DONE).nth(number);
+            printed = own.and_then(|it| it.strip_suffix(DONE)).map(String::from);
+            assert!(printed.is_some() || !has_ended, "`{}` failed", step.command);
+            printed.is_some()
+        });
+        step.check(&Vec::from_iter(printed.unwrap().lines()));
+    }
+}
