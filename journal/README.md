@@ -68,6 +68,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
 | [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
+| [outbox](outbox.md) | The gateway keeps payments in two logs and only their keys in an LSM tree, and carries 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
 
