@@ -29,9 +29,13 @@ readers on 5 Mbps each follow one topic of 100, which is 3.6 Mbps of payments. T
 | payers | slowest 1%, in three runs | bytes received for each byte of payments |
 | --- | --- | --- |
 | ask for their first head when the load begins | **5.1 s, 5.0 s** and 4.1 s: two misses | 1.17 |
+| have a head by then (3041228) | 4.1 s, 3.3 s and 2.9 s | 1.17 |
 
-Each payer waited about a second for that head and then sent its backlog at once. The validators fell up to 4 s behind in reading, and the payees were
-still working that off after the 15th second. The lab's payers now ask beforehand, as one that is running has a head at hand.
+In the first three, each payer waited about a second for that head and then sent its backlog at once. The validators fell up to 4 s behind in reading, and the payees were
+still working that off after the 15th second. The lab's payers now ask beforehand, as one that is running has a head at hand. Nothing in the scenario changed.
+
+In the second three, the slowest 1% from the 40th second on took 2.5 to 2.8 s. With the first 15 s included they took **5.3, 5.2** and 4.8 s, since validators
+begin about 2 s behind when the full load starts at once. The figures include a fifth reader, on a free link, that starts in the middle.
 
 The link has little to spare. It carries 4.8 Mbps of payload, and the topic takes 4.2 with its proofs. So a reader that is one second behind needs about seven to catch up.
 
@@ -56,10 +60,15 @@ The time that a downloading validator takes to make a slot's leaf, for each tran
 
 A validator that serves any follower of a topic spends another 544 ns, once for all of them. The last row is limited only by the lanes' quotas of transactions.
 
-Whole runs of the scenario above, three of each, from the 15th to the 40th second:
+Whole runs of the scenario above, three of each in turn, from the 15th to the 40th second. The two pairs ran on different machines. Cores are the median and range
+of three validators that download the log and serve no reader.
 
-| load | cores of a validator that downloads and serves no reader | of one that only votes | mean uplink, Mbps |
+| load | cores | mean uplink, Mbps | median until saved, ms |
 | --- | --- | --- | --- |
-| plain, 250 bytes | 1.31 to 1.59 | 0.56 to 0.76 | 167 |
-| payments, 297 bytes, 1% twice | 1.46 to 1.50 | 0.57 to 0.75 | 202 to 203 |
-| the same, with a payee on 5 Mbps | 1.63 to 1.69 | | |
+| plain, 250 bytes | 1.37 (1.33 to 1.55) | 167 | 763 to 807 |
+| payments, 297 bytes, 1% twice | 1.49 (1.46 to 1.50) | 202 to 203 | 799 to 895 |
+| plain, 297 bytes | 1.25 (1.21 to 1.49) | 198 | 727 to 755 |
+| payments again | 1.31 (1.30 to 1.36) | 203 | 743 to 783 |
+
+So payments cost about 9% more processor than their bare data, and 5% more than plain bytes of their size. Both are within the range of the plain runs, whose first
+was slow on each machine. Serving a payee added 0.14 of a core. The last two columns are over whole runs, which lasted 40 s if plain and 60 s otherwise.
