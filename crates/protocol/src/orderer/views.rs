@@ -68,11 +68,11 @@ impl Views<'_> {
         }
     }
 
-    /// The lanes that it may propose beyond their certificates, if it is a first leader.
+    /// The lanes that it may propose beyond their certificates. Everybody keeps track of them, since
+    /// anybody may be named leader.
     fn early_lanes(&mut self) -> ValidatorSet {
-        let Self { cx, policy, lanes, agreement, .. } = self;
-        let leads = agreement.leaders().values().any(|leaders| leaders[0] == cx.me());
-        if !leads || !cx.rules().has_leader(View(0)) {
+        let Self { cx, policy, lanes, .. } = self;
+        if !cx.rules().has_leader(View(0)) {
             return ValidatorSet::default();
         }
         let lowest = cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
@@ -105,8 +105,8 @@ impl Views<'_> {
                 begun || !tips.all(|tip| agreement.has_proposed(&tip))
             };
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
-                let incumbent = agreement.leaders().values().map(|it| it[0]).min();
-                let leader = policy.nominate(&cx.env, view, incumbent.unwrap_or(cx.me()));
+                let incumbents = agreement.leaders().values().map(|it| it[0]).collect();
+                let leader = policy.nominate(&cx.env, view, &incumbents);
                 agreement.propose(cx, lanes, number, early, leader);
             } else {
                 lanes.verify_ahead(cx);

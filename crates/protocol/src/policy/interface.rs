@@ -212,9 +212,9 @@ impl Policy {
     }
 
     /// The leader to name in a proposal that is being made in `view`.
-    pub fn nominate(&mut self, env: &Env, view: View, incumbent: ValidatorId) -> ValidatorId {
+    pub fn nominate(&mut self, env: &Env, view: View, incumbents: &ValidatorSet) -> ValidatorId {
         self.view_timer.on_proposed(env, &self.links, view);
-        self.leader_election.nominate(env, &self.links, incumbent)
+        self.leader_election.nominate(env, &self.links, incumbents)
     }
 
     /// Judges the `leaders` of the coming instances, and returns the views to give no vote in.

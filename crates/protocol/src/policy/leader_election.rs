@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, ValidatorId};
+use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet};
 
 use super::ban::Ban;
 use super::links::Links;
@@ -43,24 +43,28 @@ impl LeaderElection {
         self.bans[id.index()].holds(env)
     }
 
-    /// The first validator that is placed well enough, counting from the `incumbent`, or after a
-    /// failure from this one. Several leaders would bunch their blocks, and this makes them one.
-    pub fn nominate(&self, env: &Env, links: &Links, incumbent: ValidatorId) -> ValidatorId {
-        let after_failure = self.failure.is_some_and(|(_, at)| env.now < at + MEMORY / 2);
-        let start = if after_failure { env.me } else { incumbent };
+    /// The first of the `incumbents` that is placed well enough. Several leaders would bunch their
+    /// blocks, and this makes them one. After a failure, this validator counts in their place.
+    ///
+    /// A newcomer must be within half the margin, or it would soon be out of it with a leader's load.
+    /// It is not simply the best, whom liars can choose by their reports.
+    pub fn nominate(&self, env: &Env, links: &Links, incumbents: &ValidatorSet) -> ValidatorId {
         let is_eligible =
             |id: &ValidatorId| *id == env.me || (!self.is_banned(env, *id) && env.listens_to(*id));
-        let (earlier, later) = env.thresholds.validators().partition::<Vec<_>, _>(|it| *it < start);
+        let (earlier, later) =
+            env.thresholds.validators().partition::<Vec<_>, _>(|it| *it < env.me);
         let eligible = later.into_iter().chain(earlier).filter(is_eligible);
         let candidates: Vec<_> =
             eligible.filter_map(|id| Some((id, links.round_trip_as_leader(env, id)?))).collect();
         let best = candidates.iter().map(|it| it.1).min().unwrap_or_default();
-        let enough = match after_failure {
-            true => best.max(links.usual_quorum_round_trip()),
-            false => best,
+        let after_failure = self.failure.is_some_and(|(_, at)| env.now < at + MEMORY / 2);
+        let enough = if after_failure { best.max(links.usual_quorum_round_trip()) } else { best };
+        let within = |share: u32| {
+            let limit = enough + (enough / 8 + MARGIN) / share;
+            candidates.iter().filter(move |it| it.1 <= limit).map(|it| it.0)
         };
-        let chosen = candidates.iter().find(|it| it.1 <= enough + enough / 8 + MARGIN);
-        chosen.map_or(env.me, |it| it.0)
+        let stays = |id: &_| if after_failure { *id == env.me } else { incumbents.contains(*id) };
+        within(1).filter(stays).min().or_else(|| within(2).next()).unwrap_or(env.me)
     }
 }
 

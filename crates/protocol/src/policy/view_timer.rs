@@ -101,6 +101,9 @@ impl ViewTimer {
             false => self.debt.saturating_sub(passed / 4),
         };
         let in_debt = overdue && env.reached(env.now + (timeout / 2).saturating_sub(self.debt));
+        // A complaint that it has joined wipes out the debt, and may come from a peer that lags and
+        // reach only a little way. So it makes its own as well.
+        let in_debt = in_debt || (passed_over && was_overdue);
         let later = 1..env.rules.leader_views;
         let end = |view: u8| due.map(|due| due + timeout / 2 + timeout * view.into());
         let last = later.rev().find(|view| end(*view).is_some_and(|end| env.reached(end)));

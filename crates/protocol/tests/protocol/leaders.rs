@@ -78,6 +78,15 @@ fn a_validator_joins_the_complaint_of_f_plus_one_and_leaves_the_views_that_q_com
 }
 
 #[test]
+fn a_validator_that_is_overdue_too_extends_a_short_complaint_that_it_joins() {
+    let mut solo = follower();
+    show_certificates(&mut solo, &[2, 3]);
+    solo.wait(TIMEOUT * 9 / 10);
+    assert_eq!(complaint(&complain(&mut solo, 2, 5)), None);
+    assert_eq!(complaint(&complain(&mut solo, 3, 5)), Some([12, 0, 0]));
+}
+
+#[test]
 fn a_view_change_goes_to_the_next_leader_and_to_everybody_if_that_fails_too() {
     for repeated in [false, true] {
         let mut solo = Solo::with(with_leaders());
