@@ -40,4 +40,8 @@ never come spoils the whole cut, and the leader must withdraw, which costs a vie
 - *Acks that ride on commit votes.* An ack signs a block, which depends on the instances before it, and says that it is durable.
   A commit vote comes before either is so. Acks take 76 ms in all.
 - *Fewer syncs.* A leader could send one of its two certificates without waiting for its own disk. That is one sync of six on the
-  way, and saves no write, since commits are grouped. `crowd-128` was not run again.
+  way, and saves no write, since commits are grouped.
+
+**`crowd-128` seems to have got worse.** On one slow machine of 32 cores, saturated throughout, 30 s of it with disks in memory ended with 5,000 transactions
+in flight just before efd6bc1, and with 14,500 at 29cbfc0. A full run of 29cbfc0 on another such machine fell far behind. Blocks are not too frequent: with the old interval of 256 ms it ended
+with 27,700. These are single runs, other work lies between the two commits, and we have not found the cause.
