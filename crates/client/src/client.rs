@@ -55,7 +55,7 @@ impl Client {
             return Ok(saved.receipt(0));
         }
         let payments = std::slice::from_ref(payment);
-        match outcomes::find(&self.validators, payments, slot).await?[0] {
+        match outcomes::find(&self.validators, payments, slot, saved.validator).await?[0] {
             Outcome::Counted(position) => self.receipt(position).await,
             Outcome::Never => Err(Error::Expired(validity.expiry)),
             Outcome::Open => Err(Error::Early(validity.first())),
@@ -65,8 +65,8 @@ impl Client {
     /// What has become of each of `payments`, with proof. This reads one of their topics over the slots
     /// of their validity, so a payer on a thin link should give all its payments a topic of its own.
     pub async fn outcomes(&self, payments: &[Payment]) -> Result<Vec<Outcome>, Error> {
-        let head = self.head.fresh(&self.validators).await?;
-        outcomes::find(&self.validators, payments, head).await
+        let (head, witness) = self.head.fresh(&self.validators).await?;
+        outcomes::find(&self.validators, payments, head, witness).await
     }
 
     /// Starts a read of what counts: each payment once, and plain transactions as they are.

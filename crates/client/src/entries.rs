@@ -5,12 +5,17 @@
 //! honest payer's validity begins seconds before its payment is ordered, and nobody's begins more than
 //! [`Validity::LONGEST`] slots before. Copies have the same topics, so a reader of one topic looks
 //! back through that topic alone.
+//!
+//! A reader that is resumed again and again polls the log, and a home that is cut off would tell it for ever
+//! that there is nothing new. So once home has had no new slot for [`ATTEMPT_TIMEOUT`], a read that finds
+//! none there goes on at another validator. If that has none either, the log is idle, and the wait begins anew.
 
 use bytes::Bytes;
 use tidelog_core::{Deduplicator, Digest, Payment, Position, Slot, ValidatorId, Validity};
+use tokio::time::Instant;
 
 use crate::read::Scope;
-use crate::validators::Validators;
+use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
 
 /// Which entries to read.
@@ -84,12 +89,16 @@ pub struct EntryReader {
     look_back: Option<(Slot, Reader)>,
     wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
     failed: bool,
+    /// When home last had a new slot, or another validator had none either.
+    home_trusted_at: Instant,
+    /// Where this read has turned from home to another validator, if it has.
+    left_home_at: Option<Slot>,
 }
 
 impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
         Self {
-            reader: open(&validators, &select, None),
+            reader: open(&validators, &select, Scope::default()),
             seen: Deduplicator::new(Digest(rand::random())),
             start: select.from,
             known_from: select.from,
@@ -97,6 +106,8 @@ impl EntryReader {
             look_back: None,
             wanted: Box::new(|_| true),
             failed: false,
+            home_trusted_at: Instant::now(),
+            left_home_at: None,
             validators,
             select,
         }
@@ -123,7 +134,8 @@ impl EntryReader {
     /// keeps its memory, and so need not look back again.
     pub fn resume(&mut self, follow: bool, current: bool) {
         (self.select.follow, self.select.current) = (follow, current);
-        self.reader = open(&self.validators, &self.select, None);
+        self.reader = open(&self.validators, &self.select, Scope::default());
+        self.left_home_at = None;
         (self.unjudged, self.look_back, self.failed) = (None, None, false);
     }
 
@@ -134,11 +146,12 @@ impl EntryReader {
 
     async fn advance(&mut self) -> Result<Option<Entries>, Error> {
         if self.unjudged.is_none() {
-            let Some(page) = self.reader.next().await.transpose()? else { return Ok(None) };
+            let Some(page) = self.next_page().await? else { return Ok(None) };
             let page = parse(&page, &self.wanted);
             self.look_back = self.reach(&page).map(|from| {
                 let select = Select { from, current: false, ..self.select.clone() };
-                (from, open(&self.validators, &select, Some(self.known_from)))
+                let (until, first) = (Some(self.known_from), Some(page.validator));
+                (from, open(&self.validators, &select, Scope { until, first, ..Scope::default() }))
             });
             self.unjudged = Some(page);
         }
@@ -168,6 +181,36 @@ impl EntryReader {
         Ok(Some(page))
     }
 
+    async fn next_page(&mut self) -> Result<Option<Page>, Error> {
+        loop {
+            let Select { from, current, .. } = self.select;
+            match (self.reader.next().await, self.left_home_at) {
+                (Some(Ok(page)), _) => {
+                    if page.next > from && page.validator == self.validators.options.home {
+                        self.home_trusted_at = Instant::now();
+                    }
+                    return Ok(Some(page));
+                }
+                (Some(Err(error)), None) => return Err(error),
+                // Home has answered this read, so it does not fail for the others' sake.
+                (_, Some(left_at)) => {
+                    if left_at == from {
+                        self.home_trusted_at = Instant::now();
+                    }
+                    return Ok(None);
+                }
+                (None, None) => {
+                    let is_in_doubt = !current && self.home_trusted_at.elapsed() >= ATTEMPT_TIMEOUT;
+                    let other = self.validators.candidates().get(1).copied();
+                    let first @ Some(_) = other.filter(|_| is_in_doubt) else { return Ok(None) };
+                    let scope = Scope { first, ..Scope::default() };
+                    self.reader = open(&self.validators, &self.select, scope);
+                    self.left_home_at = Some(from);
+                }
+            }
+        }
+    }
+
     /// How far back to look before `page` can be judged, if at all. Each look at least doubles the
     /// distance, so that a liar's payments cannot call for thousands of short ones.
     fn reach(&self, page: &Entries) -> Option<Slot> {
@@ -182,11 +225,11 @@ impl EntryReader {
     }
 }
 
-fn open(validators: &Validators, select: &Select, until: Option<Slot>) -> Reader {
+fn open(validators: &Validators, select: &Select, scope: Scope) -> Reader {
     let Select { from, follow, current, verify, ref topic } = *select;
     let from = Position { slot: from, index: 0 };
     let read = Read { from, follow, current, verify, ..Read::default() };
-    Reader::new(validators.clone(), read, Scope { topic: topic.clone(), until })
+    Reader::new(validators.clone(), read, Scope { topic: topic.clone(), ..scope })
 }
 
 fn parse(page: &Page, wanted: &dyn Fn(&Payment) -> bool) -> Entries {

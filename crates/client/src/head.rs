@@ -49,21 +49,21 @@ impl Head {
         let _renewing = self.renewing.lock().await;
         match self.younger_than(OLDEST) {
             Some(slot) => Ok(slot),
-            None => self.fresh(validators).await,
+            None => Ok(self.fresh(validators).await?.0),
         }
     }
 
-    /// A slot after all that was saved before this call.
-    pub async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
+    /// A slot after all that was saved before this call, and who has proved it.
+    pub async fn fresh(&self, validators: &Validators) -> Result<(Slot, ValidatorId), Error> {
         let (mut trouble, patience) = (None, validators.options.timeout);
         let Ok(answer) = timeout(patience, ask_in_turn(validators, &mut trouble)).await else {
             let silent = || Error::unavailable(validators.options.home, "nothing was ordered");
             return Err(trouble.unwrap_or_else(silent));
         };
-        let (asked, slot) = answer?;
+        let (validator, (asked, slot)) = answer?;
         let mut known = self.known.lock();
         *known = known.max(Some((asked, slot)));
-        Ok(slot)
+        Ok((slot, validator))
     }
 
     fn younger_than(&self, age: Duration) -> Option<Slot> {
@@ -75,7 +75,7 @@ impl Head {
 async fn ask_in_turn(
     validators: &Validators,
     trouble: &mut Option<Error>,
-) -> Result<(Instant, Slot), Error> {
+) -> Result<(ValidatorId, (Instant, Slot)), Error> {
     let (mut waiting, mut asked) = (validators.candidates(), FuturesUnordered::new());
     loop {
         if !waiting.is_empty() {
@@ -83,7 +83,7 @@ async fn ask_in_turn(
             asked.push(async move { (validator, ask(validators, validator).await) });
         }
         match timeout(ASK_ANOTHER, asked.next()).await {
-            Ok(Some((_, Ok(answer)))) => return Ok(answer),
+            Ok(Some((validator, Ok(answer)))) => return Ok((validator, answer)),
             Ok(Some((validator, Err(error @ Error::Unavailable { .. })))) => {
                 *trouble = Some(error);
                 waiting.push(validator);

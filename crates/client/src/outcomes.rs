@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use tidelog_core::{Payment, Position, Slot};
+use tidelog_core::{Payment, Position, Slot, ValidatorId};
 
 use crate::read::Scope;
 use crate::validators::Validators;
@@ -27,11 +27,13 @@ pub enum Outcome {
     Open,
 }
 
-/// The outcome of each of `payments` in the log up to and including `head`.
+/// The outcome of each of `payments` in the log up to and including `head`. `witness` has shown that
+/// slot to be ordered. It is asked first, since home may be cut off and wait for that slot in vain.
 pub(crate) async fn find(
     validators: &Validators,
     payments: &[Payment],
     head: Slot,
+    witness: ValidatorId,
 ) -> Result<Vec<Outcome>, Error> {
     let mut found = HashMap::new();
     for (topic, group) in by_topic(payments) {
@@ -40,7 +42,8 @@ pub(crate) async fn find(
         let from = missing.values().map(|it| it.first()).min().unwrap_or_default();
         let last = missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head);
         let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
-        let scope = Scope { topic: topic.map(Bytes::copy_from_slice), until: Some(last.next()) };
+        let topic = topic.map(Bytes::copy_from_slice);
+        let scope = Scope { topic, until: Some(last.next()), first: Some(witness) };
         let mut reader = Reader::new(validators.clone(), read, scope);
         while !missing.is_empty()
             && let Some(page) = reader.next().await

@@ -60,6 +60,8 @@ pub(crate) struct Scope {
     pub topic: Option<Bytes>,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
+    /// Whom to ask before home.
+    pub first: Option<ValidatorId>,
 }
 
 /// One request to one validator.
@@ -93,10 +95,12 @@ pub struct Reader {
 
 impl Reader {
     pub(crate) fn new(validators: Validators, read: Read, scope: Scope) -> Self {
+        let mut candidates = validators.candidates();
+        candidates.sort_by_key(|validator| Some(*validator) != scope.first);
         Self {
             auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
-            candidates: validators.candidates(),
+            candidates,
             answer: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),

@@ -3,6 +3,7 @@
 mod access;
 mod cheats;
 mod connections;
+mod cut_off;
 mod http;
 mod liars;
 mod metrics;
