@@ -26,9 +26,9 @@ pub(super) struct Budget {
     /// What was sent unasked, and what has come through the link.
     pub unasked: Rate,
     pub delivered: Rate,
-    /// The download from or to each peer, their sum, and how many of them are under way.
+    /// The download from or to each peer, and their sum.
     downloads: Vec<Rate>,
-    all_downloads: (f64, usize),
+    all_downloads: f64,
 }
 
 impl Budget {
@@ -43,7 +43,7 @@ impl Budget {
             unasked: Rate::default(),
             delivered: Rate::default(),
             downloads: vec![Rate::default(); n],
-            all_downloads: (0.0, 0),
+            all_downloads: 0.0,
         }
     }
 
@@ -51,12 +51,7 @@ impl Budget {
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
         self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));
-        let under_way = self
-            .downloads
-            .iter()
-            .map(|it| it.per_second)
-            .filter(|rate| *rate > SLOWEST_SOCKET / 2.0);
-        self.all_downloads = under_way.fold((0.0, 0), |(sum, count), rate| (sum + rate, count + 1));
+        self.all_downloads = self.downloads.iter().map(|it| it.per_second).sum();
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
         self.rate = self.capacity.usable();
     }
@@ -118,11 +113,12 @@ impl Budget {
     }
 
     /// How fast one peer's download can be expected to pass at most: twice an even share of what is
-    /// spare, and twice the share that it has had.
+    /// spare, and twice the share that it has had. Every peer counts, since one that has been sent
+    /// nothing for seconds may still have a full socket.
     pub fn pace_of(&self, peer: ValidatorId) -> f64 {
-        let (sum, count) = self.all_downloads;
-        let share = 2.0 / count.max(1) as f64 + 2.0 * self.rate_of(peer) / sum.max(1.0);
-        self.spare() * share.min(1.25)
+        let had = self.rate_of(peer) / self.all_downloads.max(SLOWEST_SOCKET);
+        let even = 1.0 / (self.downloads.len() - 1).max(1) as f64;
+        self.spare() * (2.0 * (even + had)).min(1.25)
     }
 
     fn spend(&mut self, now: Duration, bytes: usize) {

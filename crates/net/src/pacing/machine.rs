@@ -270,8 +270,9 @@ impl Pacing {
         let seconds = (now - mem::replace(&mut self.ticked_at, now)).min(AVERAGE).as_secs_f64();
         let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.paths.len() as u32);
         // Peers owe it regular stamps only once they have heard that it is busy.
-        let is_measured = now < self.busy_until && now > self.busy_since + DRAIN + interval;
-        let due = now.saturating_sub(interval + TICK);
+        let is_measured = now < self.busy_until;
+        let are_owed = is_measured && now > self.busy_since + DRAIN + interval;
+        let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
         let queue = |delay: fn(&Path) -> &Delay| {
             is_measured.then(|| queue::common(self.paths.iter().map(delay), due, self.f)).flatten()
         };
@@ -281,7 +282,7 @@ impl Pacing {
             let is_chunk = path.unreported > SMALLEST_TURN / 4;
             path.oldest = path.oldest.or(is_chunk.then_some((path.unreported, now)));
             let allowed = 2 * path.round_trip() + interval + AVERAGE;
-            path.is_held_up = is_measured && path.oldest.is_some_and(|it| now > it.1 + allowed);
+            path.is_held_up = are_owed && path.oldest.is_some_and(|it| now > it.1 + allowed);
         }
         let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
@@ -318,12 +319,13 @@ impl Pacing {
             }
             if let Some(downlink) = path.downlink {
                 let chunks = downlink.min(self.up.capacity.rate).max(CAPACITIES.0);
-                // What a socket has taken cannot be withdrawn, but it can be made to trickle.
+                // What a socket has taken cannot be withdrawn, but it can be made to trickle. All
+                // paces together are four times what is spare, so all trickles together fill it.
                 let pace = path.pace.min(self.up.pace_of(id));
                 path.is_backlogged =
                     under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
-                let bulk = if path.is_backlogged { SLOWEST_SOCKET.max(pace / 3.0) } else { chunks };
-                actions.push(Action::Limit { to: id, chunks, bulk });
+                let bulk = if path.is_backlogged { pace / 4.0 } else { pace.min(chunks) };
+                actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(SLOWEST_SOCKET) });
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_net::pacing::{Action, Pacing};
+use tidelog_net::pacing::{Action, Pacing, Stamp};
 
 use crate::cluster::{PART_BYTES, answer, id, ms};
 
@@ -127,4 +127,27 @@ fn a_vote_does_not_wait_for_chunks() {
     let (mut pacing, now) = (Pacing::new(128), ms(1000));
     (0..100).for_each(|_| _ = pacing.book(now, 1_000_000, true));
     assert!(pacing.book(now, 100, false) <= now);
+}
+
+#[test]
+fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
+    let (mut source, mut limits) = (Pacing::new(32), [0.0; 32]);
+    let eager =
+        Stamp { credit: 1 << 30, downlink_kb: 1 << 20, pace_kb: 1 << 20, ..Stamp::decode(&[0; _]) };
+    for reader in 1..32 {
+        (0..100).for_each(|tag| source.upload(id(reader), answer(tag, true)));
+    }
+    // The readers are heard from, and nothing reaches them.
+    for now in (1..20_000).map(ms) {
+        let (mut actions, sent_us) = (Vec::new(), now.as_micros() as u32);
+        (1..32).for_each(|reader| _ = source.on_stamp(now, id(reader), Stamp { sent_us, ..eager }));
+        source.poll(now, |_| true, &mut actions);
+        for action in actions {
+            if let Action::Limit { to, bulk, .. } = action {
+                limits[to.index()] = bulk;
+            }
+        }
+    }
+    let together: f64 = limits.iter().sum();
+    assert!(together > 0.0 && together < source.bandwidth().uplink, "{limits:?}");
 }
