@@ -6,7 +6,7 @@
 //! is none. Validators compute the index from the batch that they have judged, and its root is in the
 //! slot's leaf under a checkpoint. An index by the batch's owner would be only a liar's word.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -38,22 +38,57 @@ pub struct TopicLeaf {
 }
 
 impl TopicLeaf {
-    /// `list` gives each payment's index, and its leaf hash in the tree of the batch's transactions.
-    fn new(topic: &[u8], list: impl Iterator<Item = (u32, Digest)>) -> Self {
-        let add = |hasher: Hasher, (index, leaf)| hasher.number(index).digest(&leaf);
-        let list = list.fold(Hasher::new(b"tidelog/list/"), add).finish();
-        Self { topic: Bytes::copy_from_slice(topic), list }
-    }
-
     fn hash(&self) -> Digest {
-        merkle::leaf(&[&self.list.0[..], &self.topic].concat())
+        leaf_hash(&self.list, &self.topic)
     }
 }
 
+fn leaf_hash(list: &Digest, topic: &[u8]) -> Digest {
+    merkle::leaf(&[&list.0[..], topic].concat())
+}
+
+/// `list` gives each payment's index, and its leaf hash in the tree of the batch's transactions.
+fn list_hash(list: impl Iterator<Item = (u32, Digest)>) -> Digest {
+    let add = |hasher: Hasher, (index, leaf)| hasher.number(index).digest(&leaf);
+    list.fold(Hasher::new(b"tidelog/list/"), add).finish()
+}
+
+/// Where some bytes are in a batch.
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    start: u32,
+    end: u32,
+}
+
+impl Span {
+    fn of(batch: &[u8], part: &[u8]) -> Self {
+        let start = if part.is_empty() { 0 } else { part.as_ptr().addr() - batch.as_ptr().addr() };
+        Self { start: start as u32, end: (start + part.len()) as u32 }
+    }
+
+    fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+}
+
+/// One payment under one of its topics.
+#[derive(Clone, Copy, Debug)]
+struct Listing {
+    topic: Span,
+    index: u32,
+    transaction: Span,
+}
+
 /// The index of one batch, which shares that batch's bytes.
+///
+/// A liar's batch can have a million topics, so there is no allocation for each.
 #[derive(Clone, Debug)]
 pub struct TopicIndex {
-    topics: Vec<(TopicLeaf, Vec<Listed>)>,
+    batch: Bytes,
+    /// By topic, and then by index.
+    listings: Vec<Listing>,
+    /// For each topic, where its listings begin, and the hash of its list.
+    topics: Vec<(u32, Digest)>,
     tree: Tree,
 }
 
@@ -65,21 +100,26 @@ impl TopicIndex {
 
     /// The same, given the leaf hash of each of the batch's transactions.
     pub(crate) fn with_leaves(batch: &Batch, leaves: &[Digest]) -> Self {
-        let parse = |(index, bytes)| Some((index, Payment::parse(batch.bytes().slice_ref(bytes))?));
-        let payments: Vec<(u32, _)> = (0..).zip(batch.transactions()).filter_map(parse).collect();
-        let mut lists = BTreeMap::<_, Vec<_>>::new();
-        for (index, payment) in &payments {
-            for topic in payment.listed_under() {
-                let transaction = payment.bytes().clone();
-                lists.entry(topic).or_default().push(Listed { index: *index, transaction });
-            }
+        let (bytes, mut listings) = (batch.bytes(), Vec::new());
+        for (index, transaction) in (0..).zip(batch.transactions()) {
+            let Some(payment) = Payment::parse(bytes.slice_ref(transaction)) else { continue };
+            let transaction = Span::of(bytes, transaction);
+            let list = |topic| Listing { topic: Span::of(bytes, topic), index, transaction };
+            listings.extend(payment.listed_under().map(list));
         }
-        let with_leaf = |(topic, list): (&[u8], Vec<Listed>)| {
-            let hashes = list.iter().map(|it| (it.index, leaves[it.index as usize]));
-            (TopicLeaf::new(topic, hashes), list)
-        };
-        let topics: Vec<_> = lists.into_iter().map(with_leaf).collect();
-        Self { tree: Tree::new(topics.iter().map(|(leaf, _)| leaf.hash()).collect()), topics }
+        let topic = |listing: &Listing| &bytes[listing.topic.range()];
+        listings.sort_by_key(topic);
+        let (mut topics, mut hashes, mut start) = (Vec::new(), Vec::new(), 0);
+        for same in listings.chunk_by(|one, other| topic(one) == topic(other)) {
+            let list = list_hash(same.iter().map(|it| (it.index, leaves[it.index as usize])));
+            hashes.push(leaf_hash(&list, topic(&same[0])));
+            topics.push((start, list));
+            start += same.len() as u32;
+        }
+        listings.shrink_to_fit();
+        topics.shrink_to_fit();
+        hashes.shrink_to_fit();
+        Self { batch: bytes.clone(), listings, topics, tree: Tree::new(hashes) }
     }
 
     /// What the slot's leaf has as its `topics`.
@@ -89,26 +129,39 @@ impl TopicIndex {
 
     /// About how much memory it takes, apart from the batch.
     pub fn bytes(&self) -> usize {
-        let each = size_of::<(TopicLeaf, Vec<Listed>)>() + 2 * size_of::<Digest>();
-        let weigh = |(leaf, list): &(TopicLeaf, Vec<Listed>)| {
-            each + leaf.topic.len() + list.capacity() * size_of::<Listed>()
-        };
-        self.topics.iter().map(weigh).sum()
+        let tree = 2 * size_of::<Digest>() * self.topics.len();
+        size_of_val(&self.listings[..]) + size_of_val(&self.topics[..]) + tree
     }
 
     /// All that the batch lists under `topic`, with the proof that it is all.
     pub fn prove(&self, topic: &[u8]) -> TopicProof {
-        let found = self.topics.binary_search_by(|(leaf, _)| leaf.topic[..].cmp(topic));
+        let name = |start: u32| self.listings[start as usize].topic.range();
+        let found =
+            self.topics.binary_search_by_key(&topic, |(start, _)| &self.batch[name(*start)]);
         let (leaves, payments, neighbours) = match found {
-            Ok(at) => (at..at + 1, self.topics[at].1.clone(), Vec::new()),
+            Ok(at) => (at..at + 1, self.listed(at), Vec::new()),
             Err(at) => {
                 let around = at.saturating_sub(1)..self.topics.len().min(at + 1);
-                let neighbours = self.topics[around.clone()].iter().map(|(leaf, _)| leaf.clone());
-                (around, Vec::new(), neighbours.collect())
+                // A shared slice would keep the whole batch in memory.
+                let leaf = |&(start, list): &(u32, Digest)| TopicLeaf {
+                    topic: Bytes::copy_from_slice(&self.batch[name(start)]),
+                    list,
+                };
+                (around.clone(), Vec::new(), self.topics[around].iter().map(leaf).collect())
             }
         };
         let (size, first) = (self.topics.len() as u32, leaves.start as u32);
         TopicProof { payments, neighbours, size, first, path: self.tree.range_path(leaves) }
+    }
+
+    /// The payments of the topic at place `at`.
+    fn listed(&self, at: usize) -> Vec<Listed> {
+        let end = self.topics.get(at + 1).map_or(self.listings.len(), |(end, _)| *end as usize);
+        let listed = |it: &Listing| Listed {
+            index: it.index,
+            transaction: self.batch.slice(it.transaction.range()),
+        };
+        self.listings[self.topics[at].0 as usize..end].iter().map(listed).collect()
     }
 }
 
@@ -146,8 +199,8 @@ impl TopicProof {
             (_, neighbours) => neighbours.is_empty(),
         };
         let list = self.payments.iter().map(|it| (it.index, merkle::leaf(&it.transaction)));
-        let own = (!self.payments.is_empty()).then(|| TopicLeaf::new(topic, list));
-        let leaves = own.iter().chain(&self.neighbours).map(TopicLeaf::hash).collect();
+        let own = (!self.payments.is_empty()).then(|| leaf_hash(&list_hash(list), topic));
+        let leaves = own.into_iter().chain(self.neighbours.iter().map(TopicLeaf::hash)).collect();
         let branch = Branch::new(first, leaves, size, &self.path).filter(|_| spans_the_topic);
         Ok(root(size, &branch.ok_or(ProofError::Path("topic"))?.root()))
     }

@@ -122,3 +122,15 @@ fn two_paths_make_the_joint_path_of_all_between() {
         }
     }
 }
+
+#[test]
+fn the_index_of_a_liars_batch_with_as_many_topics_as_fit_takes_a_bounded_multiple_of_its_bytes() {
+    let payment = |number: u32| {
+        let topics = (0..8).map(|nth| (8 * number + nth).to_be_bytes()[1..].to_vec());
+        let validity = Validity::after(Slot(0), 1);
+        Payment::new(validity, b"k", topics, b"").unwrap().bytes().clone()
+    };
+    let batch = Batch::of((0..10_000).map(payment)).unwrap();
+    let times = TopicIndex::of(&batch).bytes() / batch.bytes().len();
+    assert!(times < 18, "{times}");
+}
