@@ -1,6 +1,7 @@
 """Payments count once: by the vectors, for a reader that starts anywhere, and at real validators."""
 
 import random
+import tracemalloc
 from itertools import islice, takewhile
 
 import pytest
@@ -41,8 +42,8 @@ def test_a_published_page_holds_for_its_topic(published):
         assert topic in (Payment.parse(entry.data).topics or [b""])
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_a_reader_finds_the_same_wherever_it_starts(seed):
+@pytest.mark.parametrize(("seed", "most"), [*enumerate([1000] * 10), (0, 3), (1, 10)])
+def test_a_reader_finds_the_same_wherever_it_starts_and_however_little_it_remembers(seed, most):
     rng = random.Random(seed)
     heads = {key: rng.randrange(100) for key in map(str, range(40))}
     payments = [
@@ -61,8 +62,23 @@ def test_a_reader_finds_the_same_wherever_it_starts(seed):
         return iter(lambda: [*islice(slots, rng.randint(1, 5))], [])
 
     for start in range(150):
-        found = [it[:2] for it in counted(read, start)]
+        found = [it[:2] for it in counted(read, start, most)]
         assert found == [it for it in first.values() if it[0] >= start]
+
+
+def test_a_flood_of_payments_does_not_fill_a_readers_memory():
+    def read(first, until):
+        for slot in range(first, until or 400):
+            payments = (Payment.after(0, f"{slot}/{it}", b"") for it in range(100))
+            yield [[Entry(slot, at, it.envelope) for at, it in enumerate(payments)]]
+
+    tracemalloc.start()
+    try:
+        assert sum(1 for _ in counted(read, 360, 2000)) == 4000
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < 1_000_000, "all 40,000 take over four times that"
 
 
 def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster):

@@ -83,12 +83,6 @@ pub enum Error {
     /// A payment's validity was not counted from a true head, and has not begun.
     #[error("the payment is not valid before slot {0}; send it again once the log is that long")]
     Early(Slot),
-    /// A reader has met more payments that have not expired than it may remember.
-    #[error(
-        "over {0} payments are valid at once, which is more than this reader may remember; read by \
-         topic, or allow it more, and look for a lane that is at its quota"
-    )]
-    TooManyPayments(usize),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,

@@ -33,6 +33,7 @@
 mod audit;
 mod client;
 mod connection;
+mod counting;
 mod driver;
 mod entries;
 mod error;

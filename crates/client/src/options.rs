@@ -34,8 +34,9 @@ pub struct Options {
     pub timeout: Duration,
     /// How much a pipeline holds that is not yet saved, before [`Sender::send`](crate::Sender::send) waits.
     pub pipeline_bytes: u32,
-    /// The most payments that an [`EntryReader`](crate::EntryReader) remembers, at up to 40 bytes each.
-    /// It fails rather than forget one.
+    /// How many payments the [`EntryReader`](crate::EntryReader)s of a client and its clones remember between
+    /// them, at up to 40 bytes each. Each may also have a 64th of this, and one page. With more payments valid at
+    /// once they read parts of the log several times, and so get slower.
     pub remembered_payments: usize,
 }
 

@@ -3,6 +3,9 @@
 //! A reader knows the next slot that it needs, and after any failure asks for exactly that one, of
 //! the next validator if it may fail over. So it never skips or repeats anything.
 //!
+//! Somebody waits for a read that names its end, and a liar could draw it out with one slot every few seconds.
+//! So with failover, validators take turns at such a read.
+//!
 //! A current read sends a random challenge, and accepts only a barrier that was made from it. That
 //! barrier's slot is after all that was saved before, and the read does not end short of it.
 
@@ -11,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_api::{self as api, ReadRequest, digest, present};
 use tidelog_core::{Position, Slot, ValidatorId};
+use tokio::time::Instant;
 use tonic::Streaming;
 
 use crate::audit::Auditor;
@@ -21,6 +25,8 @@ use crate::{Error, Page, SlotContent};
 
 /// How long a reader that follows waits after a failure.
 const PAUSE: Duration = Duration::from_millis(200);
+/// How long one validator serves a read that names its end.
+const TURN: Duration = Duration::from_secs(10);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +75,7 @@ struct Answer {
     pages: Streaming<api::Page>,
     challenge: [u8; 32],
     from: Slot,
+    began: Instant,
     /// Only the first page may be empty, or a liar could hold the reader with empty ones for ever.
     first: bool,
 }
@@ -158,6 +165,7 @@ impl Reader {
         if self.scope.until.is_some_and(|until| self.next >= until) {
             return Ok(None);
         }
+        self.end_turn();
         let validator = self.candidates[0];
         // An idle log looks the same as a validator that withholds it, so a reader with failover
         // moves on after a timeout. That grows with each failure, since its own link may be what is
@@ -174,7 +182,13 @@ impl Reader {
                 let (mut stub, request) =
                     (self.validators.stub(validator), self.request(&challenge));
                 let pages = answered(validator, limit, stub.read(request)).await?.into_inner();
-                self.answer.insert(Answer { pages, challenge, from: self.next, first: true })
+                self.answer.insert(Answer {
+                    pages,
+                    challenge,
+                    from: self.next,
+                    began: Instant::now(),
+                    first: true,
+                })
             }
         };
         let page = answered(validator, limit, answer.pages.message()).await?;
@@ -192,6 +206,17 @@ impl Reader {
                 Err(Lie::Stale.by(validator))
             }
             None => Ok(None),
+        }
+    }
+
+    /// The validator whose turn is over comes second, so that the read goes back to it if the next one fails.
+    fn end_turn(&mut self) {
+        let has_others = self.candidates.len().min(self.validators.tries()) > 1;
+        let is_over =
+            |answer: &mut Answer| answer.from < self.next && answer.began.elapsed() > TURN;
+        if has_others && self.scope.until.is_some() && self.answer.take_if(is_over).is_some() {
+            let next = rand::random_range(1..self.candidates.len());
+            self.candidates[..=next].rotate_right(1);
         }
     }
 

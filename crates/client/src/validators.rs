@@ -1,6 +1,7 @@
 //! The validators that a client may ask, in which order, and for how long.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -19,6 +20,8 @@ pub(crate) struct Validators {
     pub committee: Arc<Committee>,
     pub options: Arc<Options>,
     pub connections: Arc<[Connection]>,
+    /// How many payments the readers remember between them.
+    pub remembered: Arc<AtomicUsize>,
 }
 
 impl Validators {
@@ -33,7 +36,8 @@ impl Validators {
         }
         let connect = |address: &String| Connection::new(address, &options.credentials);
         let connections = addresses.iter().map(connect).collect::<Result<_, _>>()?;
-        let validators = Self { committee, options: Arc::new(options), connections };
+        let validators =
+            Self { committee, options: Arc::new(options), connections, remembered: Arc::default() };
         validators.require_member(validators.options.home)?;
         Ok(validators)
     }

@@ -28,14 +28,24 @@ impl Deduplicator {
     /// Takes note of a copy in `slot`, and says whether it is valid and the first valid one seen. That
     /// is whether it counts, if all earlier copies from its validity's first slot on were shown before.
     pub fn counts(&mut self, slot: Slot, payment: &Payment) -> bool {
+        let Some((stretch, hash)) = self.name(slot, payment) else { return false };
+        self.by_expiry.entry(stretch).or_default().insert(hash)
+    }
+
+    /// Forgets the payment of a copy in `slot`, if that copy is valid, and says whether it was remembered.
+    pub fn take(&mut self, slot: Slot, payment: &Payment) -> bool {
+        let Some((stretch, hash)) = self.name(slot, payment) else { return false };
+        self.by_expiry.get_mut(&stretch).is_some_and(|seen| seen.remove(&hash))
+    }
+
+    /// Where and as what a payment is remembered, if its copy in `slot` is valid.
+    fn name(&self, slot: Slot, payment: &Payment) -> Option<(u64, u128)> {
         let validity = payment.validity();
-        if !validity.contains(slot) {
-            return false;
-        }
-        let hash = Hasher::new(&self.salt.0).bytes(payment.bytes()).finish();
-        let half = hash.0.first_chunk().expect("a digest has 32 bytes");
-        let seen = self.by_expiry.entry(validity.expiry.0 / STRETCH).or_default();
-        seen.insert(u128::from_be_bytes(*half))
+        validity.contains(slot).then(|| {
+            let hash = Hasher::new(&self.salt.0).bytes(payment.bytes()).finish();
+            let half = hash.0.first_chunk().expect("a digest has 32 bytes");
+            (validity.expiry.0 / STRETCH, u128::from_be_bytes(*half))
+        })
     }
 
     /// Forgets payments that expire before `slot`. No copy from an earlier slot may be judged after this.

@@ -1,7 +1,7 @@
 """Reading the log over HTTP, as it is or with each payment once."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from copy import copy
 from functools import partial
 from itertools import chain
@@ -18,9 +18,13 @@ from .untrusted import as_list
 
 # An idle log looks the same as a validator that withholds it, so after this a reader asks the next.
 IDLE_SECONDS = 5
+# The most payments that a reader remembers, but for one page. That is about a gigabyte.
+MOST_REMEMBERED = 8_000_000
 
 # The entries of each slot from the first up to before the second, or for ever, some slots at a time.
+# While a scan that goes on for ever waits at the end of the log, it yields no slots.
 Scan = Callable[[int, int | None], Iterator[list[list[Entry]]]]
+Parsed = Iterable[tuple[Entry, Payment | None]]
 
 
 class Counted(NamedTuple):
@@ -56,7 +60,9 @@ def scan(
             slot += len(page)
             moved = changed = time.monotonic()
             continue
-        if until is not None and time.monotonic() > moved + servers.timeout:
+        if until is None:
+            yield []
+        elif time.monotonic() > moved + servers.timeout:
             raise TimeoutError(f"no validator has served slot {slot} in {servers.timeout} s")
         if time.monotonic() > changed + IDLE_SECONDS:
             servers.leave(servers.choose({}))
@@ -64,8 +70,14 @@ def scan(
         time.sleep(PAUSE_SECONDS)
 
 
-def counted(read: Scan, start: int) -> Iterator[Counted]:
-    """What counts from slot `start` on (rule E3).
+def counted(read: Scan, start: int, most: int = MOST_REMEMBERED) -> Iterator[Counted]:
+    """What counts from slot `start` on (rule E3), remembering about `most` payments at the most."""
+    while (full_at := (yield from _remembering(read, start, most))) is not None:
+        start = yield from _stretch(read, full_at, most)
+
+
+def _remembering(read: Scan, start: int, most: int) -> Generator[Counted, None, int | None]:
+    """What counts up to the slot at which more than `most` payments are valid, which it returns.
 
     An earlier copy may lie before `start`. So before it judges a page, it reads back to where the
     validity of that page's payments begins.
@@ -73,20 +85,56 @@ def counted(read: Scan, start: int) -> Iterator[Counted]:
     seen, known_from, end = Deduplicator(), start, start
     for page in read(start, None):
         parsed = list(_parsed(page))
-        begins = (it.valid_slots.start for at, it in parsed if it and at.slot in it.valid_slots)
-        if (needed := min(begins, default=known_from)) < known_from:
+        if (needed := _begins(parsed, known_from)) < known_from:
             # Going at least twice as far each time keeps a liar from causing thousands of short reads.
             first = min(needed, max(0, 2 * known_from - start, end - LONGEST_LIFETIME))
-            for earlier in read(first, known_from):
-                for entry, payment in _parsed(earlier):
-                    if payment:
-                        seen.counts(entry.slot, payment)
+            for slot, payment in _copies(read(first, known_from)):
+                if payment.expiry >= end and seen.counts(slot, payment) and len(seen) > most:
+                    return end
             known_from = first
-        for (slot, index, data), payment in parsed:
-            if not payment or seen.counts(slot, payment):
-                yield Counted(slot, index, payment.data if payment else data, payment)
+        yield from _judged(parsed, seen.counts)
         end += len(page)
         seen.forget_before(end)
+        if len(seen) > most:
+            return end
+    return None
+
+
+def _stretch(read: Scan, start: int, most: int) -> Generator[Counted, None, int]:
+    """What counts in as many slots as have `most` payments. It returns the slot after them.
+
+    Liars can make more payments valid at once than fit in memory. So this notes only those of the
+    stretch, strikes the ones that have an earlier valid copy, and then reads the stretch again.
+    """
+    noted, begins, end = Deduplicator(), start, start
+    for page in read(start, None):
+        begins = _begins(_parsed(page), begins)
+        for slot, payment in _copies([page]):
+            noted.counts(slot, payment)
+        end += len(page)
+        if end > start and (not page or len(noted) > most or end >= start + LONGEST_LIFETIME):
+            break
+    for slot, payment in _copies(read(begins, start)):
+        noted.take(slot, payment)
+    for page in read(start, end):
+        yield from _judged(_parsed(page), noted.take)
+    return end
+
+
+def _begins(parsed: Parsed, latest: int) -> int:
+    """The first slot that it takes to judge these copies, or else `latest`."""
+    starts = (it.valid_slots.start for at, it in parsed if it and at.slot in it.valid_slots)
+    return min(chain(starts, [latest]))
+
+
+def _judged(parsed: Parsed, counts: Callable[[int, Payment], bool]) -> Iterator[Counted]:
+    for (slot, index, data), payment in parsed:
+        if not payment or counts(slot, payment):
+            yield Counted(slot, index, payment.data if payment else data, payment)
+
+
+def _copies(pages: Iterable[list[list[Entry]]]) -> Iterator[tuple[int, Payment]]:
+    return ((at.slot, it) for page in pages for at, it in _parsed(page) if it)
 
 
 def outcome(read: Scan, payment: Payment, end: int) -> Status:

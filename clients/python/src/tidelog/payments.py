@@ -107,6 +107,10 @@ class Deduplicator:
     def __init__(self) -> None:
         self._seen: dict[int, set[bytes]] = {}
         self._expiries: list[int] = []
+        self._count = 0
+
+    def __len__(self) -> int:
+        return self._count
 
     def counts(self, slot: int, payment: Payment) -> bool:
         """Whether this copy is valid, and the first such that is shown."""
@@ -117,12 +121,22 @@ class Deduplicator:
             heappush(self._expiries, payment.expiry)
         before = len(seen)
         seen.add(sha256(payment.envelope).digest())
+        self._count += len(seen) - before
         return len(seen) > before
+
+    def take(self, slot: int, payment: Payment) -> bool:
+        """Forgets the payment of a valid copy, and says whether it was remembered."""
+        seen, name = self._seen.get(payment.expiry, set()), sha256(payment.envelope).digest()
+        if slot not in payment.valid_slots or name not in seen:
+            return False
+        seen.remove(name)
+        self._count -= 1
+        return True
 
     def forget_before(self, slot: int) -> None:
         """Drops the payments that are no longer valid at `slot`."""
         while self._expiries and self._expiries[0] < slot:
-            del self._seen[heappop(self._expiries)]
+            self._count -= len(self._seen.pop(heappop(self._expiries)))
 
 
 def as_bytes(name: str | bytes) -> bytes:

@@ -20,17 +20,23 @@ pub enum Script {
     /// Says all this once it has been sent that many transactions.
     Submit(usize, Vec<Outcome>),
     Read(Box<dyn Fn(ReadRequest) -> Vec<Result<Page>> + Send + Sync>),
+    /// The same, for pages that take time.
+    Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
     Receipt(Box<Receipt>),
 }
 
 impl Script {
     /// A client whose four validators all follow this script.
     pub fn client(self, failover: bool) -> Client {
+        self.client_with(Options { failover, ..Options::default() })
+    }
+
+    pub fn client_with(self, options: Options) -> Client {
         let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let addresses = vec![incoming.local_addr().unwrap().to_string(); 4];
         let incoming = incoming.with_nodelay(Some(true));
         tokio::spawn(Server::builder().serve_with_incoming(TidelogServer::new(self), incoming));
-        let options = Options { failover, timeout: Duration::from_secs(600), ..Options::default() };
+        let options = Options { timeout: Duration::from_secs(600), ..options };
         Client::new(COMMITTEE.clone(), addresses, options).unwrap()
     }
 }
@@ -57,8 +63,11 @@ impl Tidelog for Script {
     }
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>> {
-        let Self::Read(pages) = self else { return Err(unscripted()) };
-        let pages = stream::iter(pages(request.into_inner()));
+        let pages = match self {
+            Self::Read(pages) => stream::iter(pages(request.into_inner())).boxed(),
+            Self::Stream(pages) => pages(request.into_inner()),
+            _ => return Err(unscripted()),
+        };
         // An error that is ready together with the pages before it could overtake them.
         let pages = pages.then(|page| async { (tokio::task::yield_now().await, page).1 });
         Ok(Response::new(pages.boxed()))

@@ -114,16 +114,16 @@ async fn a_head_needs_no_download_and_no_particular_validator() {
 }
 
 #[tokio::test]
-async fn a_reader_stops_rather_than_forget_and_junk_that_it_passes_over_costs_it_nothing() {
+async fn junk_does_not_stop_a_reader_or_make_it_forget_and_costs_nothing_if_it_is_passed_over() {
     let cluster = Cluster::start();
     let client = cluster.client(Options { remembered_payments: 10, ..pinned(0) });
     let mine = make(&client, Validity::LONGEST, &[&["alice"]]).await;
     let first = copy(&client, &mine).await;
-    copy(&client, &make(&client, Validity::LONGEST, &[&["junk"][..]; 20]).await).await;
+    let junk = copy(&client, &make(&client, Validity::LONGEST, &[&["junk"][..]; 20]).await).await;
     let from = copy(&cluster.pinned(1), &mine).await[0].slot;
 
-    let stuffed = counted(&client, from, None).await;
-    assert!(matches!(stuffed, Err(Error::TooManyPayments(10))), "{stuffed:?}");
+    assert_eq!(counted(&client, from, None).await.unwrap(), []);
+    assert_eq!(counted(&client, Slot(0), None).await.unwrap(), [&first[..], &junk].concat());
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), first);
     let reader = client.entries(Select { from, current: true, ..Select::default() });
     let mut reader = reader.keep_only(|payment| payment.topics().all(|it| it != b"junk"));

@@ -1,0 +1,236 @@
+//! Deciding in bounded memory which copies of payments count (rule E3).
+//!
+//! Whether a copy counts depends on the slots since its validity began. Normally a reader *remembers* the
+//! payments that it has met until they expire. If some begin before the slots that it knows, it first *looks
+//! back* that far: seconds for an honest payer, and never more than [`Validity::LONGEST`] slots.
+//!
+//! Liars can make more payments valid at once than any reader has room for. The reader then forgets
+//! them all, and judges one *stretch* of the log by reading more:
+//!
+//! 1. It *collects* the payments of the slots ahead, as far as they fit and are in the log.
+//! 2. It looks back, and *strikes* those that have a valid copy before the stretch.
+//! 3. It reads the stretch again. Each payment that is left counts at its first valid copy there.
+//!
+//! After the stretch it is like a reader that starts in the middle. So a flood costs only time, and only while it lasts.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::Bytes;
+use tidelog_core::{Deduplicator, Digest, Payment, Position, Slot, ValidatorId, Validity};
+
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Error, Page, Read, Reader};
+
+/// Whatever the other readers of its client remember, a reader may have one of this many parts of the limit.
+const PARTS: usize = 64;
+
+/// The part of the log that one reader is about. Copies have the same topics, so it needs no other.
+pub(crate) struct Source {
+    pub validators: Validators,
+    pub topic: Option<Bytes>,
+    pub verify: bool,
+    pub follow: bool,
+    pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
+    /// Who served the last page. It has the slots before that, which home may lack.
+    pub witness: Option<ValidatorId>,
+}
+
+impl Source {
+    /// Starts `read` at `from`, and asks `first` before home.
+    pub fn open(&self, from: Slot, first: Option<ValidatorId>, read: Read) -> Reader {
+        self.start(from, read, Scope { first, ..Scope::default() })
+    }
+
+    fn look_back(&self, from: Slot, until: Slot) -> Reader {
+        let scope = Scope { until: Some(until), first: self.witness, ..Scope::default() };
+        self.start(from, Read { follow: self.follow, ..Read::default() }, scope)
+    }
+
+    fn start(&self, from: Slot, read: Read, scope: Scope) -> Reader {
+        let read = Read { from: Position { slot: from, index: 0 }, verify: self.verify, ..read };
+        Reader::new(self.validators.clone(), read, Scope { topic: self.topic.clone(), ..scope })
+    }
+
+    /// The copies before `end`. A liar can send more than was asked for.
+    fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
+        let parse =
+            |(at, bytes): (Position, &Bytes)| Some((at.slot, Payment::parse(bytes.clone())?));
+        let copies = page.entries().filter(move |(at, _)| at.slot < end).filter_map(parse);
+        copies.filter(|(_, payment)| (self.wanted)(payment))
+    }
+}
+
+enum Stage {
+    /// All copies from `known_from` on have been noted. A look back goes from its slot up to there.
+    Remembering {
+        start: Slot,
+        known_from: Slot,
+        look_back: Option<(Slot, Reader)>,
+    },
+    /// The stretch ends before `until` so far, and no validity in it begins before `begins`.
+    Collecting {
+        until: Slot,
+        begins: Slot,
+        reader: Reader,
+    },
+    Striking {
+        until: Slot,
+        reader: Reader,
+    },
+    /// The payments that are noted have yet to count, before `until`.
+    Rereading {
+        until: Slot,
+    },
+}
+
+/// Judges the copies of consecutive slots, in order.
+pub(crate) struct Counter {
+    stage: Stage,
+    noted: Deduplicator,
+    /// What all readers of the client have noted, and how much of that was added here.
+    total: Arc<AtomicUsize>,
+    reported: usize,
+}
+
+impl Counter {
+    pub fn new(validators: &Validators, start: Slot) -> Self {
+        Self {
+            stage: Stage::Remembering { start, known_from: start, look_back: None },
+            noted: Deduplicator::new(Digest(rand::random())),
+            total: validators.remembered.clone(),
+            reported: 0,
+        }
+    }
+
+    /// Reads what it needs to judge the slots from `from` to before `next`, which hold `copies`. It returns
+    /// before which of them it now can. Cancelling this loses nothing.
+    pub async fn prepare<'a>(
+        &mut self,
+        source: &Source,
+        (from, next): (Slot, Slot),
+        copies: impl Iterator<Item = (Slot, &'a Payment)> + Clone,
+    ) -> Result<Slot, Error> {
+        loop {
+            let is_full = self.is_full(source.validators.options.remembered_payments);
+            match &mut self.stage {
+                Stage::Remembering { .. } if is_full => {
+                    *self = Self::new(&source.validators, from);
+                    let begins =
+                        copies.clone().map(|(slot, it)| collect(&mut self.noted, slot, it));
+                    let begins = begins.fold(from, Slot::min);
+                    let reader = source.open(next, source.witness, Read::default());
+                    self.stage = Stage::Collecting { until: next, begins, reader };
+                }
+                Stage::Remembering { start, known_from, look_back: look_back @ None } => {
+                    let needed = copies.clone().map(|(slot, it)| needed(slot, it)).min();
+                    let Some(needed) = needed.filter(|it| it < known_from) else { return Ok(next) };
+                    // Each look at least doubles the distance, so that a liar cannot call for thousands.
+                    let doubled = known_from.minus(start.0 - known_from.0);
+                    let first = needed.min(doubled.max(from.minus(Validity::LONGEST.into())));
+                    *look_back = Some((first, source.look_back(first, *known_from)));
+                }
+                Stage::Remembering { start, known_from, look_back: Some((first, reader)) } => {
+                    let Some(page) = reader.next().await.transpose()? else {
+                        self.stage = Stage::Remembering {
+                            start: *start,
+                            known_from: *first,
+                            look_back: None,
+                        };
+                        continue;
+                    };
+                    let copies = source.copies(&page, *known_from);
+                    for (slot, payment) in copies.filter(|(_, it)| it.validity().expiry >= from) {
+                        self.noted.counts(slot, &payment);
+                    }
+                }
+                Stage::Collecting { until, begins, reader } => {
+                    // A failure only makes the stretch shorter.
+                    if !is_full
+                        && *until < from.plus(Validity::LONGEST.into())
+                        && let Some(Ok(page)) = reader.next().await
+                    {
+                        for (slot, payment) in source.copies(&page, page.next) {
+                            *begins = collect(&mut self.noted, slot, &payment).min(*begins);
+                        }
+                        *until = page.next;
+                    } else {
+                        let reader = source.look_back(*begins, from);
+                        self.stage = Stage::Striking { until: *until, reader };
+                    }
+                }
+                Stage::Striking { until, reader } => match reader.next().await.transpose()? {
+                    Some(page) => {
+                        for (slot, payment) in source.copies(&page, from) {
+                            self.noted.take(slot, &payment);
+                        }
+                    }
+                    None => self.stage = Stage::Rereading { until: *until },
+                },
+                Stage::Rereading { until } if from < *until || from == next => {
+                    return Ok(next.min(*until));
+                }
+                Stage::Rereading { .. } => *self = Self::new(&source.validators, from),
+            }
+        }
+    }
+
+    /// Whether the next copy counts, which must be in the slots that were prepared.
+    pub fn counts(&mut self, slot: Slot, payment: &Payment) -> bool {
+        match self.stage {
+            Stage::Rereading { .. } => self.noted.take(slot, payment),
+            _ => self.noted.counts(slot, payment),
+        }
+    }
+
+    /// All slots before `next` are judged.
+    pub fn passed(&mut self, next: Slot) {
+        self.noted.forget_before(next);
+        self.report();
+    }
+
+    /// Drops the reads in progress. The next slot to judge is `from`.
+    pub fn interrupt(&mut self, validators: &Validators, from: Slot) {
+        match &mut self.stage {
+            Stage::Remembering { look_back, .. } => *look_back = None,
+            Stage::Collecting { .. } | Stage::Striking { .. } => {
+                *self = Self::new(validators, from)
+            }
+            Stage::Rereading { .. } => {}
+        }
+    }
+
+    pub fn remembered(&self) -> usize {
+        self.noted.remembered()
+    }
+
+    fn is_full(&mut self, most: usize) -> bool {
+        self.report();
+        self.total.load(Relaxed) > most && self.reported > most / PARTS
+    }
+
+    fn report(&mut self) {
+        let remembered = self.remembered();
+        self.total.fetch_add(remembered, Relaxed);
+        self.total.fetch_sub(std::mem::replace(&mut self.reported, remembered), Relaxed);
+    }
+}
+
+impl Drop for Counter {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.reported, Relaxed);
+    }
+}
+
+/// The first slot that it takes to judge a copy.
+fn needed(slot: Slot, payment: &Payment) -> Slot {
+    let validity = payment.validity();
+    if validity.contains(slot) { validity.first() } else { slot }
+}
+
+/// Notes a copy of the stretch, and returns what is [`needed`] for it.
+fn collect(noted: &mut Deduplicator, slot: Slot, payment: &Payment) -> Slot {
+    noted.counts(slot, payment);
+    needed(slot, payment)
+}

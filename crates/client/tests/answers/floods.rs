@@ -1,0 +1,132 @@
+//! Neither a flood of payments nor a validator that trickles stops a reader of what counts (rule E3).
+//! These reads are raw, so that the log can be made up.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tidelog_api::{Page, ReadRequest, SlotContent};
+use tidelog_client::{Client, EntryReader, Options, Select};
+use tidelog_core::{Payment, Position, Slot, Validity};
+use tokio::time::{sleep, timeout};
+
+use crate::validator::Script;
+
+const SLOTS: u64 = 120;
+const PER_SLOT: usize = 6;
+const PER_PAGE: usize = 5;
+
+type Log = Arc<Vec<Vec<Payment>>>;
+
+fn payment(key: u32, head: u64, lifetime: u16) -> Payment {
+    Payment::new(Validity::after(Slot(head), lifetime), &key.to_be_bytes(), [""; 0], b"").unwrap()
+}
+
+/// Most payments are in it several times, and some copies are too early or too late.
+fn flood(seed: u64) -> Log {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let draw = |key| payment(key, rng.random_range(0..SLOTS) / 2, rng.random_range(1..150));
+    let payments = Vec::from_iter((0..300).map(draw));
+    let slot = |_| Vec::from_iter(payments.sample(&mut rng, PER_SLOT).cloned());
+    Arc::new((0..SLOTS).map(slot).collect())
+}
+
+fn first_copies(log: &Log, from: u64) -> Vec<Position> {
+    let (mut met, mut firsts) = (HashSet::new(), Vec::new());
+    for (slot, payments) in (0..).map(Slot).zip(&log[..]) {
+        for (index, payment) in (0..).zip(payments) {
+            if payment.validity().contains(slot) && met.insert(payment.bytes()) && slot.0 >= from {
+                firsts.push(Position { slot, index });
+            }
+        }
+    }
+    firsts
+}
+
+/// The pages of `slots` each from the request's first on, which go on past the end that it names.
+fn pages(log: &Log, request: &ReadRequest, slots: usize) -> Vec<tonic::Result<Page>> {
+    let content = |(slot, payments): (u64, &Vec<Payment>)| SlotContent {
+        slot,
+        header: vec![0; 32].into(),
+        valid: true,
+        transactions: payments.iter().map(|it| it.bytes().clone()).collect(),
+        proof: None,
+    };
+    let all = Vec::from_iter((0..).zip(&log[..]).skip(request.from as usize).map(content));
+    all.chunks(slots).map(|slots| Ok(Page { slots: slots.to_vec(), ..Page::default() })).collect()
+}
+
+fn client(log: &Log, remembered_payments: usize) -> Client {
+    let log = log.clone();
+    // Pages end at other slots in each pass over the log.
+    let answer = move |request: ReadRequest| {
+        pages(&log, &request, PER_PAGE - (request.from as usize).wrapping_mul(7) % 3)
+    };
+    Script::Read(Box::new(answer))
+        .client_with(Options { remembered_payments, ..Options::default() })
+}
+
+fn open(client: &Client, from: u64) -> EntryReader {
+    client.entries(Select { from: Slot(from), verify: false, ..Select::default() })
+}
+
+async fn next_positions(reader: &mut EntryReader) -> Option<Vec<Position>> {
+    Some(reader.next().await?.unwrap().entries.iter().map(|it| it.position).collect())
+}
+
+#[tokio::test]
+async fn however_little_a_reader_may_remember_it_finds_the_same_wherever_it_starts() {
+    for (seed, most) in (0..).zip([0, 10, 40, 100, 1000]) {
+        let log = flood(seed);
+        let client = client(&log, most);
+        for from in (0..SLOTS).step_by(13) {
+            let (mut reader, mut found) = (open(&client, from), Vec::new());
+            while let Some(positions) = next_positions(&mut reader).await {
+                assert!(reader.remembered() <= most + PER_PAGE * PER_SLOT);
+                found.extend(positions);
+                if found.len() % 3 == 0 {
+                    reader.resume(false, false);
+                }
+            }
+            assert_eq!(found, first_copies(&log, from), "from {from}, with room for {most}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_readers_of_one_client_share_what_it_may_remember() {
+    const MOST: usize = 200;
+    let log = flood(0);
+    let client = client(&log, MOST);
+    let mut readers = Vec::from_iter((0..8).map(|_| (open(&client.separate(), 0), Vec::new())));
+    for _ in 0..SLOTS {
+        for (reader, found) in &mut readers {
+            found.extend(next_positions(reader).await.unwrap_or_default());
+        }
+        let total: usize = readers.iter().map(|(reader, _)| reader.remembered()).sum();
+        assert!(total <= MOST + readers.len() * (MOST / 64 + PER_PAGE * PER_SLOT), "{total}");
+    }
+    assert!(readers.iter().all(|(_, found)| *found == first_copies(&log, 0)));
+}
+
+#[tokio::test]
+async fn a_search_for_earlier_copies_leaves_a_validator_that_trickles() {
+    let mut slots = vec![Vec::new(); 1000];
+    slots[999] = vec![payment(0, 0, 1000), payment(1, 0, 1000)];
+    slots[900] = vec![payment(0, 0, 1000)];
+    let (log, has_trickled) = (Arc::new(slots), AtomicBool::new(false));
+    let answer = move |request: ReadRequest| {
+        let trickles = request.until > 0 && !has_trickled.swap(true, Relaxed);
+        let pause = Duration::from_secs(trickles.into());
+        let pages = stream::iter(pages(&log, &request, if trickles { 1 } else { 1000 }));
+        pages.then(move |page| async move { (sleep(pause).await, page).1 }).boxed()
+    };
+    let mut reader = open(&Script::Stream(Box::new(answer)).client(true), 999);
+    let found = timeout(Duration::from_secs(60), next_positions(&mut reader)).await;
+    assert_eq!(found, Ok(Some(vec![Position { slot: Slot(999), index: 1 }])));
+}
