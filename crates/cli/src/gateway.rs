@@ -20,6 +20,8 @@ use crate::daemon::Daemon;
 const MB: u64 = 1_000_000;
 /// What is stamped and not yet saved. The rest of what is pending does not age.
 const PIPELINE_BYTES: u32 = 32 << 20;
+/// The most that a read takes to remember one payment.
+const REMEMBERED_BYTES: u64 = 40;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,9 +53,10 @@ pub struct Args {
     /// For how many slots a payment is valid, from when it is first sent
     #[arg(long, default_value_t = Validity::LONGEST, value_name = "SLOTS")]
     lifetime: u16,
-    /// How long to look for the first copy of a payment that was sent twice
-    #[arg(long, default_value_t = 10, value_name = "SECONDS")]
-    search_seconds: u32,
+    /// The memory in which all reads together remember payments. Beyond it they get slower
+    #[arg(long, default_value_t = 2560, value_name = "MB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    read_mb: u32,
     #[command(flatten)]
     daemon: Daemon,
 }
@@ -76,7 +79,9 @@ pub async fn run(args: Args) -> Result<()> {
     let _ = setrlimit(Resource::Nofile, descriptors);
 
     let cluster = args.access.load()?;
-    let options = Options { pipeline_bytes: PIPELINE_BYTES, ..Options::default() };
+    let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
+    let options =
+        Options { pipeline_bytes: PIPELINE_BYTES, remembered_payments, ..Options::default() };
     let client = args.access.client(&cluster, options).await?;
     let read = |path: PathBuf| {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
@@ -92,10 +97,7 @@ pub async fn run(args: Args) -> Result<()> {
             disk_bytes: u64::from(args.disk_mb) * MB,
             keep: Duration::from_hours(args.keep_hours.into()),
         },
-        settings: Settings {
-            lifetime: args.lifetime,
-            search: Duration::from_secs(args.search_seconds.into()),
-        },
+        settings: Settings { lifetime: args.lifetime },
     };
     let gateway = Gateway::open(&cluster.committee, client, config).await?;
     let _ = writeln!(io::stdout(), "The gateway serves at {scheme}://{}", gateway.address());

@@ -9,8 +9,7 @@
 //! | is past the expiry | saved if the log shows an earlier valid copy, and otherwise expired |
 //!
 //! The last two read the gateway's own topic, which waits until f + 1 validators have downloaded that
-//! far. In the second row the payment is known to count, so after [`Settings::search`] it is answered
-//! with the copy at hand. In the third it stays pending until there is proof.
+//! far. Until then the payment stays pending: an answer is final, so it must not be a guess.
 
 use std::convert::Infallible;
 use std::ops::Range;
@@ -20,7 +19,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tidelog_client::{Client, Outcome as Found, Saved, Saves, Sender};
 use tidelog_core::{Payment, Position, Validity};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Refusal;
 use crate::metrics::Metrics;
@@ -37,8 +36,6 @@ const GROUP: usize = 256;
 pub struct Settings {
     /// For how many slots a payment is valid, from when it is first sent.
     pub lifetime: u16,
-    /// How long to look for the first copy of a payment that counts and may be in the log twice.
-    pub search: Duration,
 }
 
 pub struct Courier {
@@ -79,13 +76,11 @@ impl Courier {
         let earlier = self.outbox.call(|outbox, _| Ok(outbox.unsettled())).await?;
         let sent_before = earlier.len() as u64;
         let (sender, saves) = self.client.pipeline();
-        let ((resent, resent_queue), (late, late_queue)) =
-            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (doubtful, queue) = mpsc::unbounded_channel();
         tokio::select! {
             failure = self.send(sender, earlier) => failure,
-            failure = self.receive(saves, sent_before, resent, late) => failure,
-            failure = self.search(resent_queue, true) => failure,
-            failure = self.search(late_queue, false) => failure,
+            failure = self.receive(saves, sent_before, doubtful) => failure,
+            failure = self.search(queue) => failure,
         }
     }
 
@@ -112,8 +107,7 @@ impl Courier {
         &self,
         mut saves: Saves,
         sent_before: u64,
-        resent: Queue,
-        late: Queue,
+        doubtful: Queue,
     ) -> Result<Infallible, Refusal> {
         loop {
             let first = saves.next().await.unwrap_or(Err(tidelog_client::Error::Stopped));
@@ -123,10 +117,10 @@ impl Courier {
                 let saved = saved?;
                 let was_sent_once = !saved.resent && saved.numbers.start >= sent_before;
                 for (is_valid, copies) in Copies::split(&saved) {
-                    match (is_valid, was_sent_once) {
-                        (true, true) => settlements.extend(copies.settlements()),
-                        (true, false) => drop(resent.send(copies)),
-                        (false, _) => drop(late.send(copies)),
+                    if is_valid && was_sent_once {
+                        settlements.extend(copies.settlements());
+                    } else {
+                        drop(doubtful.send(copies));
                     }
                 }
             }
@@ -134,12 +128,10 @@ impl Courier {
         }
     }
 
-    /// Settles the payments from `queue` by what the log shows of them. If their copies `are_valid`,
-    /// those stand in for whatever cannot be had in time.
+    /// Settles the payments from `queue` by what the log shows of them.
     async fn search(
         &self,
         mut queue: mpsc::UnboundedReceiver<Copies>,
-        are_valid: bool,
     ) -> Result<Infallible, Refusal> {
         loop {
             let mut all = Vec::new();
@@ -147,21 +139,20 @@ impl Courier {
             let payments: Vec<_> = all.iter().flat_map(|it| it.payments.clone()).collect();
             self.metrics.searched.inc_by(payments.len() as u64);
             let search = persist("look for earlier copies", || self.first_copies(&payments));
-            let limit = if are_valid { self.settings.search } else { Duration::MAX };
-            let mut firsts = timeout(limit, search).await.unwrap_or_default().into_iter();
+            let mut firsts = search.await.into_iter();
 
             let (mut settlements, mut elsewhere) = (Vec::new(), Vec::new());
             for copies in &all {
-                let first_at = |offset| match firsts.next() {
-                    Some(Some(first)) if first < copies.position(offset) => First::At(first),
-                    _ if are_valid => First::Here,
-                    _ => First::Nowhere,
+                let first_at = |offset| match firsts.next().expect("each payment has an outcome") {
+                    Some(first) if first == copies.position(offset) => First::Here,
+                    Some(first) => First::At(first),
+                    None => First::Nowhere,
                 };
                 let places: Vec<_> = copies.offsets.clone().map(first_at).collect();
                 for (place, part) in copies.parts(&places) {
                     match place {
                         First::Here => settlements.extend(part.settlements()),
-                        First::At(position) => elsewhere.push((position, part)),
+                        First::At(position) => elsewhere.push(position),
                         First::Nowhere => settlements.push(Settlement::expired(
                             part.saved.transactions()[part.offsets].to_vec(),
                         )),
@@ -170,15 +161,14 @@ impl Courier {
             }
             self.settle(settlements).await?;
 
-            let fetch = async |(position, copy): (Position, Copies)| {
+            let fetch = async |position: Position| {
                 let fetch = persist("get a receipt", || self.searcher.receipt(position));
-                let fetched = timeout(limit, fetch).await;
-                fetched.map_or_else(|_| copy.settlements(), |it| vec![Settlement::of_receipt(it)])
+                Settlement::of_receipt(fetch.await)
             };
             let fetched = stream::iter(elsewhere).map(fetch).buffer_unordered(FETCHES);
             let mut fetched = fetched.ready_chunks(GROUP);
             while let Some(settlements) = fetched.next().await {
-                self.settle(settlements.concat()).await?;
+                self.settle(settlements).await?;
             }
         }
     }

@@ -48,6 +48,33 @@ async fn a_payment_that_is_in_the_log_twice_is_answered_with_the_copy_that_reade
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn while_too_few_validators_have_downloaded_a_first_copy_no_other_is_given_in_its_place() {
+    let mut cluster = Cluster::created(4);
+    let config = |node| format!(".tidelog/node-{node}/node.toml");
+    for node in 1..4 {
+        cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config(node), "[limits]", "[limits]\nwhole_log_mb = 1024");
+    }
+    cluster.start_all();
+    let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
+    let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
+
+    let (_gateway, app) = start(&cluster, &[]);
+    let (status, answer) = send(app.post("2", "", "2")).await;
+    assert_eq!(
+        status, 504,
+        "it counts at {}, and the answer is {}",
+        first.position, answer["slot"]
+    );
+    app.pay("new", "", "a payment that is sent once waits for no download").await;
+
+    cluster.kill(1);
+    cluster.edit(&config(1), "vote_only = true", "vote_only = false");
+    cluster.start(1);
+    assert_eq!(position(&app.pay("2", "", "2").await), first.position);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn past_their_expiry_payments_that_had_arrived_are_saved_and_the_others_expire_for_good() {
     let cluster = Cluster::running(4);
     let payments = killed_while_sending(&cluster, 20).await;

@@ -23,8 +23,7 @@ pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (P
     let listen = format!("127.0.0.1:{}", cluster.spare_port() + offset);
     let log = File::options().create(true).append(true).open(cluster.path("gateway.log")).unwrap();
     let mut command = cluster.command(&["gateway", "--listen", &listen, "--dir", dir]);
-    // A slow machine must not make it settle for a later copy.
-    command.args(["--search-seconds", "600", "--stop-with-input"]).args(flags);
+    command.arg("--stop-with-input").args(flags);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
     let mut process = Process(command.spawn().unwrap());
     let said = BufReader::new(process.0.stdout.take().unwrap()).lines().next();
