@@ -74,6 +74,7 @@ fn feed(
                 for (number, line) in (sent.load(Relaxed)..).zip(&mut group) {
                     *line = payer.make(validity, Some(number), line)?.bytes().clone();
                 }
+                payer.claim_lines(sent.load(Relaxed), &group)?;
             }
             sent.fetch_add(group.len() as u64, Relaxed);
             Handle::current().block_on(sender.send(std::mem::take(&mut group)))?;

@@ -1,18 +1,24 @@
 //! `submit --key` and `--topic`: puts transactions in envelopes, so that each counts once.
 //!
 //! A payment is its bytes, and those hold its expiry. So before anything is sent under a key, its expiry
-//! is written to a file, and the same command run again makes the same payment.
+//! is written to a file, and the same command run again makes the same payment. With `--lines` a second file has
+//! a hash of each line that was sent, since a line that has moved has another key, and would be paid again.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tidelog_client::Client;
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 
 use crate::access::with_remedy;
+
+/// It guards against mistakes only, so it can be short.
+type LineHash = [u8; 8];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Payments, which count once however often they are sent")]
@@ -38,6 +44,8 @@ pub(super) struct Payer {
     key: String,
     /// That of the user's key. A random key needs none, and takes a fresh one each time.
     validity: Option<Validity>,
+    /// The hashes of the lines that were sent under the user's key.
+    sent_lines: Option<File>,
 }
 
 impl Terms {
@@ -53,7 +61,7 @@ impl Terms {
         data: Option<&[u8]>,
     ) -> Result<Payer> {
         let key = self.key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        let mut payer = Payer { client, terms: self, key, validity: None };
+        let mut payer = Payer { client, terms: self, key, validity: None, sent_lines: None };
         // Made with no expiry, this stands for all else that must be the same in each run.
         let timeless = Validity::after(Slot(0), payer.terms.lifetime);
         let draft = payer.make(timeless, data.is_none().then_some(0), data.unwrap_or_default())?;
@@ -62,6 +70,10 @@ impl Terms {
             let path = payer.terms.folder()?.join(name.to_string());
             let expiry = payer.expiry(&path, Digest::of(draft.bytes())).await?;
             payer.validity = Some(Validity { expiry, ..timeless });
+            if data.is_none() {
+                let path = path.with_extension("lines");
+                payer.sent_lines = Some(open(&path).with_context(|| cannot_keep(&path))?);
+            }
         }
         Ok(payer)
     }
@@ -89,6 +101,21 @@ impl Payer {
         Ok(Payment::new(validity, key.as_bytes(), &self.terms.topics, data)?)
     }
 
+    /// Writes down that `payments` are the lines from `first` on, unless an earlier run had others there.
+    pub fn claim_lines(&self, first: u64, payments: &[Bytes]) -> Result<()> {
+        let Some(file) = &self.sent_lines else { return Ok(()) };
+        let hash =
+            |payment: &Bytes| *Digest::of(payment).0.first_chunk().expect("a digest is longer");
+        let hashes: Vec<LineHash> = payments.iter().map(hash).collect();
+        let other = record(file, first, &hashes).context("cannot keep the keys; see --state")?;
+        let Some(number) = other else { return Ok(()) };
+        bail!(
+            "the key {}/{number} was used for another line, so the rest was not sent\n\
+             remedy: keep the lines of earlier runs as they were, and add new ones at the end",
+            self.key
+        )
+    }
+
     /// What to do if the outcome is unknown.
     pub fn advice(&self) -> String {
         match self.terms.key {
@@ -103,7 +130,7 @@ impl Payer {
 
     /// The expiry in the file at `path`, which is written first if this is the key's first use.
     async fn expiry(&self, path: &Path, draft: Digest) -> Result<Slot> {
-        let trouble = || format!("cannot keep the key in {}; see --state", path.display());
+        let trouble = || cannot_keep(path);
         if !path.try_exists().with_context(trouble)? {
             let expiry = self.validity().await?.expiry;
             create(path, &format!("{expiry} {draft}\n")).with_context(trouble)?;
@@ -135,4 +162,34 @@ fn create(path: &Path, text: &str) -> std::io::Result<()> {
         Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
         _ => Ok(()),
     }
+}
+
+fn cannot_keep(path: &Path) -> String {
+    format!("cannot keep the key in {}; see --state", path.display())
+}
+
+fn open(path: &Path) -> std::io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    path.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
+    Ok(file)
+}
+
+/// Makes `hashes` durable from line `first` on, or else returns the first line that has another.
+fn record(mut file: &File, first: u64, hashes: &[LineHash]) -> std::io::Result<Option<u64>> {
+    let (offset, bytes) = (first * size_of::<LineHash>() as u64, hashes.as_flattened());
+    // After a failure the run ends, and that gives up the lock.
+    file.lock()?;
+    let mut known = Vec::new();
+    file.seek(SeekFrom::Start(offset))?;
+    file.take(bytes.len() as u64).read_to_end(&mut known)?;
+    // A power cut can leave zeros in place of what was not synced, and so not sent.
+    let differs =
+        |(known, new): &(&LineHash, &LineHash)| known != new && **known != LineHash::default();
+    let other = known.as_chunks().0.iter().zip(hashes).position(|pair| differs(&pair));
+    if other.is_none() {
+        file.write_all_at(bytes, offset)?;
+        file.sync_data()?;
+    }
+    file.unlock()?;
+    Ok(other.map(|at| first + at as u64))
 }

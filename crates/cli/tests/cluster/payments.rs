@@ -94,3 +94,17 @@ fn after_the_expiry_a_run_tells_what_counts_and_a_late_receipt_is_refused() {
     cluster.ok(&["submit", "pay bob 5", "--key", "5", "--receipt", "good.json"]);
     assert!(cluster.ok(&["verify", "good.json"]).contains("pay bob 5"));
 }
+
+#[test]
+fn lines_that_have_moved_since_the_last_run_are_not_paid_again() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
+    let edited = cluster.run(&submit, b"pay carol 5\npay alice 10\npay bob 20\n");
+    assert_eq!(read(&cluster, &[]).len(), 2);
+    assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/0 was used for another line"));
+    assert_eq!(edited.status.code(), Some(1));
+
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
+    assert_eq!(read(&cluster, &[]).len(), 3);
+}
