@@ -14,7 +14,7 @@ The log was safe, since that validator is one of the f. But its firm could not k
 | A new process id in the hello | So has every restart. |
 | **An earlier process id comes back** | Chosen (M7). A restart never brings one back, and two processes keep displacing each other's connections. It costs 8 bytes in the hello. |
 
-Only the last was built. Handshakes that overlap are not compared, since the hello of a process that has just died can arrive after its successor's.
+Only the last was built. Handshakes that overlap prove nothing of each other, since the hello of a process that has just died can arrive after its successor's.
 
 On seven validators, a peer logged the second process about a second after its start, and the owner 3 s after that. The owner believes it only from
 more than f peers, so that liars cannot wake every firm's operator. A thief needs the votes of more than f honest validators, or the

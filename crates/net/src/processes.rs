@@ -12,32 +12,46 @@ use std::time::Instant;
 /// few times before the rightful process is back.
 const REMEMBERED: usize = 32;
 
+/// What its handshakes show of one process.
+struct Life {
+    id: u64,
+    /// It had started by then: its first handshake ended.
+    started_by: Instant,
+    /// It was alive after this: its latest handshake began.
+    alive_after: Instant,
+}
+
 /// The processes that have been at the other end of one link.
 #[derive(Default)]
 pub(crate) struct Processes {
     /// The latest is last.
-    ids: VecDeque<u64>,
-    last_hello: Option<Instant>,
-    /// When an earlier id last came back.
+    lives: VecDeque<Life>,
+    /// When two of them were last both alive.
     pub overlapped: Option<Instant>,
 }
 
 impl Processes {
     /// Takes the hello of a handshake that `began` then.
     pub fn on_hello(&mut self, id: u64, began: Instant, now: Instant) {
-        // Of two handshakes that overlap, the later to end may be that of a process which has died.
-        if self.last_hello.is_some_and(|last| began < last) {
-            return;
+        let known = self.lives.iter().position(|life| life.id == id);
+        let mut life = known.and_then(|at| self.lives.remove(at)).unwrap_or(Life {
+            id,
+            started_by: now,
+            alive_after: began,
+        });
+        life.alive_after = life.alive_after.max(began);
+        // The order of hellos alone proves nothing, since the last may be from a process that has just died.
+        let overlap = |other: &Life| {
+            let both_alive = life.alive_after.min(other.alive_after);
+            let overlaps =
+                life.started_by < other.alive_after && other.started_by < life.alive_after;
+            overlaps.then_some(both_alive)
+        };
+        self.overlapped = self.overlapped.max(self.lives.iter().filter_map(overlap).max());
+        if self.lives.len() == REMEMBERED {
+            self.lives.pop_front();
         }
-        self.last_hello = Some(now);
-        if self.ids.back() != Some(&id) && self.ids.contains(&id) {
-            self.overlapped = Some(now);
-        }
-        self.ids.retain(|known| *known != id);
-        if self.ids.len() == REMEMBERED {
-            self.ids.pop_front();
-        }
-        self.ids.push_back(id);
+        self.lives.push_back(life);
     }
 }
 
@@ -61,5 +75,10 @@ mod tests {
         assert!(!shows_two(&[(1, 0, 1), (1, 2, 3), (2, 4, 5), (2, 6, 7), (3, 8, 9)]), "restarts");
         assert!(!shows_two(&[(1, 0, 1), (2, 3, 4), (1, 2, 5), (2, 6, 7)]), "a late hello");
         assert!(!shows_two(&[(2, 3, 4), (1, 2, 5), (2, 6, 7)]), "a late first hello");
+    }
+
+    #[test]
+    fn a_thief_cannot_hide_the_owner_by_ending_a_handshake_during_each_of_the_owners() {
+        assert!(shows_two(&[(1, 0, 1), (2, 2, 3), (2, 4, 6), (1, 5, 7)]));
     }
 }
