@@ -9,6 +9,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::request::Parts;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tidelog_api::{Match, ReadRequest, digests};
@@ -48,7 +50,7 @@ pub struct Range {
     #[param(nullable = false)]
     proofs: Option<bool>,
     /// Sends only the payments of this topic: every copy, in its envelope. With `proofs` they come as
-    /// `topic_pages`. The empty topic stands for payments that have none.
+    /// `topic_pages`. It may be any bytes, percent-encoded. The empty topic stands for payments that have none.
     #[param(nullable = false)]
     topic: Option<String>,
 }
@@ -104,7 +106,7 @@ pub async fn read(
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
-    let topic = range.0.topic.map(Into::into);
+    let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
     let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
     let mut read_stream = ReadStream::open(shared.services()?, permit, &request).await?;
 
@@ -210,4 +212,11 @@ pub async fn receipt(
     let permit = Permit::of(&request.extensions)?.require(Right::Read)?;
     let Path((slot, index)) = position.map_err(|error| Rejection::Invalid(error.body_text()))?;
     Ok(Json(position_receipt::receipt(&shared, &permit, Position { slot, index }).await?))
+}
+
+/// The topic of a query, byte for byte. Taken as text, it would become another unless it is UTF-8.
+fn topic_in(query: &str) -> Option<Bytes> {
+    let decode = |text: &str| Vec::from_iter(percent_decode_str(&text.replace('+', " ")));
+    let mut pairs = query.split('&').map(|pair| pair.split_once('=').unwrap_or((pair, "")));
+    pairs.find(|(name, _)| decode(name) == b"topic").map(|(_, value)| decode(value).into())
 }

@@ -134,3 +134,15 @@ async fn over_http_a_head_and_a_topic_come_with_their_proofs() {
     }
     assert_eq!((found, &proven["next"]), (vec![saved[1]], &next.0.into()));
 }
+
+#[tokio::test]
+async fn over_http_a_topic_need_not_be_text() {
+    let cluster = Cluster::start();
+    cluster.wait_until_ready().await;
+    let client = cluster.pinned(0);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let payment = Payment::new(validity, b"17", [b"\xff a+"], b"10").unwrap();
+    client.pay(&payment).await.unwrap();
+    let page = json(get(&cluster, "/v1/log?topic=%FF+a%2B&current=true").await).await;
+    assert_eq!(page["entries"][0]["data"], STANDARD.encode(payment.bytes()));
+}
