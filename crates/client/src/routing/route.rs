@@ -168,12 +168,19 @@ impl Route {
         self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
         let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
         self.overtaken = Some(since);
-        self.lost |= !self.is_working(now) || now - since >= self.grace();
+        self.lost |= !self.is_working(now) || self.ignores(now) || now - since >= self.grace();
         if !self.lost && oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
             // It has been delivering just enough to keep its grace.
             self.lost = true;
             self.ban_for(now, LONGEST_BAN);
         }
+    }
+
+    /// Whether it has for a whole grace accepted nothing of what it was sent, which is as good as silence.
+    fn ignores(&self, now: Instant) -> bool {
+        let oldest =
+            self.owed.iter().map(|(_, attempt)| attempt).min_by_key(|attempt| attempt.sent);
+        oldest.is_some_and(|it| !it.accepted && now - it.sent.max(self.accepted.1) >= self.grace())
     }
 
     pub fn ban_for(&mut self, now: Instant, length: Duration) {

@@ -11,7 +11,7 @@ const BOAST: Window = Window { bytes: u64::MAX, spare_bytes: u64::MAX, link_byte
 #[test]
 fn validators_that_drop_or_swallow_submissions_cost_time_only_once() {
     // Those that also boast get more probes, and so more load than the retry budget covers.
-    let cases = [(Manner::Drops, None, 9000), (Manner::Swallows, Some(BOAST), 32_000)];
+    let cases = [(Manner::Drops, None, 8000), (Manner::Swallows, Some(BOAST), 32_000)];
     for (manner, claim, longest_ms) in cases {
         let mut world = World::roaming(16);
         world.offer(2000, 5);
