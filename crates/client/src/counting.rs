@@ -190,14 +190,13 @@ impl Counter {
         self.report();
     }
 
-    /// Drops the reads in progress. The next slot to judge is `from`.
-    pub fn interrupt(&mut self, validators: &Validators, from: Slot) {
+    /// Closes the read in progress. The next `prepare` goes on where that was.
+    pub fn interrupt(&mut self) {
         match &mut self.stage {
-            Stage::Remembering { look_back, .. } => *look_back = None,
-            Stage::Collecting { .. } | Stage::Striking { .. } => {
-                *self = Self::new(validators, from)
-            }
-            Stage::Rereading { .. } => {}
+            Stage::Remembering { look_back: Some((_, reader)), .. }
+            | Stage::Collecting { reader, .. }
+            | Stage::Striking { reader, .. } => reader.interrupt(),
+            Stage::Remembering { look_back: None, .. } | Stage::Rereading { .. } => {}
         }
     }
 

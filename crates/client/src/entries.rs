@@ -121,12 +121,12 @@ impl EntryReader {
     }
 
     /// Starts a new read after the entries that were returned, also if this one has ended or failed. It
-    /// keeps its memory, and so need not look back again.
+    /// keeps its memory, and so need not look back again. A look back that was cut short goes on.
     pub fn resume(&mut self, follow: bool, current: bool) {
         (self.source.follow, self.current) = (follow, current);
         self.reader =
             self.source.open(self.from, None, Read { follow, current, ..Read::default() });
-        self.counter.interrupt(&self.source.validators, self.from);
+        self.counter.interrupt();
         (self.unjudged, self.left_home_at, self.failed) = (None, None, false);
     }
 

@@ -161,6 +161,14 @@ impl Reader {
         None
     }
 
+    /// Closes the stream, and forgets any failure. The next page is asked for anew.
+    pub(crate) fn interrupt(&mut self) {
+        (self.answer, self.failures, self.ended) = (None, 0, false);
+        if self.candidates.is_empty() {
+            self.candidates = self.validators.candidates();
+        }
+    }
+
     async fn receive(&mut self) -> Result<Option<Page>, Error> {
         if self.scope.until.is_some_and(|until| self.next >= until) {
             return Ok(None);

@@ -155,8 +155,9 @@ async fn read(
         ..Select::default()
     };
     let _permit = shared.reads.permit()?;
-    let (mut cursor, end) = (shared.reads.resume(select)?, Instant::now() + SEARCH_TIME);
-    let mut has_read = false;
+    // It is kept also if the read fails or the application hangs up, or no retry would get further.
+    let mut cursor = scopeguard::guard(shared.reads.resume(select)?, |it| shared.reads.keep(it));
+    let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
         let more = if has_read && cursor.has_advanced() {
             timeout_at(end, cursor.advance()).await.unwrap_or(Ok(false))?
@@ -169,7 +170,6 @@ async fn read(
         }
     }
     let Page { entries, next, retrieved, current } = cursor.page(limit);
-    shared.reads.keep(cursor);
     shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = entries.iter().map(|entry| Entry {
         slot: entry.position.slot,

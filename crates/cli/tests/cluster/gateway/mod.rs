@@ -5,6 +5,7 @@ mod expiry;
 mod grpc;
 pub mod harness;
 mod http;
+mod impatience;
 mod liars;
 mod refusals;
 mod tutorial;

@@ -1,0 +1,76 @@
+//! An application hangs up on each read long before the gateway has looked back far enough.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_core::{Payment, Slot, Validity};
+use tidelog_node::port::Tamper;
+use tidelog_node::{Config, Hooks};
+use tokio::sync::watch;
+
+use super::harness::*;
+use crate::harness::Cluster;
+
+/// Each of these is too large to share a page.
+const PAGES: u8 = 16;
+const PAGES_UNTIL_IT_HANGS_UP: usize = 4;
+const RETRIES: usize = 100;
+
+/// Serves looks back slowly, and counts their pages.
+struct Slow(watch::Sender<usize>);
+
+impl Tamper for Slow {
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, request: &ReadRequest, _: &mut Page) {
+        if request.until > 0 {
+            std::thread::sleep(Duration::from_millis(100));
+            self.0.send_modify(|pages| *pages += 1);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
+    let mut cluster = Cluster::created(4);
+    let (pages, mut served) = watch::channel(0);
+    let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
+    let hooks = Hooks { port: Some(Arc::new(Slow(pages))), ..Hooks::default() };
+    let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let stopped = async { stopped.await.or(Ok(())) };
+    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
+    (1..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.until_voting(node));
+
+    let payer = direct(&cluster, 1);
+    let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);
+    let [repeated, new] =
+        [b"1", b"2"].map(|key| Payment::new(validity, key, ["bob"], key).unwrap());
+    payer.pay(&repeated).await.unwrap();
+    let mut from = Slot(0);
+    for filler in 0..PAGES {
+        from = payer.submit(vec![filler; 600_000].into()).await.unwrap().position.slot.next();
+    }
+    direct(&cluster, 2).pay(&repeated).await.unwrap();
+    let paid = payer.pay(&new).await.unwrap().position();
+
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    for _ in 0..RETRIES {
+        let enough = *served.borrow() + PAGES_UNTIL_IT_HANGS_UP;
+        tokio::select! {
+            (_, page) = insist(app.get(&format!("/v1/log?from={from}&current=true"))) => {
+                let entries = page["entries"].as_array().unwrap();
+                return assert_eq!(Vec::from_iter(entries.iter().map(position)), [paid]);
+            }
+            _ = served.wait_for(|pages| *pages >= enough) => {}
+        }
+        // The gateway needs a moment to notice, as with any application that backs off.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("{RETRIES} retries got no page");
+}
