@@ -1,6 +1,7 @@
 """Checks Tidelog's promises from outside. docs/testing.md tells how."""
 
 import argparse
+import gc
 import random
 import signal
 import sys
@@ -8,11 +9,14 @@ import tempfile
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
-sys.path += [str(REPOSITORY / "clients/python/src"), str(REPOSITORY / "proto/tidelog/v1")]
+for path in "clients/python/src", "proto/tidelog/v1", "proto/tidelog/gateway/v1":
+    sys.path.append(str(REPOSITORY / path))
 
 import ordeal
 import record
+from applications import Applications
 from clients import Recording
+from firms import Firms
 from founding import found, quietly
 from judge import judge
 from teeth import bite
@@ -30,11 +34,17 @@ def local(args) -> bool:
         pen, cluster = record.Pen(args.record, "faults"), Path(folder) / "cluster"
         validators = Validators(args.programs, cluster, args.nodes, args.record, pen)
         recording = Recording(cluster, args.record)
+        firms = Firms(args.programs, cluster, args.nodes, args.record, pen)
+        applications = Applications(firms, args.record)
         try:
             ordeal.Ordeal(validators, pen).run(args.faults or ordeal.faults())
+            # The validators' own clients go on meanwhile, since nothing expires in an idle log.
+            applications.finish()
+            firms.close()
             recording.finish(gone=validators.liars)
             validators.fsck()
         finally:
+            firms.close()
             validators.kill(*validators.processes)
             quietly("umount", "--lazy", folder)
     return verdict(args)
@@ -58,6 +68,8 @@ def recording(args) -> bool:
 
 def verdict(args) -> bool:
     """holds a record against every promise"""
+    # Millions of events, all of which stay in use.
+    gc.disable()
     events = record.load(args.record)
     return judge(events) and bite(events)
 

@@ -17,7 +17,8 @@ from tidelog import Cluster, Unproven, verify
 from tidelog.reads import Slots
 from tidelog.untrusted import untrusted
 
-from port import Port
+from envelopes import MAGIC
+from port import CHANNEL, Port
 from record import Pen, fingerprint, id_of
 
 SUBMITTERS = 4
@@ -128,8 +129,7 @@ class Clients:
 
         while not self.stop.wait(PAUSE_S):
             ids = []
-            options = [("grpc.use_local_subchannel_pool", 1), ("grpc.enable_http_proxy", 0)]
-            with grpc.secure_channel(port.address, tls, options) as channel:
+            with grpc.secure_channel(port.address, tls, CHANNEL) as channel:
                 submit, metadata = services.TidelogStub(channel).Submit, port.credentials.items()
                 try:
                     for answer in submit(requests(ids), SETTLE_S, list(metadata)):
@@ -220,6 +220,9 @@ class Clients:
         if last and self.node == 0:
             for slot, ids in slots.items():
                 self.note("log", slot=slot, ids=ids)
+            for it in page["entries"]:
+                if (data := b64decode(it["data"])).startswith(MAGIC):
+                    self.note("envelope", slot=it["slot"], index=it["index"], bytes=data.hex())
         return page
 
 

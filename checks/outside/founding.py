@@ -38,7 +38,7 @@ def found(tidelog: Path, folder: Path, n: int, hosts: list[str]):
         *("-addext", "basicConstraints=critical,CA:FALSE"),
         *("-keyout", folder / "port.key", "-out", folder / "port.pem"),
     )
-    listed = new_client(folder, "check") + new_client(folder, "hog")
+    listed = "".join(new_client(folder, name) for name in ("check", "firm", "hog"))
 
     cluster = (folder / "cluster.toml").read_text()
     # Chunk stores this small are refused with the usual quota.

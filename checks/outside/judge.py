@@ -8,8 +8,9 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
 
+import judge_payments
 from founding import BUDGET_MB
-from record import Event, fingerprint
+from record import Event, fingerprint, id_of
 
 NEVER = float("inf")
 # Ample for this light load, and then the worst that client-port.md allows strangers and one client.
@@ -25,7 +26,7 @@ class History:
         for it in events:
             # An answer that arrives after the first lie may be one.
             honest = it.t < self.liars.get(getattr(it, "node", None), NEVER)
-            if honest or getattr(it, "proven", False) or it.kind in ("sent", "log"):
+            if honest or getattr(it, "proven", False) or it.kind in ("sent", "log", "envelope"):
                 self._events[it.kind].append(it)
 
         self.log = {it.slot: it.ids for it in self["log"]}
@@ -141,9 +142,11 @@ def nothing_invented(history):
     """G9 until somebody lies, the log holds only what was sent"""
     first_lie = min(history.liars.values(), default=NEVER)
     end = max((it.slot for it in history["saved"] if it.t < first_lie), default=-1)
+    # `judge_payments` knows who made these.
+    envelopes = {id_of(bytes.fromhex(it.bytes)) for it in history["envelope"]}
     for it in history["log"]:
         if it.slot <= end:
-            known = all(id in history.sendings for id in it.ids)
+            known = all(id in history.sendings or id in envelopes for id in it.ids)
             yield unless(known, it, f"slot {it.slot} holds what nobody sent")
 
 
@@ -209,14 +212,24 @@ PROMISES = [
 
 def judge(events: list[Event]) -> bool:
     """Prints the verdict on each promise, and says whether all held."""
-    history, all_held = History(events), True
+    history = History(events)
     saved = {id for it in history["saved"] for id in it.ids}
     print(f"{len(saved):,} transactions saved, {history.copies.total():,} in the log")
-    for promise in PROMISES:
+    all_held = _hold(history, PROMISES)
+    # On separate machines there are only validators.
+    if history["gateway"]:
+        print((books := judge_payments.Books(events)).census())
+        all_held &= _hold(books, judge_payments.PROMISES)
+    return all_held
+
+
+def _hold(history, promises: list) -> bool:
+    all_held = True
+    for promise in promises:
         cases = list(promise(history))
         wrongs = [wrong for wrong in cases if wrong]
         verdict = "BROKEN" if wrongs else "held" if cases else "UNTESTED"
-        print(f"{verdict:8} {promise.__doc__:68} {len(wrongs):>6,} wrong of {len(cases):>7,}")
+        print(f"{verdict:8} {promise.__doc__:70} {len(wrongs):>6,} wrong of {len(cases):>7,}")
         for wrong in wrongs[:3]:
             print(" " * 12 + wrong)
         all_held &= verdict == "held"

@@ -28,6 +28,7 @@ class Ordeal(Expectations):
     def kill(self):
         self.it.kill(*(nodes := self.some(self.f)))
         self.goes_on_without(nodes)
+        self.gateways_go_on()
         self.it.start(*nodes)
 
     def kill_all(self):
@@ -45,11 +46,20 @@ class Ordeal(Expectations):
     def pause(self):
         self.it.signal(SIGSTOP, *(nodes := self.some(self.f)))
         self.goes_on_without(nodes, seconds=12)
+        self.gateways_go_on()
         self.it.signal(SIGCONT, *nodes)
 
     def cut_off(self):
         self.it.cut_off(*(nodes := self.some(self.f)))
         self.goes_on_without(nodes, seconds=12)
+        self.gateways_go_on()
+        self.it.heal()
+
+    def cut_off_home(self):
+        """A gateway's validator still answers it, but has nothing new to say."""
+        self.it.cut_off(random.choice([0, self.n - 1]))
+        time.sleep(2)
+        self.gateways_go_on()
         self.it.heal()
 
     def split(self):
@@ -65,6 +75,42 @@ class Ordeal(Expectations):
         self._spoil([node], self.it.wipe)
         self.goes_on_without([node], seconds=5)
         self.it.unthrottle()
+
+    def storm(self):
+        """Kills, pauses and cuts of any validators overlap, while one at a time loses its disk."""
+        for how in self.it.wipe, self.it.roll_back, self.it.wipe:
+            [victim] = self._back_up(self.some(1))
+            for step in range(6):
+                self.it.cut_off(*self.some(random.randint(0, self.f + 1)))
+                self.it.signal(SIGSTOP, *self.some(random.randint(0, self.f)))
+                time.sleep(random.uniform(0, 3))
+                if step == 2:
+                    self._restart_after(how, victim)
+                self.it.kill(*(nodes := self.some(random.randint(0, 2))))
+                self.it.start(*nodes)
+                self.it.heal()
+                self.it.signal(SIGCONT, *self.it.processes)
+                time.sleep(random.uniform(0, 1))
+            self.until_whole()
+
+    def one_reader(self):
+        """All others only vote, and the one that downloads must still prove all that it serves."""
+        reader, *others = self.some(self.n)
+        usual = {node: self.it.config(node).read_text() for node in others}
+
+        def restart_others(setting: str):
+            self.it.kill(*others)
+            for node in others:
+                self.it.config(node).write_text(setting + usual[node])
+            self.it.start(*others)
+
+        restart_others("vote_only = true\n")
+        for node in others:
+            self.until(node, "it still serves reads", lambda port: port.ask("/v1/log")[0] == 421)
+        for _ in range(10):
+            self.proves_alone(reader, writer=random.choice(others))
+            time.sleep(1)
+        restart_others("")
 
     def fill_disks(self):
         """First f disks, and then all."""
@@ -298,6 +344,8 @@ class Ordeal(Expectations):
         for node in liars:
             self.it.lie(node, lies)
         self.goes_on_without(liars, seconds=3)
+        if "CheatClients" in lies:
+            self.gateways_go_on()
         self.until(0, f"nobody has told the lie {name}", lambda port: told(port) > before)
 
 
@@ -306,5 +354,5 @@ def faults() -> list[str]:
     first = "kill kill_all kill_often pause cut_off split lag".split()
     first += "fill_disks wipe corrupt roll_back blackout".split()
     first += "no_descriptors unreadable_files lose_files reload hog".split()
-    first += "replace_in_turn restore_in_turn".split()
+    first += "replace_in_turn restore_in_turn storm one_reader cut_off_home".split()
     return [*random.sample(first, len(first)), "lie"]

@@ -10,6 +10,18 @@ times compare. A transaction is known by its id: the first 8 bytes of its SHA-25
     unproven                  why an answer that should have been a proof was none
     status                    the node's own account
     log                       the ids in one slot, read when all is over
+    envelope                  the slot, index and bytes of all in it that starts like a payment
+
+Applications add these. Those about a payment have its `gateway` and its `key`.
+
+    paying                    the id of its data, and its topics
+    answer                    asked, state, `by` which route, and whether `other` data was sent. If
+                              it is saved: position, what its receipt has `proven`, the `body`'s id
+    gave_up                   it was sent once, and the gateway does not know it
+    forged                    the id of an envelope that no gateway made
+    verified                  the position of a receipt that `tidelog verify` passed
+    shown                     who, asked, topic, first, next, in_order, the fingerprints of the slots
+                              that had entries, and how many slots it `covers` if it is current
 
 Whoever causes the faults adds what the judge must know of them:
 
@@ -18,6 +30,9 @@ Whoever causes the faults adds what the judge must know of them:
     liar                      from now on the node is not honest
     held                      its memory and the size of its folder `chunks`, as the kernel has them
     failed                    why: the node ended by itself, or did not do in time what it must
+    gateway                   its number, when it first starts
+    failed_over               a gateway saved and showed a payment while validators were away
+    missed                    who, why: as `failed`, of a gateway, an exporter or their readers
 """
 
 import json
@@ -35,6 +50,11 @@ def id_of(transaction: bytes) -> str:
 def fingerprint(ids: list[str]) -> str:
     """Stands for the contents of a slot."""
     return id_of(" ".join(ids).encode())
+
+
+def line_of(index: int, data: str, rest: list | None) -> str:
+    """Stands for what a reader is told of one entry, in place of an id."""
+    return json.dumps([index, data, rest])
 
 
 class Pen:

@@ -1,5 +1,7 @@
 """Shows that the judge can fail: each promise must notice a few false events in a good record."""
 
+import judge_payments
+import teeth_payments
 from judge import PROMISES, History
 from record import Event
 
@@ -53,14 +55,23 @@ def forgeries(history: History) -> list[tuple[str, list[Event]]]:
 
 def bite(events: list[Event]) -> bool:
     """Whether every promise notices each of its forgeries."""
-    all_false = forgeries(History(events))
-
-    def notices(promise) -> bool:
-        its = [false for name, false in all_false if name == promise.__name__]
-        return bool(its) and all(any(promise(History(events + false))) for false in its)
-
-    blind = [it for it in PROMISES if not notices(it)]
-    print(f"{len(PROMISES) - len(blind)} of {len(PROMISES)} promises notice a forged record")
+    history = History(events)
+    promises, blind = [*PROMISES], _blind(History, PROMISES, events, forgeries(history))
+    if history["gateway"]:
+        # These forgeries are beyond the end of the log, so they need little else of the record.
+        frame = [history["log"][-1]]
+        false = teeth_payments.forgeries(judge_payments.Books(frame))
+        promises += judge_payments.PROMISES
+        blind += _blind(judge_payments.Books, judge_payments.PROMISES, frame, false)
+    print(f"{len(promises) - len(blind)} of {len(promises)} promises notice a forged record")
     for promise in blind:
         print(f"BLIND    {promise.__doc__}")
     return not blind
+
+
+def _blind(read, promises: list, events: list[Event], all_false: list) -> list:
+    def notices(promise) -> bool:
+        its = [false for name, false in all_false if name == promise.__name__]
+        return bool(its) and all(any(promise(read(events + false))) for false in its)
+
+    return [it for it in promises if not notices(it)]
