@@ -64,6 +64,11 @@ fn payments_count_once_through_resends_expiries_and_a_kill() {
         load = [
             { name = 'lasting', tx_per_s = 500, topics = 3, resent_share = 0.5 },
             { name = 'brief', tx_per_s = 200, topics = 3, resent_share = 0.5, lifetime = 100 },
+            # Each head of each client is one more chance of a first copy just at its expiry, or just after.
+            { name = 'edge-a', tx_per_s = 400, topics = 3, lifetime = 60 },
+            { name = 'edge-b', tx_per_s = 400, topics = 3, lifetime = 71 },
+            { name = 'edge-c', tx_per_s = 400, topics = 3, lifetime = 82 },
+            { name = 'edge-d', tx_per_s = 400, topics = 3, lifetime = 93 },
             { name = 'plain', tx_per_s = 100 },
         ]
         reader = [
