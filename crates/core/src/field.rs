@@ -1,4 +1,4 @@
-//! The field of fingerprints (rule P3): GF(2¹⁶)[y] / (y⁸ + y³ + y + 0x010C), which has 2¹²⁸ elements.
+//! The field of fingerprints (rule P3): `GF(2¹⁶)[y] / (y⁸ + y³ + y + 0x010C)`, which has 2¹²⁸ elements.
 //!
 //! It is built on the erasure code's own field, so that multiplying an element by one of the code's
 //! coefficients is the same as multiplying each of its eight symbols. That is what lets fingerprints
