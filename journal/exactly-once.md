@@ -35,7 +35,7 @@ The price is that the same key with a new expiry is a new payment. So the comman
 - **A receipt cannot say "this is the first copy".** Anybody may have copied the payment sooner. It says "counts, here or earlier", which is what a payer needs.
 - **A late receipt is not "never".** An earlier copy may count. "Never" needs a read that is provably complete, which is why [topics](topics.md) have proofs.
 - **Slots bound memory only with quotas.** 32,768 slots of the largest batches would be billions of payments. A bound by the quotas cannot be part of
-  the rule, since quotas may change. So the reader has a limit of its own, at which it fails.
+  the rule, since quotas may change. So the reader has a limit of its own. At first it failed there, which [let a liar stop it](attacking-payments.md).
 
 ## What it costs
 
@@ -61,7 +61,7 @@ Each of these faults was put into the real code. A run of seeds stops soon after
 | every valid copy counts | 26 of 30 | failed, as did the review's test, with 2,000 |
 | a payment is known by its key | 22 of 31 | not tried |
 | a copy that comes too early counts | 27 of 36 | not tried |
-| a copy one slot after the expiry counts | 24 of 96 | **passed** in one run of 15 s |
+| a copy one slot after the expiry counts | 24 of 96 | **passed** in one run of 15 s, until [its test was strengthened](attacking-payments.md#tests-that-had-been-changed) |
 | payments are forgotten 64 slots too soon | 23 of 37 | not tried |
 | they are never forgotten | 25 of 47 | not tried |
 | only a payment's first topic is indexed | 27 of 29 | not tried |

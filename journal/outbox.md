@@ -41,7 +41,7 @@ disk whose power a test can cut at any write. The index is only derived from the
 - **A full outbox refuses.** To forget young keys would keep it available, and turn some retry into a second payment.
 - **It looks for the first copy.** In one run of the test with 16 kills, 3,163 of 24,088 payments were in the log more than once. Without the search,
   that test fails, because payers are told other positions than readers see. The search needs validators that have downloaded that far, and saving does not, so it
-  gets 10 s. A copy past its expiry proves nothing, and then the search has no limit.
+  first got 10 s, after which the later copy was the answer. [A review](attacking-payments.md) took that limit out.
 
 One thing was learnt from a test. With the search for late copies taken out, the test that kills at random with short lifetimes still passed three times in four. The likely
 reason is the validator's retry cache, which answers a restarted gateway with the first copy. The test now gives each restart another validator, and then failed four times in four.
