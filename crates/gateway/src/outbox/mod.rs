@@ -11,7 +11,7 @@
 //!
 //! [`Outbox`] is synchronous, and meets its records through a [`Disk`](tidelog_store::Disk), so tests
 //! cut its power at every write. Nothing that it returns may be acted on before the next
-//! [`Outbox::sync`]. The thread behind [`Handle`] sees to that.
+//! [`Outbox::sync`]. The thread behind `Handle` sees to that.
 
 mod history;
 mod identity;
