@@ -31,6 +31,8 @@ struct Waiting {
     ballot: Ballot,
     compact: CompactCut,
     cut: Option<Cut>,
+    /// Whether it had no batch at all for some tip, at the last try.
+    has_unknown_tip: bool,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -102,7 +104,8 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let proposal = known.unwrap_or(Waiting { ballot, compact, cut: None });
+        let proposal =
+            known.unwrap_or(Waiting { ballot, compact, cut: None, has_unknown_tip: false });
         if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
@@ -133,10 +136,20 @@ impl Voter {
     }
 
     /// Tries the waiting proposals again, if the lanes have learned anything since the last try.
+    ///
+    /// A leader does not answer a question about early tips alone (rule V5). So if those have come
+    /// and something else turns out to be lacking, it asks again.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
         if std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version() {
             for proposal in std::mem::take(&mut self.waiting).into_values() {
-                self.try_to_vote(cx, lanes, records, proposal);
+                let ballot = proposal.ballot;
+                let had_no_answer = proposal.has_unknown_tip && proposal.cut.is_none();
+                if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal)
+                    && had_no_answer
+                    && !self.waiting[&ballot.proposer].has_unknown_tip
+                {
+                    reply(cx, &ballot, ViewMessage::WantCut(lacking));
+                }
             }
         }
     }
@@ -149,7 +162,7 @@ impl Voter {
         records: &mut Records,
         mut proposal: Waiting,
     ) -> Option<ValidatorSet> {
-        let Waiting { ballot, compact, cut } = &mut proposal;
+        let Waiting { ballot, compact, cut, .. } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
             Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?,
@@ -163,6 +176,7 @@ impl Voter {
             self.vote(cx, records, proposal.ballot, proposal.cut);
             return None;
         }
+        proposal.has_unknown_tip = proposal.cut.is_none() && !lacking.is_empty();
         self.waiting.insert(proposal.ballot.proposer, proposal);
         Some(lacking)
     }

@@ -90,6 +90,7 @@ impl Lanes {
 
     /// A certificate from the owner is kept as a claim. Any other is verified now, or a liar could
     /// displace a lane's true certificates with false ones. So is one that replaces a verified one.
+    /// A claim keeps out only its equal, since it may be false and not be found out for a long time.
     pub fn on_certificate(
         &mut self,
         cx: &mut Context,
@@ -101,7 +102,8 @@ impl Lanes {
             (&self.lanes[owner.index()], self.head());
         let (relayed, held) = (from != owner, certificates.of(&tip));
         if tip.id() <= voter.ordered.id()
-            || held.is_some_and(|held| relayed || held.certificate == certificate)
+            || held
+                .is_some_and(|held| (relayed && held.verified) || held.certificate == certificate)
             || !certificate.counts(cx.thresholds(), fences)
         {
             return;

@@ -4,6 +4,10 @@
 //! peer at first, and of twice as many each time. Their proofs are small, and are asked of f + 1 at
 //! once. So a decision that one honest validator has cannot be hidden for more than a round trip
 //! after the next request.
+//!
+//! A leader can also keep its proposals from f validators, who are too few to depose it. Blocks then
+//! come faster than their cuts could be fetched one by one. So a validator that lacks part of a decided
+//! block asks for whole decisions at once, which brings all that it has missed.
 
 use std::time::Duration;
 
@@ -33,7 +37,9 @@ pub(super) struct CatchUp {
     assembling: Option<(bool, Backoff)>,
     /// While a peer is ahead: when to ask for decisions.
     behind: Option<Backoff>,
-    /// The same for their proofs. A claim that nobody backs up must not put that off.
+    /// Until when the answer to the last such request may still be arriving.
+    answered_by: Duration,
+    /// When to ask for their proofs. A claim that nobody backs up must not put that off.
     ask_for_proofs: Option<Duration>,
     fast_forward: Option<Attempt>,
 }
@@ -45,10 +51,6 @@ struct Attempt {
 }
 
 impl Lag<'_> {
-    fn is_far(&self, env: &Env) -> bool {
-        self.cluster_block > self.head.plus(env.window())
-    }
-
     fn holders(&self, number: BlockNumber) -> impl Iterator<Item = ValidatorId> {
         (0..).map(ValidatorId).zip(self.newest).filter(move |it| *it.1 >= number).map(|it| it.0)
     }
@@ -83,10 +85,14 @@ impl CatchUp {
         lag: &Lag,
     ) -> Vec<ValidatorId> {
         let behind = self.behind.get_or_insert(Backoff::new(env.now, patience(links)));
-        match behind.due(env) && (!lag.next_is_decided || lag.is_far(env)) {
-            true => pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1),
-            false => Vec::new(),
+        if self.assembling.is_some() && behind.attempts == 0 && env.reached(self.answered_by) {
+            *behind = Backoff::at_once(env.now, patience(links));
         }
+        if !behind.due(env) {
+            return Vec::new();
+        }
+        self.answered_by = env.now + patience(links);
+        pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1)
     }
 
     /// Whom to ask now for the proofs of those decisions.

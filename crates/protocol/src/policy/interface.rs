@@ -19,7 +19,7 @@ use super::tuning::{Tuning, duration};
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
 use crate::env::Env;
-use crate::wire::{Complaint, ComplaintReport, Leaders, RoundTrips};
+use crate::wire::{Complaint, ComplaintReport, Decision, Leaders, RoundTrips};
 
 pub(crate) struct Policy {
     links: Links,
@@ -70,6 +70,9 @@ impl Policy {
         self.acks.on_block(env, block);
         self.catch_up.on_block(block.block.number);
         self.unordered.on_block(block);
+        if let Some(decision) = Decision::of(block) {
+            self.leader_election.on_block(env, decision.proof.certificate);
+        }
     }
 }
 

@@ -6,6 +6,9 @@
 //! Liars may really be best placed, or report each other so. Trying them one after the other would
 //! cost a timeout each. So after any failure a proposer keeps the lead for a while if it is placed
 //! no worse than is usual, and the leader that failed is passed over for ever longer.
+//!
+//! Liars seem best above all when they withhold their votes from an honest leader. So a leader hands
+//! over only to a validator that is in the commit certificate of its own last block.
 
 use std::time::Duration;
 
@@ -15,16 +18,28 @@ use super::ban::Ban;
 use super::links::Links;
 use super::parameters::ordering::views::{MARGIN, MEMORY};
 use crate::env::Env;
+use crate::wire::QuorumCertificate;
 
 pub(super) struct LeaderElection {
     bans: Vec<Ban>,
     /// The newest instance whose first leader has failed, and when that was seen.
     failure: Option<(BlockNumber, Duration)>,
+    /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
+    voters: Option<(BlockNumber, ValidatorSet)>,
 }
 
 impl LeaderElection {
     pub fn new(env: &Env) -> Self {
-        Self { bans: vec![Default::default(); env.thresholds.n], failure: None }
+        Self { bans: vec![Default::default(); env.thresholds.n], failure: None, voters: None }
+    }
+
+    /// Takes the commit certificate of a new head.
+    pub fn on_block(&mut self, env: &Env, commit: QuorumCertificate) {
+        let QuorumCertificate { ballot, votes } = commit;
+        self.voters.take_if(|(block, _)| block.plus(env.window()) <= ballot.instance);
+        if ballot.proposer == env.me {
+            self.voters = Some((ballot.instance, votes.signers));
+        }
     }
 
     /// A quorum has left the first view of `instance`, which `leader` led. One complaint ends the
@@ -44,13 +59,16 @@ impl LeaderElection {
     }
 
     /// The first of the `incumbents` that is placed well enough. Several leaders would bunch their
-    /// blocks, and this makes them one. After a failure, this validator counts in their place.
+    /// blocks, and this makes them one. After a failure, this validator counts in their place. So it
+    /// does until it knows who votes for it.
     ///
     /// A newcomer must be within half the margin, or it would soon be out of it with a leader's load.
     /// It is not simply the best, whom liars can choose by their reports.
     pub fn nominate(&self, env: &Env, links: &Links, incumbents: &ValidatorSet) -> ValidatorId {
-        let is_eligible =
-            |id: &ValidatorId| *id == env.me || (!self.is_banned(env, *id) && env.listens_to(*id));
+        let has_voted = |id| self.voters.as_ref().is_none_or(|(_, voters)| voters.contains(id));
+        let is_eligible = |id: &ValidatorId| {
+            *id == env.me || (has_voted(*id) && !self.is_banned(env, *id) && env.listens_to(*id))
+        };
         let (earlier, later) =
             env.thresholds.validators().partition::<Vec<_>, _>(|it| *it < env.me);
         let eligible = later.into_iter().chain(earlier).filter(is_eligible);
@@ -58,12 +76,13 @@ impl LeaderElection {
             eligible.filter_map(|id| Some((id, links.round_trip_as_leader(env, id)?))).collect();
         let best = candidates.iter().map(|it| it.1).min().unwrap_or_default();
         let after_failure = self.failure.is_some_and(|(_, at)| env.now < at + MEMORY / 2);
-        let enough = if after_failure { best.max(links.usual_quorum_round_trip()) } else { best };
+        let is_wary = after_failure || self.voters.is_none();
+        let enough = if is_wary { best.max(links.usual_quorum_round_trip()) } else { best };
         let within = |share: u32| {
             let limit = enough + (enough / 8 + MARGIN) / share;
             candidates.iter().filter(move |it| it.1 <= limit).map(|it| it.0)
         };
-        let stays = |id: &_| if after_failure { *id == env.me } else { incumbents.contains(*id) };
+        let stays = |id: &_| if is_wary { *id == env.me } else { incumbents.contains(*id) };
         within(1).filter(stays).min().or_else(|| within(2).next()).unwrap_or(env.me)
     }
 }

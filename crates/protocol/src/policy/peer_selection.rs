@@ -139,9 +139,11 @@ impl PeerSelection {
         ranked.into_iter().map(|(fitness, _, id)| (fitness, id)).collect()
     }
 
-    /// How long the peer's vote may take before it is late.
+    /// How long the peer's vote may take before it is late. A peer can make its own round trip as
+    /// long as it likes, but not the quorum's.
     pub fn expected_delay(&self, links: &Links, peer: ValidatorId) -> Duration {
-        links.round_trip(peer) + self.peers[peer.index()].delay.min(OVERDUE)
+        let expected = links.round_trip(peer) + self.peers[peer.index()].delay.min(OVERDUE);
+        expected.min(links.quorum_round_trip() + OVERDUE)
     }
 
     pub fn on_offered(&mut self, now: Duration, to: ValidatorId, id: BatchId) {
@@ -192,6 +194,16 @@ mod tests {
         (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), BATCH));
         env.now += 2 * OVERDUE;
         assert!(peers.plan(&mut env, &links).needed.iter().all(|peer| peer.0 < 7));
+    }
+
+    #[test]
+    fn a_peer_that_delays_its_pongs_does_not_put_off_the_offers_to_others() {
+        let ((mut env, mut links, peers), liar) = (owner(), ValidatorId(1));
+        let (nonce, _) = links.ping(&mut env, true, true).unwrap();
+        (2..10).for_each(|peer| links.on_pong(&env, ValidatorId(peer), nonce));
+        env.now += LOST;
+        links.on_pong(&env, liar, nonce);
+        assert_eq!(peers.expected_delay(&links, liar), OVERDUE);
     }
 
     #[test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Signature, Statement, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
-    Complaint, ComplaintReport, DispersalMessage, LedgerMessage, LinkMessage, Message, RoundTrips,
-    ViewChange, ViewMessage,
+    Complaint, ComplaintReport, DispersalMessage, LedgerMessage, LinkMessage, Message,
+    QuorumCertificate, RoundTrips, ViewChange, ViewMessage,
 };
 
 use tidelog_protocol::Input;
@@ -20,6 +20,14 @@ const TIMEOUT: Duration = Duration::from_millis(358);
 fn follower() -> Solo {
     let mut solo = Solo::with(with_leaders());
     (0..4).for_each(|_| _ = solo.order(&[]));
+    solo
+}
+
+/// The same with another `leader`. Validator 1 then leads view 1, and not validator 0, whose view
+/// changes would go only to itself.
+fn follower_of(leader: u16) -> Solo {
+    let mut solo = Solo::with(with_leaders());
+    (1..=4).for_each(|instance| _ = solo.decide(instance, &cut(leader), &[]));
     solo
 }
 
@@ -67,13 +75,13 @@ fn show_certificates(solo: &mut Solo, lanes: &[u16]) {
 
 #[test]
 fn a_validator_joins_the_complaint_of_f_plus_one_and_leaves_the_views_that_q_complain_of() {
-    let mut solo = follower();
+    let mut solo = follower_of(2);
     let alone = complain(&mut solo, 2, 1_000_000);
     assert_eq!((complaint(&alone), left(&alone)), (None, vec![]));
     let joined = complain(&mut solo, 3, 6);
-    assert_eq!(complaint(&joined), Some([6, 0, 0]));
-    assert!(!solo.propose_in(6, 1, &cut(1)).has_lock_vote());
-    assert!(solo.propose_in(7, 1, &cut(1)).has_lock_vote());
+    assert_eq!((complaint(&joined), left(&joined)), (Some([6, 0, 0]), vec![5, 6]));
+    assert!(!solo.propose_in(6, 2, &cut(1)).has_lock_vote());
+    assert!(solo.propose_in(7, 2, &cut(1)).has_lock_vote());
     assert_eq!(left(&solo.wait(2 * SECOND)), [5, 6]);
 }
 
@@ -141,14 +149,17 @@ fn the_last_fit_leader_is_left_by_no_complaint() {
 
 #[test]
 fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
-    let mut solo = follower();
+    let mut solo = follower_of(2);
     show_certificates(&mut solo, &[2, 3]);
     assert_eq!(complaint(&solo.wait(TIMEOUT * 14 / 10)), None);
     assert_eq!(complaint(&solo.wait(TIMEOUT * 2 / 10)), Some([12, 0, 0]));
     assert_eq!(left(&complain(&mut solo, 2, 12)), []);
-    assert!(solo.propose_in(5, 1, &cut(1)).has_lock_vote());
-    assert_eq!(complaint(&solo.wait(TIMEOUT / 2)), Some([12, 12, 0]));
-    assert_eq!(complaint(&solo.wait(2 * TIMEOUT)), Some([12, 12, 0]), "the last is only refused");
+    assert!(solo.propose_in(5, 2, &cut(1)).has_lock_vote());
+    let second = solo.wait(TIMEOUT / 2);
+    assert_eq!((complaint(&second), left(&second)), (Some([12, 12, 0]), vec![]));
+    let last = solo.wait(2 * TIMEOUT);
+    assert_eq!(complaint(&last), Some([12, 12, 0]), "the last is only refused");
+    assert_eq!(left(&last), [5, 6, 7, 8]);
 }
 
 /// A censor that is a little faster than all complaints and view changes could otherwise get a lock
@@ -260,9 +271,14 @@ fn a_commit_certificate_decides_also_when_its_view_has_been_left() {
     assert!(decides(solo.say(winner(0), 0, late(winner(0)))));
 }
 
-/// Whom validator 0 names when every peer takes 200 ms to answer and `reports` so, in ms.
-fn named(reports: [[u64; 4]; 3]) -> u16 {
-    let mut solo = Solo::with(with_leaders());
+/// Whom validator 0 names when every peer takes 200 ms to answer and `reports` so, in ms. The block
+/// before has come from `proposer`, with the commit votes of `voters`.
+fn named_after(proposer: u16, voters: [u16; 3], reports: [[u64; 4]; 3]) -> u16 {
+    let (mut solo, mut decision) = (Solo::with(with_leaders()), decision(1, &cut(0)));
+    let ballot = ballot(0, proposer, &cut(0));
+    decision.proof.certificate =
+        QuorumCertificate { ballot, votes: votes(&voters, Statement::Commit(ballot)) };
+    solo.tell(1, LedgerMessage::Decided(Box::new(decision), Vec::new()));
     for _ in 0..8 {
         let mut nonce = None;
         while nonce.is_none() {
@@ -281,11 +297,20 @@ fn named(reports: [[u64; 4]; 3]) -> u16 {
 
 #[test]
 fn a_peer_is_named_for_what_the_others_measure_and_never_for_what_it_says() {
+    let named = |reports| named_after(0, OTHERS, reports);
     let far = [[200, 0, 200, 200], [200, 200, 0, 200]];
     assert_eq!(named([far[0], far[1], [0; 4]]), 0);
     let near = [[200, 0, 200, 20], [200, 200, 0, 20]];
     assert_eq!(named([near[0], near[1], [200, 200, 200, 0]]), 3);
     assert_eq!(named([near[0], near[1], [200, 200, 200, 400]]), 0, "it may say that it is slow");
+}
+
+#[test]
+fn a_leader_hands_over_only_to_a_peer_that_has_voted_for_it() {
+    let three_is_near = [[200, 0, 200, 20], [200, 200, 0, 20], [200, 200, 200, 0]];
+    assert_eq!(named_after(0, [0, 1, 3], three_is_near), 3);
+    assert_eq!(named_after(0, [0, 1, 2], three_is_near), 0);
+    assert_eq!(named_after(3, [0, 1, 3], three_is_near), 0, "a new leader waits for its own votes");
 }
 
 #[test]

@@ -42,6 +42,7 @@ fn a_claim_gives_way_to_a_verified_certificate_or_a_new_one_for_its_batch_and_to
     for announcements in [
         [(1, forged(fork)), (3, certificate(header))],
         [(1, forged(header)), (1, certificate(header))],
+        [(1, forged(header)), (3, certificate(header))],
         [(1, certificate(header)), (1, forged(fork))],
         [(1, certificate(header)), (3, forged(header))],
         [(3, certificate(header)), (1, forged(fork))],
@@ -120,4 +121,21 @@ fn a_proposal_that_is_repeated_keeps_the_full_cut_that_was_shown_for_it() {
     solo.say(2, 0, ViewMessage::Cut(cut_at(&[header]), Vec::new()));
     let answers = solo.propose(2, 0, &cut_at(&[header]), None);
     assert!(answers.said().any(|it| *it == ViewMessage::WantCut(set(&[1]))));
+}
+
+/// The leader does not answer a question about early tips alone (rule V5), so the first may have
+/// brought nothing.
+#[test]
+fn a_voter_asks_again_when_the_last_unknown_tip_comes_and_it_still_cannot_vote() {
+    let (header, early) = (child(&opening(1, 1)), child(&opening(2, 1)));
+    let fork = Header { nonce: Digest([1; 32]), ..header };
+    let asked = |answers: Answers| find!(answers.said(), ViewMessage::WantCut(it) => it.clone());
+    let after_a_gap = child(&header);
+    for (tip, known, lacking) in [(header, fork, set(&[])), (after_a_gap, after_a_gap, set(&[1]))] {
+        let mut solo = voter();
+        solo.make_offer(empty_offer(known));
+        assert_eq!(asked(solo.propose(2, 0, &cut_at(&[tip, early]), None)), Some(set(&[2])));
+        assert_eq!(asked(solo.make_offer(empty_offer(early))), Some(lacking));
+        assert_eq!(asked(solo.make_offer(empty_offer(child(&early)))), None);
+    }
 }

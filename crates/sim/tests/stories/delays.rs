@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Height, ValidatorId};
-use tidelog_protocol::wire::{Decision, DispersalMessage};
+use tidelog_protocol::wire::{Decision, DispersalMessage, LedgerMessage};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Shape};
 
@@ -98,6 +98,43 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
     assert_bounded(&[censor, Lie::SlowLeader, Lie::HideDecision]);
 }
 
+/// With the liars' votes their leader needs none of the victims, who are too few to depose it. They
+/// must get every proof, cut and header from others, among whom the liars claim each block (rule O4).
+#[test]
+fn validators_that_a_leader_leaves_out_keep_up_with_its_blocks() {
+    let (liars, victims) = ([0, 1, 2, 3, 4], [11, 12, 13, 14, 15]);
+    let mut cluster = on_four_continents(&liars);
+    cluster.lose(move |it| {
+        let is_answer = it.ledger().is_some_and(|it| !matches!(it, LedgerMessage::Newest(..)));
+        let is_needed = it.agreement().is_some() || is_answer || it.is_bulk();
+        liars.contains(&it.from.0) && victims.contains(&it.to.0) && is_needed
+    });
+    let delays = delays(&mut cluster, &all_but(&liars), 40 * SECOND);
+    assert_eq!(leader(&cluster, 5, cluster.summary(5).block.0 - 1), 0);
+    assert!(delays[delays.len() - 1] < 2 * TIMEOUT, "{:?}", delays.last());
+}
+
+/// They report each other as near, and withhold their votes so that an honest leader is slow. Each of
+/// them that has not been tried then seems a better leader (rule V4).
+#[test]
+fn liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again() {
+    const LIARS: [u16; 5] = [0, 1, 2, 3, 4];
+    let (mut cluster, honest) = (on_four_continents(&LIARS), all_but(&LIARS));
+    LIARS.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::HideDecision]));
+    delays(&mut cluster, &honest, 40 * SECOND);
+    let leaders: Vec<_> =
+        (1..cluster.summary(5).block.0).map(|it| leader(&cluster, 5, it)).collect();
+    let stints = leaders.chunk_by(|a, b| LIARS.contains(a) == LIARS.contains(b));
+    let last = stints.last().unwrap();
+    assert!(honest.contains(&last[0]) && last.len() > leaders.len() * 3 / 4, "{leaders:?}");
+}
+
+/// Whose proposal made a block, by the proof that validator `at` has.
+fn leader(cluster: &Cluster, at: u16, number: u64) -> u16 {
+    let block = cluster.stores(at).store().blocks().get(BlockNumber(number)).unwrap().unwrap();
+    Decision::of(&block).unwrap().proof.ballot().proposer.0
+}
+
 /// How long payments take from submission to receipt, over `time`, shortest first. `spoiler` submits too.
 fn waits(cluster: &mut Cluster, spoiler: u16, time: Duration) -> Vec<Duration> {
     let (mut open, mut waits, end) = (Vec::new(), Vec::new(), cluster.now() + time);
@@ -174,11 +211,8 @@ fn ten_seconds_after_a_fault_certificates_wait_as_long_as_before_it() {
 fn a_liar_that_leads_well_and_names_itself_gives_way_to_the_rotation_in_each_term() {
     let mut cluster = Cluster::of(Shape::of(4).with_liar(0));
     cluster.lie(0, [Lie::Censor { victims: Vec::new() }]).run_for_blocks(2, 2054);
-    let blocks = cluster.run_until_quiet().stores(2).store().blocks();
-    let leader = |number| {
-        let block = blocks.get(BlockNumber(number)).unwrap().unwrap();
-        Decision::of(&block).unwrap().proof.ballot().proposer.0
-    };
+    cluster.run_until_quiet();
+    let leader = |number| leader(&cluster, 2, number);
     assert!((1..2048).all(|number| leader(number) == 0), "the first term was its own turn");
     assert_eq!([2048, 2049, 2050, 2051].map(leader), [3; 4]);
 }
