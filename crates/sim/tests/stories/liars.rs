@@ -116,12 +116,19 @@ fn replaying_works_with_real_keys_and_gets_the_liar_ignored() {
     // It may hold back for the first 30 s.
     cluster.run_for(30 * SECOND);
     // It forges at its own pace, however fast the blocks come.
-    while cluster.now() < 90 * SECOND {
-        if (1..4).all(|id| cluster.run_for_blocks(id, 1).summary(id).ignored == [ValidatorId(0)]) {
+    let mut fooled = vec![1, 2, 3];
+    for owner in (1..4).cycle() {
+        cluster.run_for_blocks(owner, 1);
+        for id in 1..4 {
+            let ignored = cluster.summary(id).ignored;
+            assert!(ignored.iter().all(|it| *it == ValidatorId(0)), "{id} ignores {ignored:?}");
+            fooled.retain(|it| *it != id || ignored.is_empty());
+        }
+        if fooled.is_empty() {
             return;
         }
+        assert!(cluster.now() < 90 * SECOND, "{fooled:?} never caught the liar");
     }
-    panic!("the liar was never caught");
 }
 
 #[test]
