@@ -92,4 +92,5 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [trunks-between-machines](trunks-between-machines.md) | Emulated links share one real connection, and hide its delay in their own. |
 | [late-after-a-run](late-after-a-run.md) | Links ran late on every machine for 20 seconds, and only in runs that followed another. |
 | [attacking-page-receipts](attacking-page-receipts.md) | An independent review forged no receipt. It broke a limit on reads, three bounds, and the agreement of two verifiers. |
+| [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
