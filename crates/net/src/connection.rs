@@ -97,7 +97,7 @@ impl Connection<'_> {
             let room = self.paused(self.link.admit(length)).await?;
             let count = |bytes, is_complete| match kind {
                 Kind::Message => {
-                    pacer.with(|it, now| it.on_received(now, peer, bytes, is_complete))
+                    pacer.with(|it, now| it.on_received(now, peer, bytes, channel, is_complete))
                 }
                 Kind::Part => pacer.with(|it, now| it.on_part(now, peer, bytes)),
                 Kind::Stamp | Kind::Bulletin => {}
@@ -151,9 +151,7 @@ impl Connection<'_> {
             }
             for (kind, body) in frames {
                 if kind == Kind::Message && !body.is_empty() {
-                    pacer.with(|it, now| {
-                        it.on_sent(now, peer, body.len(), channel == Channel::Chunks)
-                    });
+                    pacer.with(|it, now| it.on_sent(now, peer, body.len(), channel));
                 }
                 let bulletin = body.is_empty().then(|| self.link.bulletins.unsent.lock().take());
                 match bulletin.flatten() {

@@ -23,6 +23,8 @@ pub(super) struct Budget {
     chunks_until: Duration,
     /// When downloads have a turn even so.
     owed_at: Duration,
+    /// What has asked for such a turn.
+    booked: Rate,
     /// What was sent unasked, and what has come through the link.
     pub unasked: Rate,
     pub delivered: Rate,
@@ -40,6 +42,7 @@ impl Budget {
             votes_until: Duration::ZERO,
             chunks_until: Duration::ZERO,
             owed_at: Duration::ZERO,
+            booked: Rate::default(),
             unasked: Rate::default(),
             delivered: Rate::default(),
             downloads: vec![Rate::default(); n],
@@ -48,6 +51,7 @@ impl Budget {
     }
 
     pub fn tick(&mut self, seconds: f64, queue: Duration) {
+        self.booked.tick(seconds);
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
         self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));
@@ -73,7 +77,8 @@ impl Budget {
     /// thin link's queue if it left at once, and the link would deliver it no sooner.
     pub fn book(&mut self, now: Duration, bytes: usize, is_chunk: bool) -> Duration {
         // Faster than they come, so that an estimate that is too low holds nothing up for long.
-        let rate = BURST_SPEED * self.capacity.rate.max(self.unasked.per_second);
+        self.booked.add(bytes);
+        let rate = BURST_SPEED * self.capacity.rate.max(self.booked.per_second);
         let (time, earliest) =
             (Duration::from_secs_f64(bytes as f64 / rate), now.saturating_sub(2 * TURN));
         let start = if is_chunk { self.chunks_until } else { self.votes_until };

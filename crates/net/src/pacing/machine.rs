@@ -12,6 +12,7 @@ use super::parameters::*;
 use super::queue::{self, Delay, Loss};
 use super::stamp::Stamp;
 use super::uploads::{Upload, Uploads};
+use crate::Channel;
 
 /// The pacing of one validator's link.
 pub struct Pacing {
@@ -133,10 +134,11 @@ impl Pacing {
     }
 
     /// A message that is no part of an upload has been written.
-    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, is_chunk: bool) {
-        self.paths[to.index()].unreported += bytes + MESSAGE_OVERHEAD;
-        self.votes.add(if is_chunk { 0 } else { bytes + MESSAGE_OVERHEAD });
-        self.up.charge(now, bytes + MESSAGE_OVERHEAD);
+    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, channel: Channel) {
+        let bytes = bytes + MESSAGE_OVERHEAD;
+        self.paths[to.index()].unreported += reported(channel, bytes);
+        self.votes.add(if channel == Channel::Chunks { 0 } else { bytes });
+        self.up.charge(now, bytes);
     }
 
     /// So many bytes of such a message have been read. They are its last if it `is_complete`.
@@ -145,10 +147,11 @@ impl Pacing {
         now: Duration,
         from: ValidatorId,
         bytes: usize,
+        channel: Channel,
         is_complete: bool,
     ) {
         let bytes = bytes + if is_complete { MESSAGE_OVERHEAD } else { 0 };
-        self.paths[from.index()].received += bytes;
+        self.paths[from.index()].received += reported(channel, bytes);
         self.down.delivered.add(bytes);
         self.down.charge(now, bytes);
     }
@@ -344,4 +347,10 @@ impl Pacing {
             downlinks: self.paths.iter().map(|path| path.downlink).collect(),
         }
     }
+}
+
+/// The bytes of a message that stamps report. A request waits behind downloads that pacing itself has
+/// slowed down, so its delay says nothing about the link.
+fn reported(channel: Channel, bytes: usize) -> usize {
+    if channel == Channel::Bulk { 0 } else { bytes }
 }

@@ -229,7 +229,7 @@ impl Cluster {
             let (from, to) = if direction == Direction::Up { (0, peer) } else { (peer, 0) };
             if is_seen {
                 let now = self.clock(from);
-                self[from].pacing.on_sent(now, id(to), PAYLOAD_BYTES, true);
+                self[from].pacing.on_sent(now, id(to), PAYLOAD_BYTES, Channel::Chunks);
                 self.write(from, to, Payload::Chunk(PAYLOAD_BYTES));
             } else {
                 self.link(direction).push_unseen(PAYLOAD_BYTES + HEADER_BYTES);
@@ -278,7 +278,7 @@ impl Cluster {
         let now = self.clock(from);
         let stamp = self[from].pacing.stamp(now, id(to));
         if vote_bytes > 0 {
-            self[from].pacing.on_sent(now, id(to), vote_bytes, false);
+            self[from].pacing.on_sent(now, id(to), vote_bytes, Channel::Control);
         }
         if let Some(stamp) = self[from].lie.map_or(Some(stamp), |lie| lie(stamp, &mut self.rng)) {
             self.write(from, to, Payload::Control(Stamp::decode(&stamp.encode()), vote_bytes));
@@ -299,9 +299,11 @@ impl Cluster {
                     if pacing.on_stamp(now, id(from), stamp) {
                         *poll_at = Duration::ZERO;
                     }
-                    pacing.on_received(now, id(from), vote_bytes, vote_bytes > 0);
+                    pacing.on_received(now, id(from), vote_bytes, Channel::Control, vote_bytes > 0);
                 }
-                Payload::Chunk(bytes) => pacing.on_received(now, id(from), bytes, true),
+                Payload::Chunk(bytes) => {
+                    pacing.on_received(now, id(from), bytes, Channel::Chunks, true)
+                }
                 Payload::Part(bytes) => {
                     pacing.on_part(now, id(from), bytes);
                     downloaded[from] += bytes;

@@ -3,6 +3,7 @@
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidelog_net::Channel;
 use tidelog_net::pacing::{Action, Pacing, Stamp};
 
 use crate::cluster::Direction::{Down, Up};
@@ -108,6 +109,7 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
         let (mut pacing, mut now, mut actions) = (Pacing::new(n), ms(0), Vec::new());
         for _ in 0..20_000 {
             let (peer, bytes) = (id(rng.random_range(1..n)), rng.random_range(0..1 << 20));
+            let channel = *[Channel::Control, Channel::Chunks, Channel::Bulk].choose(rng).unwrap();
             now += ms(if rng.random_ratio(1, 2000) { 5_000_000 } else { rng.random_range(0..8) });
             match rng.random_range(0..100) {
                 0 => pacing.reset_path(peer),
@@ -116,8 +118,8 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
                 5..10 => pacing.upload(peer, answer(rng.random_range(0..3), rng.random())),
                 10..20 => pacing.expect(peer, bytes * rng.random_range(0..2)),
                 20..30 => pacing.on_part(now, peer, bytes),
-                30..35 => pacing.on_received(now, peer, bytes, rng.random()),
-                35..40 => pacing.on_sent(now, peer, bytes, rng.random()),
+                30..35 => pacing.on_received(now, peer, bytes, channel, rng.random()),
+                35..40 => pacing.on_sent(now, peer, bytes, channel),
                 40..45 => pacing.on_packets(peer, any_count(rng), any_count(rng)),
                 45..50 => _ = pacing.stamp(now, peer),
                 _ => {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidelog_net::Channel;
 use tidelog_net::pacing::{Action, Pacing, Stamp};
 
 use crate::cluster::{PART_BYTES, answer, id, ms};
@@ -150,4 +151,23 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
     }
     let together: f64 = limits.iter().sum();
     assert!(together > 0.0 && together < source.bandwidth().uplink, "{limits:?}");
+}
+
+#[test]
+fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_not() {
+    let uplink = |channel| {
+        let mut pacing = Pacing::new(4);
+        for now in (1..500).map(|step| ms(10 * step)) {
+            let stamp = Stamp { sent_us: now.as_micros() as u32, ..Stamp::decode(&[0; _]) };
+            for peer in (1..4).map(id) {
+                pacing.on_stamp(now, peer, stamp);
+                pacing.on_received(now, peer, 1000, Channel::Chunks, true);
+                pacing.on_sent(now, peer, 100, channel);
+            }
+            pacing.poll(now, |_| true, &mut Vec::new());
+        }
+        pacing.bandwidth().uplink
+    };
+    let untested = Pacing::new(4).bandwidth().uplink;
+    assert!(uplink(Channel::Chunks) < untested / 10.0 && uplink(Channel::Bulk) > untested / 2.0);
 }
