@@ -85,11 +85,13 @@ impl Plan {
         {
             return None;
         }
-        // Only the owner has a new batch whole, and then the reader may be in a hurry.
+        // Only the owner has a new batch whole, and then the reader may be in a hurry. It is the
+        // more patient, the more of the chunks' bytes would be paths.
+        let patience = AHEAD / 2.0 * chunks as f64 / whole as f64;
         let has_time = |it: &Forecast| match sources.has_whole(it.peer, slot) {
             // A source that shares a thin downlink with all the others looks slow, but is not.
             true => it.is_idle() || it.time_for(whole) < 3.0 * AHEAD,
-            false => it.peer == header.lane && it.time_for(whole) < AHEAD / 2.0,
+            false => it.peer == header.lane && it.time_for(whole) < patience,
         };
         let holders =
             self.forecasts.iter().enumerate().filter(|(_, it)| it.room > 0 && has_time(it));
