@@ -98,5 +98,8 @@ The p99 of equal runs differs by a second or more, mostly by whether the leader 
 Growing boldly back to the last limit, as CUBIC does, overshot after every collapse (5.8 and 5.2 s, shares of 0.56 and 0.45).
 Taking credit back whenever the estimate *halved* made ordinary dips feed on themselves.
 
-**The model tests are not robust.** They pass with their own seed. With 16 other seeds, 3 of the 24 fail at times (5, 4 and
-10 of 16): 6 to 11 s after a collapse the estimate can still be a third of the link, or hold a queue of 80 ms.
+[A collapse at 128](a-collapse-at-128.md) goes on from here. It also reverses one lesson above: every socket is now held to its
+pace, which is four times its even share.
+
+**The model tests are not robust.** They pass with their own seed. With 16 other seeds, 3 of the 28 failed at times (3, 9 and
+2 of 16): 6 to 11 s after a collapse the estimate can still be a third of the link, or hold a queue of 80 ms.

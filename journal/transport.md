@@ -82,11 +82,22 @@ short queue it failed both runs, and passed only once the sender reset its backl
 
 ## At 128
 
-**TO BE FILLED IN: the figures at n = 128 on real links.**
+One validator on each of 128 machines of 4 cores, with packets of 1,500 bytes and the kernel's transport. The load is that of
+`real-third-slow-128`, for 42 s: 43 links fall from 200 to 10 Mbps after 12 s. One run each. The first two rows are the builds above.
+
+| transport | saved in the drop, tx/s | p50, s | p99, s | the fast validators' share of their links for reading | cores, worst | rest, Mbps | most reconnects |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| QUIC | 141,724 | 6.3 | 20.7 | 0.40 | 1.43 | 11.2 | 96 |
+| TCP | 115,396 | 7.4 | 24.3 | 0.53 | 1.25 | 9.7 | 62 |
+| TCP, after [the later work on thin links](a-collapse-at-128.md) | 149,908 | 2.0 | 5.8 | 0.63 | 1.28 | 8.1 | 3 |
+
+Both failed badly, and QUIC a little less: it worked off the backlog sooner, as one would expect of a transport that can throw
+away what it has taken. What mended the run was not the transport, but pacing, leaders and the gateways' choice of spares. QUIC
+did not get those changes, so the last row says nothing against it. We did not count packets at this size. *Rest* stands for them.
 
 ## The choice
 
-TCP stays. At 16, QUIC is no faster where it matters most, and costs more processor. The credit that both
+TCP stays. QUIC is no faster at 16, somewhat better in a collapse at 128, and costs more processor at both. The credit that both
 need has already brought waste under 5% on either, so there is little left for a reset to save. And QUIC would
 still need [admission tokens](peer-port-admission.md), bounds on memory, and firewalls that pass UDP, and
 would rest on a BBR that quinn calls experimental.
