@@ -37,6 +37,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [early-tips](early-tips.md) | A leader proposes batches before their certificates exist, but only while no lane surprises it. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [sharing-a-link](sharing-a-link.md) | The mesh keeps one estimate for each direction, and downloads get what votes and chunks leave, by credit. |
+| [a-collapse-at-128](a-collapse-at-128.md) | What looked like overload was four faults, three of them measurements fed by what they control. The p99 fell from 16 s to 3 to 5. |
 | [pacing-retrieval](pacing-retrieval.md) | In 0.1: two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones for a crowd's small ones. |
 | [a-crowded-machine](a-crowded-machine.md) | Lanes slow down when the order is late, yet 128 validators still need all of 32 cores, and disks in memory. |

@@ -73,7 +73,7 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
 fn reset_pacing(link: &Link) {
     link.pacer.with(|pacing, _| match link.channel {
         Channel::Control => pacing.reset_path(link.peer),
-        Channel::Chunks => {}
+        Channel::Chunks => pacing.reset_chunks(link.peer),
         Channel::Bulk => pacing.reset_bulk(link.peer),
     });
 }

@@ -119,7 +119,16 @@ impl Pacing {
 
     /// The control connection is new, and the peer may have a new clock.
     pub fn reset_path(&mut self, peer: ValidatorId) {
-        self.paths[peer.index()] = Path::default();
+        // The peer may have begun anew a little sooner, and awaits a report of its chunks since.
+        let path = &mut self.paths[peer.index()];
+        *path = Path { received: path.received, ..Path::default() };
+    }
+
+    /// The connection for chunks is new or gone. What it lost will never be reported, and must not
+    /// look held up for ever.
+    pub fn reset_chunks(&mut self, peer: ValidatorId) {
+        let path = &mut self.paths[peer.index()];
+        (path.unreported, path.oldest) = (0, None);
     }
 
     /// The bulk connection is new or gone, and with it all uploads and credit.

@@ -171,3 +171,13 @@ fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_
     let untested = Pacing::new(4).bandwidth().uplink;
     assert!(uplink(Channel::Chunks) < untested / 10.0 && uplink(Channel::Bulk) > untested / 2.0);
 }
+
+#[test]
+fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
+    let mut pair = Pair::new();
+    pair.source.on_sent(pair.now, id(READER), 1 << 20, Channel::Chunks);
+    pair.source.reset_chunks(id(READER));
+    (0..4).for_each(|tag| pair.source.upload(id(READER), answer(tag, true)));
+    (0..4).for_each(|_| assert_eq!(pair.ask_for_parts(20), 20));
+    assert_eq!(pair.source.bandwidth().queue, Duration::ZERO);
+}
