@@ -62,7 +62,7 @@ libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
     let events = std::iter::from_fn(|| ordering.try_recv().or_else(|| bulk.try_recv()));
     let delivered = events.filter_map(|event| match event {
         Event::Message { bytes, .. } => Some(bytes),
-        Event::Connected { .. } => None,
+        Event::Connected { .. } | Event::Uploaded { .. } => None,
     });
     let greeted = sent.starts_with(&hello[..FIXED_BYTES - 1])
         && sent.len() >= HELLO_BYTES
