@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 
 use pair::{DIALER, End, GENEROUS, LISTENER, config, key, listen};
 use tidelog_fuzz::{Edit, RUNTIME, bend};
+use tidelog_net::pacing::Stamp;
 use tidelog_net::{Event, Limits, MAX_BULLETIN_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -22,16 +23,19 @@ const LIMITS: Limits = Limits { message_bytes: 300, ..GENEROUS };
 const FIXED_BYTES: usize = 39;
 const HELLO_BYTES: usize = 79;
 
-fn messages_in(mut rest: &[u8]) -> Vec<&[u8]> {
+fn messages_in(channel: u8, mut rest: &[u8]) -> Vec<&[u8]> {
     let mut messages = Vec::new();
     while let Some((word, after)) = rest.split_first_chunk() {
         let word = u32::from_be_bytes(*word);
-        let (is_bulletin, length) = (word >> 31 == 1, (word << 1 >> 1) as usize);
-        let limit = if is_bulletin { MAX_BULLETIN_BYTES } else { LIMITS.message_bytes };
-        let Some((body, after)) = after.split_at_checked(length).filter(|_| length <= limit) else {
-            break;
+        let length = (word << 2 >> 2) as usize;
+        let (is_message, fits) = match (word >> 30, channel) {
+            (0, _) | (3, 2) => (true, length <= LIMITS.message_bytes),
+            (1, 0) => (false, length == Stamp::BYTES),
+            (2, _) => (false, length <= MAX_BULLETIN_BYTES),
+            _ => break,
         };
-        messages.extend((!is_bulletin && length > 0).then_some(body));
+        let Some((body, after)) = after.split_at_checked(length).filter(|_| fits) else { break };
+        messages.extend((is_message && length > 0).then_some(body));
         rest = after;
     }
     messages
@@ -67,6 +71,7 @@ libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
     let greeted = sent.starts_with(&hello[..FIXED_BYTES - 1])
         && sent.len() >= HELLO_BYTES
         && sent.get(FIXED_BYTES - 1).is_some_and(|channel| *channel < 3);
-    let expected = if greeted { messages_in(&sent[HELLO_BYTES..]) } else { Vec::new() };
+    let expected =
+        if greeted { messages_in(sent[FIXED_BYTES - 1], &sent[HELLO_BYTES..]) } else { Vec::new() };
     assert_eq!(Vec::from_iter(delivered), expected);
 });
