@@ -97,7 +97,8 @@ fn run_on(
             Err(error) = serve(&config, hooks, reloads, clients.handle(), &mut running) => Err(error),
         }
     });
-    clients.shutdown_background();
+    // This closes the port, which a restart within the same process binds again at once.
+    clients.shutdown_timeout(GRACE / 3);
     main.spawn_blocking(move || drop(running));
     main.shutdown_timeout(GRACE);
     outcome.inspect(|()| tracing::info!("stopped"))
