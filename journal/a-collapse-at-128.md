@@ -37,7 +37,8 @@ So all three guesses were dropped.
 
 **2. An estimate that held itself down.** Four of six thin validators that we traced fell to 1 to 3 Mbps, and two stayed there after
 their links had recovered. Messages that do not arrive count as a queue. But a request travels behind the downloads on its
-connection, and those had been slowed because the estimate was low. Requests no longer count.
+connection, and those had been slowed because the estimate was low. Requests no longer count. The outside check found a
+sister of this fault: chunks that a broken connection had lost were never reported, and so looked held up for ever.
 
 **3. Liars could make a link look full.** Loss or late chunks on f + 1 paths counted as a queue, so f liars and one honest hiccup
 were enough. In `false-reports-16` the thin validator's uplink was estimated at 1 of 20 Mbps for half the run. It now takes half
