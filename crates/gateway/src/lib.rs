@@ -4,7 +4,7 @@
 //!
 //! ```text
 //!                    ┌─▶ payments ──▶ outbox ◀──▶ courier ◀─┐
-//! applications ─▶ port                (the disk)            ├─▶ tidelog-client ─▶ validators
+//! applications ─▶ port                   └──────◀ lookout ◀─┼─▶ tidelog-client ─▶ validators
 //!                    └─▶ reads ◀────────────────────────────┘
 //! ```
 //!
@@ -14,6 +14,7 @@
 mod courier;
 mod error;
 mod gateway;
+mod lookout;
 mod metrics;
 pub mod outbox;
 mod payments;
@@ -32,6 +33,6 @@ pub mod api {
 
 pub use courier::Settings;
 pub use error::Error;
-pub use gateway::{Config, Gateway};
-pub use port::Listen;
+pub use gateway::{Config, Gateway, Store};
+pub use port::{Applications, Listen};
 pub use refusal::Refusal;

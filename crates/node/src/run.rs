@@ -1,4 +1,4 @@
-//! A validator from start to stop.
+//! A validator from start to stop. A mirror is the same, with a follower in place of the orderer.
 //!
 //! The mesh, the client port and reading last as long as the process. Ordering lasts as long as the
 //! disk works: after a failed commit its memory may be ahead of its disk, so it is dropped,
@@ -29,7 +29,7 @@ use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
-use crate::{Config, Error, Hooks, observer, peers, warnings};
+use crate::{Config, Error, Hooks, advice, observer, peers, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -46,13 +46,24 @@ const GRACE: Duration = Duration::from_secs(3);
 
 /// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it.
 pub fn run(path: &Path, hooks: Hooks) -> Result<(), Error> {
+    run_as(false, path, hooks)
+}
+
+/// The same for a mirror.
+pub fn run_mirror(path: &Path, hooks: Hooks) -> Result<(), Error> {
+    run_as(true, path, hooks)
+}
+
+fn run_as(is_mirror: bool, path: &Path, hooks: Hooks) -> Result<(), Error> {
     let main = main_runtime()?;
     // These signals kill the process until they have handlers, so install those before the slow
     // check of the configuration.
     let entered = main.enter();
     let (reloads, stop) = (signal(SignalKind::hangup())?, stop_signal()?);
     drop(entered);
-    run_on(main, Config::load(path)?, hooks, Some(reloads), stop.map(Ok))
+    let config = Config::load(path)?;
+    config.check_role(is_mirror)?;
+    run_on(main, config, hooks, Some(reloads), stop.map(Ok))
 }
 
 /// Runs a validator until `stop` completes, which is polled on the validator's own runtime.
@@ -145,6 +156,7 @@ async fn serve(
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
+    tokio::spawn(advice::run(board.clone(), config.is_mirror()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     if let Some(requests) = reloads {
@@ -185,11 +197,12 @@ async fn serve(
         hand_over(mesh.clone(), &setup(config));
     }
 
-    let long_lived = LongLived { store, board, mesh, reading, port, clients };
+    let signer = config.keyring.clone();
+    let long_lived = LongLived { store, board, mesh, reading, port, clients, signer };
     let mut inbox = inboxes.ordering;
     loop {
         let setup = setup(config);
-        let (orderer, newest) =
+        let (mut orderer, newest) =
             match ordering::open(&long_lived.store, found, &setup, Duration::ZERO) {
                 Ok(opened) => opened,
                 Err(unreadable) => {
@@ -199,7 +212,6 @@ async fn serve(
             };
         long_lived.board.resume();
         newest.into_iter().for_each(|newest| long_lived.reading.inlet().block(newest));
-        let mut orderer: Box<dyn Ordering> = Box::new(orderer);
         if let Some(wrap) = &hooks.ordering {
             orderer = wrap(orderer, &setup);
         }
@@ -227,7 +239,8 @@ async fn open_port(
 ) -> Result<Port, Error> {
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
-    let connections = connection_limit(config.cluster.addresses.len())?;
+    let connections =
+        connection_limit(config.cluster.addresses.len() + config.cluster.mirrors.len())?;
     let quota = config.cluster.committee.rules().quota(config.id());
     let watched = board.clone();
     let overview = Arc::new(move || watched.overview());
@@ -246,6 +259,7 @@ struct LongLived<'a> {
     reading: &'a Reading,
     port: Arc<Port>,
     clients: &'a Handle,
+    signer: Arc<dyn tidelog_core::Signer>,
 }
 
 impl LongLived<'_> {
@@ -259,6 +273,7 @@ impl LongLived<'_> {
             events,
             log: self.reading.reader(),
             store: store.clone(),
+            signer: self.signer.clone(),
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

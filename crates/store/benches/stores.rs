@@ -43,8 +43,9 @@ impl Fixture {
         let bytes = batch.bytes().clone();
         let first = LogEntry {
             leaf: Leaf::new(Slot(0), &header, &Ok(batch)),
-            recoding: None,
+            mended: false,
             chunks: Vec::new(),
+            outline: Default::default(),
             header,
             bytes,
         };

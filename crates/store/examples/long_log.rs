@@ -69,8 +69,9 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
             let leaf = Leaf::new(slot, &header, &Ok(batch.clone()));
             entries.push(LogEntry {
                 leaf,
-                recoding: None,
+                mended: false,
                 chunks: Vec::new(),
+                outline: Default::default(),
                 header,
                 bytes: batch.bytes().clone(),
             });

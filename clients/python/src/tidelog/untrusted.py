@@ -37,7 +37,13 @@ def parse(text: str | bytes) -> Any:
         require(len(fields := dict(pairs)) == len(pairs), "an object has a field twice")
         return fields
 
-    return json.loads(text, object_pairs_hook=unique)
+    def integer(digits: str) -> int:
+        require(digits != "-0", "a number has a sign")
+        return int(digits)
+
+    # Given bytes, `json` would also accept UTF-16 and a byte order mark.
+    text = text.decode() if isinstance(text, bytes) else text
+    return json.loads(text, object_pairs_hook=unique, parse_int=integer)
 
 
 def as_number(value: Any) -> int:
@@ -65,7 +71,8 @@ def as_base64(text: str) -> bytes:
 
 def as_hex(text: str, size: int) -> bytes:
     value = bytes.fromhex(text)
-    require(len(text) == 2 * len(value) == 2 * size, f"{text!r} is not {size} bytes in hex")
+    holds = len(value) == size and value.hex() == text
+    require(holds, f"{text!r} is not {size} bytes in lower-case hex")
     return value
 
 

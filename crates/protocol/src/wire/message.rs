@@ -8,6 +8,7 @@ use super::dispersal::DispersalMessage;
 use super::fits::Fits;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
+use super::mirror::MirrorMessage;
 use super::recovery::RecoveryMessage;
 
 /// One message from a peer, of which nothing is believed until it is checked.
@@ -23,6 +24,8 @@ pub enum Message {
     Recovery(RecoveryMessage),
     /// Round trips and complaints.
     Link(LinkMessage),
+    /// Between a mirror and a validator.
+    Mirror(MirrorMessage),
 }
 
 /// The connection that a message travels on. Chunks have their own, so that pausing a lane never
@@ -79,7 +82,7 @@ impl Fits for Message {
             Self::Ledger(message) => message.fits(thresholds),
             Self::Recovery(message) => message.fits(thresholds),
             Self::Link(LinkMessage::Ping(_, report)) => report.0.len() <= thresholds.n,
-            Self::Link(_) => true,
+            Self::Link(_) | Self::Mirror(_) => true,
         }
     }
 }
@@ -98,5 +101,6 @@ carries!(
     Agreement(AgreementMessage),
     Ledger(LedgerMessage),
     Recovery(RecoveryMessage),
-    Link(LinkMessage)
+    Link(LinkMessage),
+    Mirror(MirrorMessage)
 );

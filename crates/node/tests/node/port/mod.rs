@@ -14,6 +14,7 @@ mod raw;
 mod reads;
 mod reload;
 mod retry_cache;
+mod signers;
 mod stalls;
 mod submissions;
 mod topics;

@@ -1,0 +1,179 @@
+//! The access list: who the clients are, and which connections each of them has.
+//!
+//! A connection is a *stranger* until one of its requests has been recognised, and then belongs to
+//! that client. Strangers have a share of the connections, and so has each client. The shares add
+//! up to no more than the port may hold, so a new connection always finds a place:
+//!
+//! | when | what is closed |
+//! | --- | --- |
+//! | the strangers exceed their share | the oldest from the address that has most strangers |
+//! | a client exceeds its share | its connection that has been idle longest. If none is idle, the request is refused. |
+//! | a client leaves the list, or loses a right | every connection that it has used |
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::http::{HeaderMap, header};
+use parking_lot::Mutex;
+use tidelog_core::Digest;
+
+use crate::client::{Client, Credential, Entry, Role};
+use crate::connection::Connection;
+use crate::descriptors::Shares;
+use crate::error::{Denial, Error};
+use crate::strangers::Strangers;
+use crate::tls::Tls;
+
+/// What an operator has configured. The credentials must differ from each other.
+pub struct Access<R> {
+    /// Without it, the port speaks plain text.
+    pub tls: Option<Tls>,
+    /// Nobody else gets a permit.
+    pub clients: Vec<Entry<R>>,
+}
+
+/// The [`Access`] that is in force, and the connections under it.
+pub struct AccessList<R> {
+    pub(crate) connections: usize,
+    state: Mutex<State<R>>,
+}
+
+struct State<R> {
+    tls: Option<Tls>,
+    shares: Shares,
+    clients: HashMap<Credential, Arc<Client<R>>>,
+    strangers: Strangers,
+    /// By their numbers.
+    recognised: HashMap<u64, Recognised>,
+}
+
+struct Recognised {
+    connection: Arc<Connection>,
+    /// Every client that has made a request on it. The connection counts against the share of the
+    /// first.
+    users: Vec<Credential>,
+}
+
+impl<R: Role> AccessList<R> {
+    /// Shares out `connections`. It takes a certificate that clients will reject, since a validator must
+    /// be able to restart and vote after its certificate has expired.
+    pub fn new(access: Access<R>, connections: usize) -> Result<Arc<Self>, Error> {
+        let (clients, strangers, recognised) = Default::default();
+        let state = State { tls: None, shares: Shares::default(), clients, strangers, recognised };
+        let list = Self { connections, state: Mutex::new(state) };
+        list.apply(access).map(|()| Arc::new(list))
+    }
+
+    /// Changes everything at once, or nothing if it fails.
+    ///
+    /// A new certificate that clients would reject is refused. The one in use is not, so that its
+    /// expiry does not stand in the way of revoking a client.
+    pub fn replace(&self, access: Access<R>) -> Result<(), Error> {
+        let in_use = self.tls().map(|old| old.certificate);
+        let new = access.tls.as_ref().filter(|new| Some(&new.certificate) != in_use.as_ref());
+        match new.and_then(Tls::certificate_problem) {
+            Some(problem) => Err(Error::Certificate(problem)),
+            None => self.apply(access),
+        }
+    }
+
+    fn apply(&self, Access { tls, clients }: Access<R>) -> Result<(), Error> {
+        let shares = Shares::new(self.connections, clients.len())?;
+        let mut state = self.state.lock();
+        let mut leaving = std::mem::take(&mut state.clients);
+        for entry in clients {
+            let credential = entry.credential;
+            let stays = leaving.get(&credential).is_some_and(|client| client.update(&entry));
+            let kept = if stays { leaving.remove(&credential) } else { None };
+            state.clients.insert(credential, kept.unwrap_or_else(|| Client::new(entry)));
+        }
+        let revoked = |_: &_, it: &mut Recognised| it.users.iter().any(|u| leaving.contains_key(u));
+        state.recognised.extract_if(revoked).for_each(|(_, it)| it.connection.close());
+        (state.tls, state.shares) = (tls, shares);
+        for credential in Vec::from_iter(state.clients.keys().copied()) {
+            state.surplus(credential, 0).iter().for_each(|connection| state.close(connection));
+        }
+        Ok(())
+    }
+
+    /// The certificate that is being served.
+    pub fn tls(&self) -> Option<Tls> {
+        self.state.lock().tls.clone()
+    }
+
+    pub(crate) fn add_stranger(&self, connection: Arc<Connection>) {
+        let mut state = self.state.lock();
+        state.strangers.add(connection);
+        if state.strangers.count() > state.shares.strangers {
+            state.strangers.first_to_go().inspect(|connection| state.close(connection));
+        }
+    }
+
+    pub(crate) fn forget(&self, connection: &Arc<Connection>) {
+        self.state.lock().close(connection);
+    }
+
+    /// Finds the client that sent a request with `headers`, and counts the connection as its own.
+    pub(crate) fn recognise(
+        &self,
+        connection: &Arc<Connection>,
+        certificate: Option<Digest>,
+        headers: &HeaderMap,
+    ) -> Result<Arc<Client<R>>, Denial> {
+        let token = bearer(headers).map(|token| Credential::Token(Digest::of(token.as_bytes())));
+        let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
+        let mut state = self.state.lock();
+        let listed = |credential| Some((credential, state.clients.get(&credential)?.clone()));
+        let (credential, client) =
+            shown.into_iter().flatten().find_map(listed).ok_or(Denial::Unknown)?;
+
+        if let Some(Recognised { users, .. }) = state.recognised.get_mut(&connection.number) {
+            if !users.contains(&credential) {
+                users.push(credential);
+            }
+            return Ok(client);
+        }
+        if !state.strangers.contains(connection) {
+            return Err(Denial::Unavailable("this connection is closing".into()));
+        }
+        for surplus in state.surplus(credential, 1) {
+            if surplus.usage().0 {
+                return Err(client.busy("has too many connections"));
+            }
+            state.close(&surplus);
+        }
+        state.strangers.remove(connection);
+        connection.input.charge_to(&client.input, &client.frames);
+        state.recognised.insert(
+            connection.number,
+            Recognised { connection: connection.clone(), users: vec![credential] },
+        );
+        Ok(client)
+    }
+}
+
+impl<R> State<R> {
+    /// The connections that a client must give up to have room for `more`: idle ones first.
+    fn surplus(&self, credential: Credential, more: usize) -> Vec<Arc<Connection>> {
+        let share = self.shares.client(self.clients[&credential].requests.limit());
+        let own = self.recognised.values().filter(|it| it.users[0] == credential);
+        let mut own: Vec<_> = own.map(|it| &it.connection).collect();
+        let surplus = (own.len() + more).saturating_sub(share);
+        if surplus > 0 {
+            own.sort_by_cached_key(|connection| connection.usage());
+        }
+        own.into_iter().take(surplus).cloned().collect()
+    }
+
+    fn close(&mut self, connection: &Arc<Connection>) {
+        connection.close();
+        if self.recognised.remove(&connection.number).is_none() {
+            self.strangers.remove(connection);
+        }
+    }
+}
+
+fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then_some(token)
+}

@@ -1,0 +1,182 @@
+//! Who may do what, and how much of it. Every request that touches the log needs a [`Permit`].
+//!
+//! The listener bounds a client's connections, requests and bytes. This adds its rights and its rates.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::Extensions;
+use parking_lot::Mutex;
+use tidelog_api::Window;
+use tidelog_listener::{Budget, Charge, Messages, Role};
+use tidelog_net::RateLimiter;
+use tidelog_protocol::Session;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::config::{ClientEntry, Right};
+use super::rejection::Rejection;
+
+/// Transactions that one client may have waiting for their receipts. A few more are counted
+/// for each run of them.
+const UNANSWERED: usize = 2_000_000;
+/// How far ahead of its rate a client may run.
+const BURST: Duration = Duration::from_secs(1);
+/// How fast a client may have batches rebuilt from peers, which takes this validator's downlink and their
+/// uplinks. A small batch takes k requests too, and so counts for more than its length.
+const REBUILD_BYTES_PER_S: u64 = 1_000_000;
+const LEAST_REBUILD_BYTES: usize = 100_000;
+
+/// What the port keeps for each client.
+pub struct Client {
+    /// Names it to the orderer.
+    id: u64,
+    entry: Mutex<Arc<ClientEntry>>,
+    unanswered: Arc<Semaphore>,
+    submit_rate: RateLimiter,
+    read_rate: RateLimiter,
+    rebuild_rate: tokio::sync::Mutex<RateLimiter>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Client {
+    /// A client with room for as many transactions as `shares` usual ones.
+    pub fn new(entry: ClientEntry, shares: usize) -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Self {
+            id: NEXT.fetch_add(1, Ordering::Relaxed),
+            entry: Mutex::new(Arc::new(entry)),
+            unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
+            submit_rate: RateLimiter::new(BURST),
+            read_rate: RateLimiter::new(BURST),
+            rebuild_rate: RateLimiter::new(BURST).into(),
+            turn: Default::default(),
+        }
+    }
+
+    fn entry(&self) -> Arc<ClientEntry> {
+        self.entry.lock().clone()
+    }
+}
+
+impl Role for Client {
+    fn update(&self, new: &Self) -> bool {
+        let new = new.entry();
+        let keeps_rights = self.entry().rights.iter().all(|right| new.rights.contains(right));
+        if keeps_rights {
+            *self.entry.lock() = new;
+        }
+        keeps_rights
+    }
+}
+
+/// Shows that a request was admitted, and gives access to the budgets of its client.
+#[derive(Clone)]
+pub struct Permit(tidelog_listener::Permit<Client>);
+
+impl Permit {
+    /// The permit that a request was given when it arrived, or why it has none.
+    pub fn of(request: &Extensions) -> Result<Self, Rejection> {
+        Ok(Self(tidelog_listener::Permit::of(request)?))
+    }
+
+    /// The same permit, if its client has `right`.
+    pub fn require(self, right: Right) -> Result<Self, Rejection> {
+        let ClientEntry { name, rights, .. } = &*self.0.role().entry();
+        if rights.contains(&right) {
+            return Ok(self);
+        }
+        let verb = if right == Right::Submit { "submit" } else { "read" };
+        Err(Rejection::Forbidden(format!("client \"{name}\" has no right to {verb}")))
+    }
+
+    /// Stream `id` of this client, as the orderer knows it.
+    pub fn session(&self, id: u64) -> Session {
+        let client = self.0.role();
+        Session { id, client: client.id, weight: client.entry().weight.unwrap_or(NonZeroU32::MIN) }
+    }
+
+    /// Reads the request's `body` at its client's expense.
+    pub fn messages(&self, body: Body) -> Messages {
+        self.0.messages(body)
+    }
+
+    /// Room for `bytes` that a message takes beyond its own, once it is decoded.
+    pub fn message(&self, bytes: usize) -> Result<Charge, Rejection> {
+        Ok(self.0.message(bytes)?)
+    }
+
+    /// The budget for its answers. A handler holds a charge while it builds a large one, and drops
+    /// that as it hands the answer over, which is then charged by its real size.
+    pub fn answers(&self) -> &Arc<Budget> {
+        self.0.answers()
+    }
+
+    /// Room for `count` transactions of `bytes` in all, until they are answered.
+    pub fn room(&self, count: u32, bytes: usize) -> Result<OwnedSemaphorePermit, Rejection> {
+        let Client { unanswered, submit_rate, .. } = self.0.role();
+        let over = |what| Rejection::from(self.0.busy(what));
+        let room = unanswered.clone().try_acquire_many_owned(count);
+        let room = room.map_err(|_| over("has too many transactions waiting"))?;
+        let entry = self.0.role().entry();
+        let for_bytes = entry.submit_bytes_per_s.map(|rate| time_for(bytes, rate));
+        let for_count = entry.submit_transactions_per_s.map(|rate| time_for(count as usize, rate));
+        if for_bytes.max(for_count).is_some_and(|cost| !submit_rate.try_spend(cost)) {
+            return Err(over("is above its rate of submission"));
+        }
+        Ok(room)
+    }
+
+    /// Counts a proof of `bytes` against the client's rate for the `right` by which it asked. The proof
+    /// is not held back, since that would leave a client in doubt of what is saved. Its next request is.
+    pub fn charge_proof(&self, right: Right, bytes: usize) {
+        let (client, entry) = (self.0.role(), self.0.role().entry());
+        let (limiter, rate) = match right {
+            Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
+            Right::Read => (&client.read_rate, entry.read_bytes_per_s),
+        };
+        if let Some(rate) = rate {
+            limiter.overdraw(time_for(bytes, rate));
+        }
+    }
+
+    /// No more of `window` than the client's rate allows in half a burst.
+    pub fn narrow(&self, window: Window) -> Window {
+        let Some(rate) = self.0.role().entry().submit_bytes_per_s else { return window };
+        let most = (rate as f64 * BURST.as_secs_f64() / 2.0).ceil() as u64;
+        Window { bytes: window.bytes.min(most), spare_bytes: window.spare_bytes.min(most) }
+    }
+
+    /// Hold this while queueing for something that all clients share. Each client then has one place
+    /// in that queue, however many requests it makes.
+    pub async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.0.role().turn.lock().await
+    }
+
+    /// Waits until the client has no other batch being rebuilt.
+    pub async fn rebuilding(&self) -> Rebuilding<'_> {
+        Rebuilding(self.0.role().rebuild_rate.lock().await)
+    }
+
+    /// Waits until the client's rate allows it to be sent `bytes` of the log.
+    pub async fn pace_read(&self, bytes: usize) {
+        let Some(rate) = self.0.role().entry().read_bytes_per_s else { return };
+        self.0.role().read_rate.spend(time_for(bytes, rate)).await;
+    }
+}
+
+/// A client's one place for having a batch rebuilt from peers.
+pub struct Rebuilding<'a>(tokio::sync::MutexGuard<'a, RateLimiter>);
+
+impl Rebuilding<'_> {
+    /// Charges the client for a batch of `bytes`, unless it is too far ahead of its rate.
+    pub fn try_spend(&self, bytes: usize) -> bool {
+        self.0.try_spend(time_for(bytes.max(LEAST_REBUILD_BYTES), REBUILD_BYTES_PER_S))
+    }
+}
+
+fn time_for(amount: usize, per_s: u64) -> Duration {
+    Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64)
+}
