@@ -17,17 +17,11 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-quota-for-each-lane](a-quota-for-each-lane.md) | Founders set each lane's rates, transactions count too, and voters also count what blocks order. |
 | [rules-and-policy](rules-and-policy.md) | The rules and the guesses about speed do not import each other, and the same seeds give the same histories. |
 | [checkpoints-on-demand](checkpoints-on-demand.md) | Whoever needs checkpoint acks names the prefix and asks, so none are broadcast or stored. |
-| [mended-batches](mended-batches.md) | Superseded by [restoring-by-chunks](restoring-by-chunks.md). A mended batch was coded afresh and thinned, because barring a lane comes too late to bound a disk. |
+| [mended-batches](mended-batches.md) | A mended batch is coded afresh and thinned like any other, because barring a lane comes too late to bound a disk. |
 | [reads-by-order-acks](reads-by-order-acks.md) | A reader checks each batch against its ordered header, so it waits for one validator's download and not for f + 1. |
 | [exactly-once](exactly-once.md) | Readers count a payment's first valid copy. Its identity is its whole envelope, so nobody can use up another's key. |
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
-| [signers](signers.md) | A reader names whose word it takes that a topic is complete, and asks them itself to sign each block, since f + 1 validators cannot keep up. |
-| [late-readers](late-readers.md) | An outline in each batch's frame lets late payees catch up, and memos spare an exporter its look back. |
-| [cohorts](cohorts.md) | Each payment is also listed under its validity, so one tiny payment cannot force gigabytes of look back. No look back is repeated. |
-| [vote-only](vote-only.md) | A member need not download. How it restores has changed since. |
-| [restoring-by-chunks](restoring-by-chunks.md) | A lost disk costs a kth of the log, and waits for nobody's download. Every voter keeps a share for ever, so releases and recodings are gone. |
-| [mirrors](mirrors.md) | Nodes with fast links and no vote download and serve the log, because mailboxes would double every owner's upload. |
-| [without-checkpoints](without-checkpoints.md) | A receipt in a liar's batch holds that whole batch, and a validator that only votes rebuilds one batch on demand, so neither waits for f + 1 downloads. |
+| [vote-only](vote-only.md) | A member need not download. After a lost disk it does, until a quorum signs a checkpoint beyond the loss. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
 
 ## Speed
@@ -40,12 +34,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [led-views](led-views.md) | Two views with a known leader go before the coin, and leaders are named by measured round trips. |
 | [leaders-that-lie](leaders-that-lie.md) | One timeout on waiting certificates, complaints before view changes, and a rotation behind a leader that stays. |
 | [a-cascade-of-leaders](a-cascade-of-leaders.md) | On links that lose packets a slow leader beats the asynchronous views, so the last fit one is kept and thin ones are skipped. |
-| [early-tips](early-tips.md) | A leader proposes batches before their certificates exist, in the lanes that have been prompt. |
+| [early-tips](early-tips.md) | A leader proposes batches before their certificates exist, but only while no lane surprises it. |
 | [pacing-dispersal](pacing-dispersal.md) | Five designs for getting a vote from a slow link, and why a vote no longer needs its parent. |
 | [sharing-a-link](sharing-a-link.md) | The mesh keeps one estimate for each direction, and downloads get what votes and chunks leave, by credit. |
-| [slack](slack.md) | Probing a full link cost more than downloading did. Links now keep 15% free, and are probed slowly. |
-| [loops-that-stay](loops-that-stay.md) | The simulator runs the real pacing. Each doubtful loop was switched off, and each had a case that got worse. |
-| [sealing-a-batch](sealing-a-batch.md) | Bytes times age replaces four loops. Eight instances at once help a good day and harm a bad one. |
 | [a-collapse-at-128](a-collapse-at-128.md) | What looked like overload was four faults, three of them measurements fed by what they control. The p99 fell from 16 s to 3 to 5. |
 | [pacing-retrieval](pacing-retrieval.md) | In 0.1: two rates follow the network's queues, and a link that collapses is emptied by hanging up. |
 | [chunks-or-whole-batches](chunks-or-whole-batches.md) | Chunks win for large batches, and whole ones for a crowd's small ones. |
@@ -53,7 +44,6 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [receipts](receipts.md) | Batch receipts keep saving while nobody can download. Compact ones serve crowds, and are small to keep. |
 | [page-receipts](page-receipts.md) | A few pages and the fingerprints of the rest replace the batch, so a crowd on thin links is saved at the speed of ordering. |
 | [failover](failover.md) | A gateway stays at home within a window, moves only what it has not sent, and repeats only what is lost. |
-| [judging-by-receipts](judging-by-receipts.md) | A gateway goes by receipts alone, so a home that boasts, dawdles or keeps nothing costs little more than a dead one. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 
 ## Disks and networks
@@ -61,15 +51,13 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | page | in short |
 | --- | --- |
 | [safety-records](safety-records.md) | A journal of our own, written twice, because a database that rolls back gives the one wrong answer. |
-| [storage-layout](storage-layout.md) | Eviction with no state, an archive that is found by its names alone, and a start that does not grow with the log. |
+| [storage-layout](storage-layout.md) | Eviction with no state, an archive with no catalogue, and a start that does not grow with the log. |
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [fences](fences.md) | A vote can outlive its chunk, so a validator withdraws its votes through the log. Certificates never expire by age. |
 | [old-disks-and-full-stores](old-disks-and-full-stores.md) | Runs with random names show a roll-back at any later time, and a chunk store that liars could fill is refused. |
 | [read-errors](read-errors.md) | A failed read is an error and never damage, so nothing is given up for it. A bad sector gets a second copy. |
-| [one-list-of-losses](one-list-of-losses.md) | Every store reports its losses to one durable list, because three of them each forgot some. An archive that outlives its disk counts. |
 | [mesh](mesh.md) | Three TCP connections a pair, raw public keys, and messages that are lost only with their connection. |
-| [transport](transport.md) | QUIC, built and measured: level on lossy links, and more processor. When links collapse it had the longer tail at 16, and saved more than TCP at 128. |
-| [a-share-for-each-peer](a-share-for-each-peer.md) | Bytes, processor time and a lane are charged to whoever spends them, in shares that are set from f, so that lies need not be chased one by one. |
+| [transport](transport.md) | QUIC, built and measured: level on lossy links, a longer tail when links collapse, fewer packets and more processor. |
 | [peer-port-admission](peer-port-admission.md) | A MAC in the first packet keeps strangers from crowding a validator's handshake out. |
 
 ## Running it
@@ -84,11 +72,6 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [outbox](outbox.md) | The gateway keeps payments in two logs and only their keys in an LSM tree, and carries 50,000 a second on one core of its two. |
-| [answering-from-any-receipt](answering-from-any-receipt.md) | A resent payment no longer waits for downloads, so a lost home costs 2 s of silence. An old key is two digests and a position. |
-| [old-and-copied-outboxes](old-and-copied-outboxes.md) | A few payments carry a seal with a MAC, by which a backup or a copy finds itself out. The outbox reads no date. |
-| [a-shared-outbox](a-shared-outbox.md) | Gateways share an outbox in PostgreSQL with a row for each key and all else by the group. Each write is one statement, and leases only save work. |
-| [gateways-under-faults](gateways-under-faults.md) | A validator that woke from a pause saved nothing for as long again, and a gateway's second failure cost 8 s. What a small gateway costs, and the cold start. |
-| [the-gateways-port](the-gateways-port.md) | Keys that every way carries unchanged, the validators' listener against strangers, prefixes in one space of keys, and an audit log that is written first. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |
 
@@ -98,10 +81,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | --- | --- |
 | [model-check](model-check.md) | Sorting runs view by view brings five views of agreement within reach. |
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
-| [late-results](late-results.md) | One task's failure was taken for another's, and split a clean batch. Tickets, an audit, and what it took for seeds to find it. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
-| [measuring-through-gateways](measuring-through-gateways.md) | The lab plays the application, and checks the log against its answers. The gateway of 77a5a8b fell further behind with every fault, while nobody kept up with the log. |
 | [where-bytes-and-time-go](where-bytes-and-time-go.md) | Totals come from outside the validator and parts from inside, so that what is not counted shows as a rest. |
 | [what-the-proofs-found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |
@@ -113,7 +94,4 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [late-after-a-run](late-after-a-run.md) | Links ran late on every machine for 20 seconds, and only in runs that followed another. |
 | [attacking-page-receipts](attacking-page-receipts.md) | An independent review forged no receipt. It broke a limit on reads, three bounds, and the agreement of two verifiers. |
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
-| [leaders-that-are-half-dead](leaders-that-are-half-dead.md) | A leader must answer pings, a later view is left only for as long as its leader stays, and a late lane loses its own early tips. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
-| [attacking-mirrors](attacking-mirrors.md) | An independent review got no wrong answer from a mirror. But a firm could take a signer's name, and one liar could end a follower. |
-| [attacking-the-shares](attacking-the-shares.md) | The same review found two inputs that no share was charged for, rows that the table of liars lacked, and a timer that spun. |

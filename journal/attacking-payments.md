@@ -21,7 +21,7 @@ same slots, so it failed again. The Python package had no limit, and a gateway h
 The readers of one client now share the limit. Tests compare readers that may remember 0 to 1,000 payments with one that forgets nothing. A flood of the real size was not run.
 
 **A gateway gave a position at which the payment does not count.** If it could not find the first copy of a resent payment in 10 s, it answered with the later one, for good. That took no liar: with three of four
-validators not downloading, it said slot 4 for a payment that readers see in slot 2. The tests had set that limit to 600 s. Then there was none, and the payment stayed pending. That has since been [given up](answering-from-any-receipt.md): any valid copy is now an answer.
+validators not downloading, it said slot 4 for a payment that readers see in slot 2. The tests had set that limit to 600 s. Now there is none, and the payment stays pending.
 
 **A liar could hold a search for hours,** by serving one true slot every few seconds. Without the limit above, that would have held a gateway's payments. Validators now take turns of 10 s at any read that names its end.
 
@@ -64,7 +64,7 @@ These were attacked by reading the code against the rules, and no tests were add
 
 | change | as strict as before? |
 | --- | --- |
-| The lab's payers fetch a head before their load begins. | No: it took a burst at the start out of `thin-payee-16`, between [two misses](topics.md#a-reader-on-5-mbps) and three passes. It has since been [undone](topics.md#the-cold-start). The bound of 5 s is shown for a steady load, and not for the 15 s after a cold start or for a burst. |
+| The lab's payers fetch a head before their load begins. | No: it took a burst at the start out of `thin-payee-16`, between [two misses](topics.md#a-reader-on-5-mbps) and three passes. It was kept, since that burst is above the load that the scenario names. So the bound of 5 s is shown for a steady load, and not for the 15 s after a cold start or for a burst. |
 | The simulator counts a transaction's copies for each lane. | Yes. A second copy in an honest lane fails as before, and so does one in a lane that was not handed it. Only an honest copy after a liar's is now allowed. |
 | A helper of the gateway's crash tests may return "expired". | Yes. The older test still fails for any such answer. |
 | A bound for validators that drop submissions went from 8 s to 9 s. | No. At 8 s only 94.6% were saved, so it hid a slower failover. A validator that is overtaken, and has accepted nothing for its grace, now gets no second grace. The bound is 8 s again. |

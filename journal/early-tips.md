@@ -1,7 +1,5 @@
 # Early tips
 
-The pauses that this page describes have since been [replaced](leaders-that-are-half-dead.md#early-tips).
-
 **The problem.** At 9095a12 a payment in `real-tidewater-128` took 1,463 ms at the median, and the aim is 1,000. On
 average, agreement had 853 ms of that. It waited for things that safety does not need.
 

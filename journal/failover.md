@@ -4,8 +4,6 @@ A gateway **stays at home within a window that home sets, moves only what it has
 overtaken validator has stopped delivering.** The rule is one paragraph, at the top of
 [routing/mod.rs](../crates/client/src/routing/mod.rs), and its constants are [in one file](../crates/client/src/routing/parameters.rs).
 
-**Partly superseded.** The window stays. How spares are chosen and losses are found is now as in [judging-by-receipts](judging-by-receipts.md).
-
 ## The problem
 
 The rule of 0.1 measured each validator's delay, and shifted load to whoever seemed quickest. That worked for clients with

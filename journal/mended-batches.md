@@ -1,7 +1,5 @@
 # Keeping mended batches
 
-*Superseded: the recoding and the counts of verdicts are gone. [Restoring by chunks](restoring-by-chunks.md) says why, and what that costs.*
-
 ## The problem
 
 A page receipt is true only if every validator reads its pages, whatever else the owner lied about. So a
@@ -68,6 +66,5 @@ batches could be mended. All promises held and all expectations were met.
 | `liar-without-quota-16` | 294 (100) | 19,818 | 0.31 | 60.4, 36 |
 | `byzantine-16` | | 19,990 | 1.32 | 28.9, 1.6 |
 
-`liar-and-peak-128` was not run. It needs 0.5 invalid batches a second, and earlier runs had 0.58 and 0.91. For
-its sake the share that can be mended was halved, which weakened the lie, and so it is one in eight again. Seven eighths of those runs would be
-0.51 and 0.80, so the margin is thin, and the scenario has not been run since. The simulator's `miscode` tries every other flaw.
+`liar-and-peak-128` was not run. It needs 0.5 invalid batches a second, and earlier runs had 0.58 and 0.91. So
+`bad-encoding` now makes only one in sixteen mendable, and the simulator's `miscode` tries every other flaw.

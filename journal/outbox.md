@@ -1,7 +1,5 @@
 # The gateway's outbox
 
-Two of its choices have since been reversed: [the search for first copies, and a proof for every key](answering-from-any-receipt.md).
-
 ## The problem
 
 In 0.1 a client that failed over had each of 1,000 payments in the log twice. [Envelopes](../docs/payments.md) mend that, but only for a
@@ -73,5 +71,5 @@ much work as cores, a run of 20 s saved 49,396 a second, with a p99 of 793 ms.
 ## What is left
 
 - A key costs more as the index grows: 1.0 cores over 3 million payments, and 1.2 over 12 million. Nothing longer was measured, and a whole day at this rate would
-  be 4 billion keys. Beyond about 100 million keys their Bloom filters no longer fit the cache.
-- A folder is on one machine, and no command rebuilds a lost outbox from the log. [A shared outbox](a-shared-outbox.md) outlives a machine.
+  be 4 billion keys and 2 TB. Beyond about 100 million keys their Bloom filters no longer fit the cache.
+- The outbox is on one machine. There is no standby, and no command rebuilds a lost outbox from the log.

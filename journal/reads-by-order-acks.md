@@ -45,8 +45,8 @@ clients together get 20 old blocks a second, and take turns. That also limits re
 
 **Unclean batches.** No bytes pass the check for those, so the reader gets k chunks with both paths and decodes
 them. It must try the clean reading first: a clean batch may have false `prints`, and mending alone would let a
-validator pass it off as invalid. At first a checkpoint was still needed ([no longer](without-checkpoints.md)) where the validator had no chunks: after the batch
-had moved to its archive, or if it took the verdict from f + 1 peers, of which f may be liars that never sign.
+validator pass it off as invalid. A checkpoint is still needed where the validator has no chunks: after the batch
+has moved to its archive, or if it took the verdict from f + 1 peers, of which f may be liars that never sign.
 
 **Two faults found on the way.** The port knew its own batches by root, and would have taken the order proof that a
 reader had asked for, of a liar's header with the same root, for a client's receipt. That was found by reading, and it now looks

@@ -30,7 +30,5 @@ The first thought was that the check was too impatient. But any timeout is too s
 submit chooses its length. Finishing a dropped read in the background would have let one application's retries pile up, each
 with a look back of its own. So in `e26a59c` the gateway keeps the cursor, and the library keeps the place of the look back.
 
-**What was left.** That place was in memory, so an exporter that was restarted more often than it could look back made no progress. The forger was
-then made to hold that attack back until the faults were over, which was a mistake: it hid the fault and mended nothing. With the attack back, two
-tables stood at slots 11,770 and 24,424 while the log grew past 90,000. Exporters now keep [memos](../docs/payments.md#what-a-reader-remembers), and kept up in a log of 62,000.
-A payee that changed its gateway still began anew, and the check failed for it. So gateways now keep [memos](cohorts.md#not-looking-back-twice) too.
+**What is left.** That place is in memory. An exporter that is restarted more often than it can look back makes no progress,
+and a payee that changes its gateway begins anew.

@@ -75,15 +75,10 @@ the way and 50 for the queue took:
 | all connections take turns | 3 s | 5 s |
 | it drops, as the downlink does | 2 s | 5 s |
 | first those whose last read was small | 3 s | 6 s |
-| first those whose reads are mostly small (446a1f6) | 101 ms | 111 ms |
+| first those whose reads are mostly small (chosen) | 101 ms | 111 ms |
 
 Judging by the last read fails because one wait is enough to fill a packet, and then the connection never catches up.
-The last row matches the median, and is kinder in the tail, since the kernel loses some small packets too.
-
-**That priority has been taken out again, and all connections take turns.** A scenario promises a queue that knows nothing of a
-validator's priorities. This one favoured exactly the votes, and it came after the baseline was measured, so it flattered every later
-comparison. The price is the second row: with hundreds of backlogged connections on one uplink, the model is far harsher than the
-kernel. Beside 8 uploads the median went from 102 to 111 ms, and beside 200 that keep to 5 Mbps in all from 52 to 53 ms. The runs below had the priority.
+The choice matches the median, and is kinder in the tail, since the kernel loses some small packets too.
 
 **It closed only part of the gap.** `real/third-slow-shallow-16`, shortened to a drop of 25 s, with the same validators,
 one run each on a shared machine whose cores were saturated during the first:

@@ -95,14 +95,13 @@ Widening the false landings also diluted them, and the mutation that they were w
 **The review's two halts.** Before they were mended, 95 of 3,000 seeds failed. 77 had replaced disks in
 turn and left readers stuck, 36 of them with no liar. 17 had a chunk store smaller than the
 lanes' allowance, which a validator now refuses. One was the simulator's own: messages in a throttled
-queue kept their time of arrival, minutes off, after the throttle had ended. For a while the time
-allowed for converging counted from the last of them, which gave one seed 2,617 s. Now the queue drains at full speed, in order and
-with nothing lost, and the 180 s count from the end of the faults.
+queue kept their time of arrival, minutes off, after the throttle had ended. They still do, and the time
+allowed for converging now counts from the last of them.
 
 **Jitter looks like a queue.** In one seed a laggard read about two slots a second, steadily, for over
 180 s. Delays there vary at random between 15 and 150 ms, and its answers came at retrieval's lowest
-rate (rule R5). For a while readers got 180 s, and on top of that the time that the bytes which they lack take at
-that rate. In the slowest history of the first 3,000 those were 146 s, and it caught up in 126 s. The limit is a flat 180 s again.
+rate (rule R5). Readers now get 180 s, and on top of that the time that the bytes which they lack take at
+that rate. In the slowest history of the first 3,000 those were 146 s, and it caught up in 126 s.
 
 ## Missed
 

@@ -13,7 +13,7 @@ peers' lanes, but not their links or how much they have retrieved.
 4. *A bulletin on the mesh's heartbeat.* The mesh keeps the newest from each peer, and never delivers it.
 
 **The choice** is the fourth. An idle connection sent a heartbeat every few seconds anyway, and on a busy
-one the bulletin shares a packet. Bulletins are unsigned, and nothing acts on them but [one median](judging-by-receipts.md), so a liar can only
+one the bulletin shares a packet. Bulletins are unsigned and nothing acts on them, so a liar can only
 misdescribe itself. "Proven liar" comes from the viewing validator's own evidence.
 
 **The Python package** passed the golden vectors at its first run, from the specification alone. Two

@@ -17,8 +17,8 @@ Only the last was built.
 | **a proof from an index that validators compute, under a checkpoint** | It waits until f + 1 validators have downloaded the slot, and every slot costs a proof. |
 
 The index has one leaf for each topic and not for each payment, so a slot costs one path however many of the reader's payments it has. A follower
-gets at most ten pages a second, which share their acks and their path to the checkpoint. Indexes were not stored at first: a validator made one again when a reader
-wanted it, and kept the newest 64 MB for all followers. [That has changed](late-readers.md), and so has [the wait for f + 1 validators](signers.md).
+gets at most ten pages a second, which share their acks and their path to the checkpoint. Indexes are not stored: a validator makes one again when a reader
+first wants it, and keeps the newest 64 MB for all followers.
 
 ## A reader on 5 Mbps
 
@@ -32,7 +32,7 @@ readers on 5 Mbps each follow one topic of 100, which is 3.6 Mbps of payments. T
 | have a head by then (3041228) | 4.1 s, 3.3 s and 2.9 s | 1.17 |
 
 In the first three, each payer waited about a second for that head and then sent its backlog at once. The validators fell up to 4 s behind in reading, and the payees were
-still working that off after the 15th second. For the second three the lab's payers asked beforehand, which made the test easier. [They no longer do](#the-cold-start).
+still working that off after the 15th second. The lab's payers now ask beforehand, as one that is running has a head at hand. Nothing in the scenario changed.
 
 In the second three, the slowest 1% from the 40th second on took 2.5 to 2.8 s. With the first 15 s included they took **5.3, 5.2** and 4.8 s, since validators
 begin about 2 s behind when the full load starts at once. The figures include a fifth reader, on a free link, that starts in the middle.
@@ -41,27 +41,6 @@ The link has little to spare. It carries 4.8 Mbps of payload, and the topic take
 
 Not shown: 128 validators, and links on which validators cannot keep up. A first try with nine links of 200 Mbps, on a machine that other work saturated, had
 all validators far behind in reading, and the payees 42 s late with them.
-
-### The cold start
-
-The lab's payers again ask for their first head only when their first payment is due. **The full scenario has not been run on an idle machine since, so its two misses stand.**
-
-A smaller one has the same distances and the same topic on 5 Mbps, but four validators and no other load. It ran three times each way, all at once on a saturated machine. These are the payees' slowest 1%, in seconds:
-
-| payments that were due in | 0 to 1 s | 1 to 3 s | 5 to 7 s | 15 to 25 s |
-| --- | --- | --- | --- | --- |
-| a cold start | 2.9 to 3.1 | 2.1 | 1.7 to 1.8 | 1.6 to 1.8 |
-| a head at hand | 1.7, 1.7 and 3.3 | 1.5, 1.6 and 2.8 | 1.4 to 1.6 | 1.6 to 1.9 |
-
-The first payments are saved about 1.1 s later, which is the wait for the head. The payees' first are about 1.3 s later, and that drains as fast as their link allows. So here the harm is the wait, and hardly the burst
-after it. We found no change to the client library that takes the wait away, and built none of these:
-
-| | why not |
-| --- | --- |
-| Send the backlog more slowly. | Every payment would be later still. |
-| Fetch a head when a client is made. | That only moves the lab's early request into the library, and makes every reader order a barrier. A program that knows it will pay can call `head()` at its start. |
-| Begin with any ordered slot that the home validator shows. | A liar could show an old one, and the first payments would expire. Rule E4 is there to prevent that. |
-| Take the highest slot of n − f validators. | A new TLS connection to the farthest region takes about as long as the barrier. |
 
 ## What it costs
 

@@ -1,7 +1,5 @@
 # Members that only vote
 
-*What this says of restoring and releases is superseded by [restoring by chunks](restoring-by-chunks.md).*
-
 **The problem.** Every validator downloaded the log, even one whose link could never carry it and whose firm had
 no use for it. That spends its peers' uplinks, and raises lag alarms that nobody can act on.
 

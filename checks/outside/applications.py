@@ -1,4 +1,4 @@
-"""Runs the payers of each outbox, the forger and the payees, each in a process of their own."""
+"""Runs the payers of each gateway, the forger and the payees, each in a process of their own."""
 
 import multiprocessing
 import random
@@ -6,12 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import gateways
 from clients import SETTLE_S
-from firms import TABLES, Firms
-from forger import Forger
+from firms import GATEWAYS, TABLES, Firms
 from payees import Payees
-from payers import Payers
+from payers import Forger, Payers
 from port import Port
 from record import Pen
 
@@ -27,15 +25,12 @@ class Running:
 
 
 class Applications:
-    def __init__(self, folder: Path, tidelog: Path, record: Path, firms: Firms | None = None):
-        """Without `firms`, the gateways are on other machines, and there are no tables."""
-        self.folder, self.firms, self.record = folder, firms, record
-        Pen(record, "applications").note("gateways")
+    def __init__(self, firms: Firms, record: Path):
+        self.firms, self.record, folder = firms, record, firms.folder
         spawn = multiprocessing.get_context("spawn")
         self._stop = spawn.Event()
-        outboxes, tables = range(len(gateways.outboxes(folder))), TABLES if firms else {}
-        kinds = {f"payers-{it}": (Payers, folder, it) for it in outboxes}
-        kinds |= {"forger": (Forger, folder, tidelog), "payees": (Payees, folder, tables)}
+        kinds = {f"payers-{it}": (Payers, folder, it) for it in range(GATEWAYS)}
+        kinds |= {"forger": (Forger, folder, firms.tidelog), "payees": (Payees, folder)}
         self._processes = [
             spawn.Process(target=_serve, args=(record, name, self._stop, *kind), daemon=True)
             for name, kind in kinds.items()
@@ -45,6 +40,7 @@ class Applications:
 
     def finish(self):
         """Lets all that is open settle, and then reads each table whole. New readers come last."""
+        self.firms.calm()
         stopped_at = self._retrieved()
         self._stop.set()
         for process in self._processes:
@@ -52,12 +48,8 @@ class Applications:
         if any(process.exitcode for process in self._processes):
             raise RuntimeError("an application failed, so the record is not whole")
 
-        reader = Payees(self.folder, TABLES, Pen(self.record, "tables"), None)
+        reader = Payees(self.firms.folder, Pen(self.record, "tables"), None)
         reader.read_impatiently(stopped_at, self._retrieved(), SETTLE_S)
-        if self.firms:
-            self._read_tables(reader, stopped_at)
-
-    def _read_tables(self, reader: Payees, stopped_at: int):
         for table, topic in TABLES.items():
             reader.read_whole_table(table, topic)
         for table, topic in ("late", None), ("late_alice", "alice"):
@@ -68,7 +60,7 @@ class Applications:
                 reader.pen.note("missed", who=table, why="its export does not succeed")
 
     def _retrieved(self) -> int:
-        return Port(self.folder, 0).ask("/v1/status")[1]["retrieved"]
+        return Port(self.firms.folder, 0).ask("/v1/status")[1]["retrieved"]
 
 
 def _serve(record: Path, name: str, stop, kind, *arguments):

@@ -2,7 +2,6 @@
 
 import argparse
 import gc
-import os
 import random
 import signal
 import sys
@@ -13,7 +12,6 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 for path in "clients/python/src", "proto/tidelog/v1", "proto/tidelog/gateway/v1":
     sys.path.append(str(REPOSITORY / path))
 
-import gateways
 import ordeal
 import record
 from applications import Applications
@@ -37,10 +35,9 @@ def local(args) -> bool:
         validators = Validators(args.programs, cluster, args.nodes, args.record, pen)
         recording = Recording(cluster, args.record)
         firms = Firms(args.programs, cluster, args.nodes, args.record, pen)
-        applications = Applications(cluster, firms.tidelog, args.record, firms)
+        applications = Applications(firms, args.record)
         try:
-            ordeal.Ordeal(validators, firms, pen).run(args.faults or ordeal.faults())
-            firms.calm()
+            ordeal.Ordeal(validators, pen).run(args.faults or ordeal.faults())
             # The validators' own clients go on meanwhile, since nothing expires in an idle log.
             applications.finish()
             firms.close()
@@ -55,32 +52,16 @@ def local(args) -> bool:
 
 def founding(args) -> bool:
     """makes a cluster's folder for separate machines"""
-    found(args.programs / "tidelog", args.cluster, args.nodes, args.hosts, args.gateways)
-    if args.gateways:
-        gateways.found(args.cluster, args.gateways, gateways.OUTBOXES[: gateways.SHARED])
+    found(args.programs / "tidelog", args.cluster, args.nodes, args.hosts)
     return True
-
-
-def gateway(args):
-    """becomes one of that cluster's gateways"""
-    disk, new = args.cluster / f"gateway-{args.number}", ["--new"] * args.new
-    disk.mkdir(exist_ok=True)
-    n = len(list(args.cluster.glob("node-*")))
-    command = [args.programs / "tidelog", *gateways.command(args.cluster, n, args.number), *new]
-    os.execv(command[0], [str(word) for word in command])
 
 
 def recording(args) -> bool:
     """runs the clients until SIGTERM, and then reads the whole log from everybody"""
     args.record.mkdir(parents=True)
     clients = Recording(args.cluster, args.record)
-    applications = None
-    if (args.cluster / "gateways.json").exists():
-        applications = Applications(args.cluster, args.programs / "tidelog", args.record)
     signal.signal(signal.SIGTERM, lambda *_: None)
     signal.pause()
-    if applications:
-        applications.finish()
     clients.finish()
     return True
 
@@ -98,9 +79,6 @@ def main() -> bool:
         "record": dict(type=Path, help="the record's folder"),
         "cluster": dict(type=Path, help="the cluster's folder"),
         "hosts": dict(nargs="+", help="validator i runs on host i modulo their number"),
-        "number": dict(type=int, choices=range(gateways.SHARED)),
-        "--gateways": dict(nargs="+", default=[], help="the hosts of four gateways, likewise"),
-        "--new": dict(action="store_true", help="only at the first start"),
         "--nodes": dict(type=int, default=4),
         "--programs": dict(type=Path, default=REPOSITORY / "target/release"),
         "--faults": dict(nargs="+", help="methods of ordeal.Ordeal; by default, all once"),
@@ -110,9 +88,8 @@ def main() -> bool:
     commands = parser.add_subparsers(required=True)
     for name, action, arguments in [
         ("local", local, "record --nodes --programs --faults --seed"),
-        ("found", founding, "cluster hosts --gateways --nodes --programs"),
-        ("gateway", gateway, "cluster number --new --programs"),
-        ("record", recording, "cluster record --programs"),
+        ("found", founding, "cluster hosts --nodes --programs"),
+        ("record", recording, "cluster record"),
         ("judge", verdict, "record"),
     ]:
         command = commands.add_parser(name, help=action.__doc__)

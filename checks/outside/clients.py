@@ -8,7 +8,7 @@ import os
 import random
 import time
 from base64 import b64decode
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -26,8 +26,6 @@ GROUP, GROUP_EVERY_S = 20, 0.06
 PAUSE_S = 0.1
 # How long the cluster may take, once the faults are over, to answer what is still open.
 SETTLE_S = 120
-# The retry cache has 8,192 batches, and a lane takes over twice this long to make so many.
-RESEND_S = 120
 REFUSALS = (429, 503)
 # Of the same length as the customer's transactions.
 TRANSACTION_BYTES = 250
@@ -87,16 +85,15 @@ class Clients:
 
     def submit(self, port: Port):
         """Submits one at a time over HTTP, and now and then one that is saved already."""
-        # Few and young enough to stay within the retry cache.
+        # Few enough to stay within the retry cache.
         saved = deque(maxlen=20)
         while not self.stop.is_set():
-            young = [it for sent, it in saved if sent > time.time() - RESEND_S]
-            if young and random.random() < 0.2:
-                self.insist(port, random.choice(young))
+            if saved and random.random() < 0.2:
+                self.insist(port, random.choice(saved))
             else:
                 [length] = random.choices(list(LENGTHS), weights=LENGTHS.values())
-                saved.append((time.time(), transaction := os.urandom(length)))
-                self.insist(port, transaction)
+                saved.append(os.urandom(length))
+                self.insist(port, saved[-1])
 
     def insist(self, port: Port, transaction: bytes):
         ids = [id_of(transaction)]
@@ -188,7 +185,6 @@ class Clients:
             status, answer = port.ask("/v1/status")
             if status == 200:
                 wanted = "state", "accused", "chunk_store_bytes", "retrieved", "unrestored_slots"
-                wanted += "archive_bytes", "whole_log_bytes"
                 self.note("status", **{key: answer[key] for key in wanted})
 
     def read_all(self, port: Port):
@@ -222,13 +218,11 @@ class Clients:
             "read", asked=asked, first=first, slots=contents, proven=proofs, last=last, **told
         )
         if last and self.node == 0:
-            sizes = Counter()
-            for it in page["entries"]:
-                sizes[it["slot"]] += len(data := b64decode(it["data"]))
-                if data.startswith(MAGIC):
-                    self.note("envelope", slot=it["slot"], index=it["index"], bytes=data.hex())
             for slot, ids in slots.items():
-                self.note("log", slot=slot, ids=ids, bytes=sizes[slot])
+                self.note("log", slot=slot, ids=ids)
+            for it in page["entries"]:
+                if (data := b64decode(it["data"])).startswith(MAGIC):
+                    self.note("envelope", slot=it["slot"], index=it["index"], bytes=data.hex())
         return page
 
 

@@ -1,16 +1,15 @@
-"""A real PostgreSQL server, and what a consumer sees in the exporters' tables."""
+"""A real PostgreSQL server for the exporters, and what a consumer sees in its tables."""
 
 import json
 import os
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 from founding import quietly
 
-EXPORTS_PORT, OUTBOX_PORT = 5432, 5433
+ADDRESS = "postgresql://postgres@127.0.0.1/postgres"
 # The server refuses to run as root, which is what the check is in its own user namespace.
 AS_NOBODY = ["unshare", "--map-user=65534", "--map-group=65534"]
 # One statement, and so one snapshot. It does not ask for rows to be below the position.
@@ -23,10 +22,6 @@ SELECT json_build_object('first', first_slot, 'next', next_slot, 'rows', (
 """
 
 
-def address(port: int) -> str:
-    return f"postgresql://postgres@127.0.0.1:{port}/postgres"
-
-
 def _program(name: str) -> Path:
     debian = sorted(Path("/usr/lib/postgresql").glob("*/bin"))
     if folder := os.environ.get("POSTGRES_BIN") or (debian and debian[-1]):
@@ -35,19 +30,17 @@ def _program(name: str) -> Path:
 
 
 class Database:
-    def __init__(self, folder: Path, port: int, logs: Path):
-        self.port = port
+    def __init__(self, folder: Path, logs: Path):
         self.folder, self.backup, self.logs = folder, folder.with_suffix(".backup"), logs
         settings = "-U postgres -A trust --no-sync --no-locale".split()
         quietly(*AS_NOBODY, _program("initdb"), "-D", folder, *settings)
         self._start()
 
     def _start(self):
-        # A crash then loses the newest commits, which exporters must notice. Gateways must override it.
+        # A crash then loses the newest commits, which exporters must notice.
         settings = ["--synchronous_commit=off", "--unix_socket_directories=", "--max_wal_size=64MB"]
-        command = [*AS_NOBODY, _program("postgres"), "-D", self.folder, f"--port={self.port}"]
-        command += settings
-        with open(self.logs / f"{self.folder.name}.log", "a") as log:
+        command = [*AS_NOBODY, _program("postgres"), "-D", self.folder, *settings]
+        with open(self.logs / "database.log", "a") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop(self):
@@ -58,17 +51,6 @@ class Database:
     def crash(self):
         self.stop()
         self._start()
-
-    def freeze(self, seconds: float):
-        """All its processes hang, and their connections stay open."""
-        pid = self.process.pid
-        os.kill(pid, signal.SIGSTOP)
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-        for how in signal.SIGSTOP, signal.SIGCONT:
-            for child in children:
-                os.kill(int(child), how)
-            time.sleep(seconds if how == signal.SIGSTOP else 0)
-        os.kill(pid, signal.SIGCONT)
 
     def go_back(self):
         """Makes a backup, or is restored from the one that it made last time."""
@@ -84,6 +66,5 @@ class Database:
 def rows(table: str, first: int, end: int) -> dict | None:
     """The table's position, and its rows in those slots. None while it cannot be read."""
     query = ROWS.format(table=table, first=first, end=end)
-    command = [_program("psql"), "-AtXc", query, address(EXPORTS_PORT)]
-    done = subprocess.run(command, capture_output=True)
+    done = subprocess.run([_program("psql"), "-AtXc", query, ADDRESS], capture_output=True)
     return json.loads(done.stdout) if done.returncode == 0 and done.stdout.strip() else None

@@ -28,11 +28,10 @@ rights = ["submit", "read"]
 """
 
 
-def found(tidelog: Path, folder: Path, n: int, hosts: list[str], gateway_hosts: list[str] = ()):
-    """Validator i is to run on host i mod len(hosts), from `folder/node-i/node.toml`.
-    The certificate is good for `gateway_hosts` too."""
+def found(tidelog: Path, folder: Path, n: int, hosts: list[str]):
+    """Validator i is to run on host i mod len(hosts), from `folder/node-i/node.toml`."""
     quietly(tidelog, "dev", "--no-run", "--nodes", n, "--dir", folder, "--base-port", CLIENT_PORT)
-    names = ",".join(f"DNS:{host}" for host in {*hosts, *gateway_hosts})
+    names = ",".join(f"DNS:{host}" for host in hosts)
     quietly(
         *"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256".split(),
         *("-subj", "/CN=check", "-addext", f"subjectAltName={names}"),

@@ -15,8 +15,6 @@ from record import Event, fingerprint, id_of
 NEVER = float("inf")
 # Ample for this light load, and then the worst that client-port.md allows strangers and one client.
 MEMORY_MB = 250 + 600 + 850
-# The least that a header takes wherever a batch or a chunk is kept.
-HEADER_BYTES = 128
 
 
 class History:
@@ -166,28 +164,13 @@ def heals(history):
 
 
 def admits_loss(history):
-    """G10 status says "restored" only with a share of each slot that it had"""
-    n = 1 + max(it.node for it in history["status"])
-    k, longest = n - 2 * ((n - 1) // 3), Counter()
-    sizes = {it.slot: HEADER_BYTES + it.bytes for it in history["log"] if it.ids}
-    below = [0, *accumulate(sizes.get(slot, 0) for slot in range(max(sizes, default=0) + 1))]
+    """G10 status says "restored" only once the lost prefix is back"""
+    longest = Counter()
     for it in history["status"]:
-        had = longest[it.node]
         if it.state == "voting" and not it.unrestored_slots:
-            # A batch takes all its bytes in the whole log, and at least 1/k of them in the archive.
-            kept, due = it.whole_log_bytes + k * it.archive_bytes, below[min(had, len(below) - 1)]
-            has_all = it.retrieved >= had or kept >= due
-            yield unless(has_all, it, f"its shares stand for {kept} of {due} bytes")
-        longest[it.node] = max(had, it.retrieved)
-
-
-def admits_damage(history):
-    """G10 damage to a running validator's spilled chunks shows in status"""
-    for it in history["damaged"]:
-        later = [one for one in history["damaged"] if one.node == it.node and one.t > it.t]
-        until = later[0].t if later else NEVER
-        shown = any(one.node == it.node and it.t <= one.t < until for one in history["admitted"])
-        yield unless(shown, it, "it still calls itself restored")
+            short = f"it has {it.retrieved} of the {longest[it.node]} slots that it once had"
+            yield unless(it.retrieved >= longest[it.node], it, short)
+        longest[it.node] = max(longest[it.node], it.retrieved)
 
 
 def bounded(history):
@@ -222,7 +205,6 @@ PROMISES = [
     nothing_invented,
     heals,
     admits_loss,
-    admits_damage,
     bounded,
     no_false_charge,
 ]
@@ -233,12 +215,11 @@ def judge(events: list[Event]) -> bool:
     history = History(events)
     saved = {id for it in history["saved"] for id in it.ids}
     print(f"{len(saved):,} transactions saved, {history.copies.total():,} in the log")
-    # On separate machines, nobody here spoils a disk or runs a gateway.
-    apart = [admits_damage, *judge_payments.LOCAL] if not history["held"] else []
-    all_held = _hold(history, [it for it in PROMISES if it not in apart])
-    if history["gateways"]:
+    all_held = _hold(history, PROMISES)
+    # On separate machines there are only validators.
+    if history["gateway"]:
         print((books := judge_payments.Books(events)).census())
-        all_held &= _hold(books, [it for it in judge_payments.PROMISES if it not in apart])
+        all_held &= _hold(books, judge_payments.PROMISES)
     return all_held
 
 

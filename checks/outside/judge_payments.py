@@ -17,10 +17,6 @@ from record import Event, fingerprint, id_of, line_of
 FINAL = ("saved", "expired")
 # What a liar's batch has at an index without a transaction.
 NOTHING = id_of(b"")
-# A busy machine needs about 4 s. At 3 payments a second, as once after a hang, a burst takes an hour.
-BACKLOG_S = 30
-# What gateway.md allows pending payments, recent keys and the index, and ample for this light load.
-MEMORY_MB = 128 + 150 + 128 + 250
 
 
 class Books:
@@ -31,10 +27,10 @@ class Books:
         for it in events:
             self._events[it.kind].append(it)
         self.log = {it.slot: it.ids for it in self["log"]}
-        self.asked_for = {(it.outbox, it.key): it for it in self["paying"]}
+        self.asked_for = {(it.gateway, it.key): it for it in self["paying"]}
         self.answers = defaultdict(list)
         for it in self["answer"]:
-            self.answers[it.outbox, it.key].append(it)
+            self.answers[it.gateway, it.key].append(it)
 
         forged, counted = {it.id for it in self["forged"]}, set()
         owners = {(it.key.encode(), it.data): name for name, it in self.asked_for.items()}
@@ -51,9 +47,6 @@ class Books:
                     owner = owners.get((envelope.key, id_of(envelope.data)))
                     (self.copies[owner] if owner else self.ownerless).append(copy)
         self.view = cache(self._view)
-        # When each was asked for, the log was no longer than this. Validator 0 never lies.
-        current = (it for it in self["read"] if it.current and it.node == 0)
-        self._lengths = sorted((it.asked, it.retrieved) for it in current)
 
     def __getitem__(self, kind: str) -> list[Event]:
         return self._events[kind]
@@ -61,24 +54,16 @@ class Books:
     def said(self, state: str) -> list[Event]:
         return [it for it in self["answer"] if it.state == state]
 
-    def may_have_looked_for(self, name: tuple, answered: float) -> bool:
-        """Whether a gateway can have sent a payment past its expiry before it answered. It then finds
-        the payment in the log, keeps no receipt, and fetches one each time."""
-        late = [copy.envelope.expiry for copy in self.copies.get(name, []) if not copy.valid]
-        later = bisect_left(self._lengths, (answered,))
-        return bool(late) and (later == len(self._lengths) or self._lengths[later][1] > late[0])
-
     def _view(self, topic: str | None, as_rows: bool) -> tuple[list[int], list[str]]:
         """The slots in which such a reader must see something, and the fingerprint of that."""
         lines = defaultdict(list)
         for slot, index in self.at if topic else self._positions():
             if not (copy := self.at.get((slot, index))):
-                lines[slot].append(line_of(index, self.log[slot][index], None if as_rows else [""]))
+                lines[slot].append(line_of(index, self.log[slot][index], None if as_rows else []))
             elif copy.counts and (not topic or topic.encode() in copy.envelope.topics):
                 expiry, _, key, topics, data = copy.envelope
-                row = [key.hex(), [it.hex() for it in topics if it[0] != 0xFF], expiry]
-                entry = [key.decode(), *_text(topics)]
-                lines[slot].append(line_of(index, id_of(data), row if as_rows else entry))
+                row = [key.hex(), [it.hex() for it in topics], expiry]
+                lines[slot].append(line_of(index, id_of(data), row if as_rows else _text(topics)))
         return list(lines), [fingerprint(it) for it in lines.values()]
 
     def _positions(self):
@@ -88,7 +73,7 @@ class Books:
     def census(self) -> str:
         """How much of what is hard really happened."""
         copies = self.at.values()
-        keys = {state: {(it.outbox, it.key) for it in self.said(state)} for state in FINAL}
+        keys = {state: {(it.gateway, it.key) for it in self.said(state)} for state in FINAL}
         return (
             f"{len(keys['saved']):,} keys saved, {len(keys['expired']):,} expired; in the log, "
             f"{sum(it.valid and not it.counts for it in copies):,} repeated copies and "
@@ -102,7 +87,7 @@ def _text(topics: tuple[bytes, ...]) -> list[str]:
 
 
 def unless(holds: bool, event: Event, wrong: str) -> str | None:
-    who = getattr(event, "who", None) or f"outbox {event.outbox}, key {event.key},"
+    who = getattr(event, "who", None) or f"gateway {event.gateway}, key {event.key},"
     return None if holds else f"{who} at {event.t:.3f}: {wrong}"
 
 
@@ -124,7 +109,7 @@ def other_data_is_refused(books):
 
 def finishes(books):
     """P2 all that was taken on or insisted on gets an outcome"""
-    gave_up = {(it.outbox, it.key) for it in books["gave_up"]}
+    gave_up = {(it.gateway, it.key) for it in books["gave_up"]}
     for name, it in books.asked_for.items():
         states = {answer.state for answer in books.answers[name]}
         never_taken = name in gave_up and states == {"unknown"}
@@ -132,12 +117,12 @@ def finishes(books):
 
 
 def is_final(books):
-    """P3 an answer and a kept receipt are final, and no key is forgotten"""
-    for name, answers in books.answers.items():
+    """P3 an answer is final, byte for byte, and no key is forgotten"""
+    for answers in books.answers.values():
         answers = [it for it in answers if not it.other]
         known = next((it for it in answers if it.state != "unknown"), None)
         final = next((it for it in answers if it.state in FINAL), None)
-        bodies, is_fetched = {}, final and books.may_have_looked_for(name, final.t)
+        bodies = {}
         for it in answers:
             if it.state == "unknown":
                 yield unless(not known or known.t > it.asked, it, "it has forgotten the key")
@@ -146,7 +131,7 @@ def is_final(books):
             else:
                 same = final and _outcome(it) == _outcome(final)
                 yield unless(bool(same), it, f"{_outcome(it)}, after {final and _outcome(final)}")
-            if (body := getattr(it, "body", None)) and not is_fetched:
+            if body := getattr(it, "body", None):
                 yield unless(bodies.setdefault(it.by, body) == body, it, "its bytes have changed")
 
 
@@ -157,17 +142,27 @@ def _outcome(answer: Event) -> tuple:
 def saved_counts(books):
     """P3 "saved" names a valid copy, and has a true receipt for it"""
     for it in books.said("saved"):
-        copies = books.copies.get((it.outbox, it.key), [])
+        copies = books.copies.get((it.gateway, it.key), [])
         copy = next((copy for copy in copies if copy.position == it.position), None)
         yield unless(bool(copy and copy.valid), it, f"no valid copy is at {it.position}")
         if copy and it.by != "stream":
             yield unless(it.proven == [*copy.position, copy.id], it, f"it proves {it.proven}")
 
 
+def saved_is_first(books):
+    """P3 of several copies, "saved" names the one that counts"""
+    # That is not promised if somebody else puts a copy first, but the forger only copies the log.
+    for it in books.said("saved"):
+        copies = books.copies.get((it.gateway, it.key), [])
+        if len(copies) > 1:
+            counts = [copy.position for copy in copies if copy.counts]
+            yield unless(counts == [it.position], it, f"{it.position}, but it counts at {counts}")
+
+
 def never_is_never(books):
     """G13 P3 what has expired has no valid copy, and can get none"""
     for it in books.said("expired"):
-        copies = books.copies.get((it.outbox, it.key), [])
+        copies = books.copies.get((it.gateway, it.key), [])
         yield unless(not any(copy.valid for copy in copies), it, "it has expired, and counts")
         over = all(copy.envelope.expiry < max(books.log) for copy in copies)
         yield unless(over, it, "it has expired, and could still count")
@@ -217,60 +212,9 @@ def current_covers(books):
             yield unless(it.covers > slot, it, f"{it.covers} slots, but {slot} was saved")
 
 
-def shared_is_one(books):
-    """P1 P3 two gateways on one database give a key one outcome"""
-    for answers in books.answers.values():
-        final = [it for it in answers if it.state in FINAL]
-        if len({it.gateway for it in final}) > 1:
-            same = all(_outcome(it) == _outcome(final[0]) for it in final)
-            yield unless(same, final[0], "its gateways differ")
-
-
-def no_stall(books):
-    """P2 a hung validator, a restart or a lost gateway leaves no backlog"""
-    for it in books["backlog"]:
-        if it.waiting:
-            late = f"{it.left} of {it.waiting} payments still wait after {it.seconds:.0f} s"
-            yield unless(not it.left and it.seconds <= BACKLOG_S, it, late)
-
-
-def impostors_end(books):
-    """a gateway on a lost, old or copied folder ends, and says why"""
-    for it in books["impostor"]:
-        yield unless(bool(it.code) and it.says_why, it, f"its exit code is {it.code}")
-        yield unless(not it.answered, it, "it has answered about a key that it cannot know")
-
-
-def trespass_fails(books):
-    """a bad key or a missing right is refused, with the status for that"""
-    for it in books["trespass"]:
-        yield unless(it.status == it.due, it, f"{it.what}, and gets {it.status}")
-
-
-def is_audited(books):
-    """no payment is without its line in an audit log"""
-    audited = {(it.outbox, key) for it in books["audited"] for key in it.keys}
-    for name in books.copies:
-        yield unless(name in audited, books.asked_for[name], "it has no line")
-
-
-def payees_get_receipts(books):
-    """G1 the receipt that a payee is handed proves what is there"""
-    for it in books["handed"]:
-        slot, index = it.position
-        there = books.log.get(slot, [])[index : index + 1]
-        yield unless(it.proven == [slot, index, *there], it, f"it proves {it.proven}")
-
-
-def stays_small(books):
-    """a gateway's memory stays within its bounds"""
-    for it in books["took"]:
-        yield unless(it.memory <= MEMORY_MB * 10**6, it, f"it takes {it.memory} bytes")
-
-
 def go_on(books):
     """gateways fail over, readers catch up, and none ends by itself"""
-    yield from (None for _ in books["failed_over"] + books["caught_up"])
+    yield from (None for _ in books["failed_over"])
     yield from (unless(False, it, it.why) for it in books["missed"])
 
 
@@ -280,6 +224,7 @@ PROMISES = [
     finishes,
     is_final,
     saved_counts,
+    saved_is_first,
     never_is_never,
     receipts_show_that_it_counts,
     read_once,
@@ -287,13 +232,4 @@ PROMISES = [
     table_is_the_log,
     current_covers,
     go_on,
-    shared_is_one,
-    no_stall,
-    impostors_end,
-    trespass_fails,
-    is_audited,
-    payees_get_receipts,
-    stays_small,
 ]
-# These get cases only from whoever runs the gateways, so on separate machines they have none.
-LOCAL = [table_is_the_log, shared_is_one, no_stall, impostors_end, stays_small]

@@ -6,17 +6,16 @@ import time
 from contextlib import ExitStack
 from signal import SIGCONT, SIGHUP, SIGSTOP
 
-from expectations import is_in, says, status_code
+from expectations import Expectations, is_in, says, status_code
 from founding import new_client
 from hogs import hogs
-from ordeal_vote_only import VoteOnlyFaults
 from port import Port
 
 # A validator does not listen to a liar that it has caught for so long.
 IGNORED_S = 20
 
 
-class Ordeal(VoteOnlyFaults):
+class Ordeal(Expectations):
     def run(self, faults: list[str]):
         self.it.start(*self.all)
         self.until_whole()
@@ -56,6 +55,13 @@ class Ordeal(VoteOnlyFaults):
         self.gateways_go_on()
         self.it.heal()
 
+    def cut_off_home(self):
+        """A gateway's validator still answers it, but has nothing new to say."""
+        self.it.cut_off(random.choice([0, self.n - 1]))
+        time.sleep(2)
+        self.gateways_go_on()
+        self.it.heal()
+
     def split(self):
         """Neither side has a quorum."""
         self.it.cut_off(*self.some(self.n // 2))
@@ -86,6 +92,25 @@ class Ordeal(VoteOnlyFaults):
                 self.it.signal(SIGCONT, *self.it.processes)
                 time.sleep(random.uniform(0, 1))
             self.until_whole()
+
+    def one_reader(self):
+        """All others only vote, and the one that downloads must still prove all that it serves."""
+        reader, *others = self.some(self.n)
+        usual = {node: self.it.config(node).read_text() for node in others}
+
+        def restart_others(setting: str):
+            self.it.kill(*others)
+            for node in others:
+                self.it.config(node).write_text(setting + usual[node])
+            self.it.start(*others)
+
+        restart_others("vote_only = true\n")
+        for node in others:
+            self.until(node, "it still serves reads", lambda port: port.ask("/v1/log")[0] == 421)
+        for _ in range(10):
+            self.proves_alone(reader, writer=random.choice(others))
+            time.sleep(1)
+        restart_others("")
 
     def fill_disks(self):
         """First f disks, and then all."""
@@ -330,5 +355,4 @@ def faults() -> list[str]:
     first += "fill_disks wipe corrupt roll_back blackout".split()
     first += "no_descriptors unreadable_files lose_files reload hog".split()
     first += "replace_in_turn restore_in_turn storm one_reader cut_off_home".split()
-    first += "damage_spills only_the_restored hung_home lose_a_gateway impostors".split()
     return [*random.sample(first, len(first)), "lie"]

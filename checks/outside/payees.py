@@ -8,10 +8,9 @@ from itertools import pairwise
 from pathlib import Path
 
 import grpc
-from tidelog import Unproven, verify
 
 import database
-import gateways
+from firms import GATEWAYS, TABLES
 from payers import PAUSE_S, TOPICS
 from port import GatewayPort
 from record import Pen, fingerprint, id_of, line_of
@@ -20,8 +19,7 @@ SLOTS_AT_ONCE = 2000
 
 
 class Payees:
-    def __init__(self, folder: Path, tables: dict, pen: Pen, running):
-        self.tables = tables
+    def __init__(self, folder: Path, pen: Pen, running):
         self.folder, self.pen, self.running = folder, pen, running
         self.head = 0
 
@@ -29,11 +27,10 @@ class Payees:
         jobs = [self.dip_in, self.dip_in, self.read_current, self.read_current]
         jobs += [lambda topic=it: self.follow(topic, self.poll) for it in ("bob", "carol", None)]
         jobs += [lambda topic=it: self.follow(topic, self.stream) for it in ("bob", "nobody", None)]
-        return jobs + [lambda table=it: self.consume(table) for it in self.tables]
+        return jobs + [lambda table=it: self.consume(table) for it in TABLES]
 
     def ports(self) -> list[GatewayPort]:
-        numbers = sum(gateways.outboxes(self.folder), [])
-        return [GatewayPort(self.folder, number, "books", timeout_s=5) for number in numbers]
+        return [GatewayPort(self.folder, number, timeout_s=5) for number in range(GATEWAYS)]
 
     def note(self, who: str, entries: list, **page):
         """`entries` are the slot of each, and its line."""
@@ -59,7 +56,6 @@ class Payees:
             if self.running.stop.is_set():
                 end = end or self.head
             time.sleep(PAUSE_S)
-        self.pen.note("caught_up")
 
     def poll(self, port: GatewayPort, topic: str | None, first: int):
         while (
@@ -73,9 +69,9 @@ class Payees:
         request = port.messages.ReadRequest(**{"from": first}, topic=topic, follow=True)
         with port.stub() as stub:
             try:
-                for page in stub.Read(request, 10, port.metadata):
+                for page in stub.Read(request, timeout=10):
                     entries = [
-                        (it.slot, line_of(it.index, id_of(it.data), [it.key, *it.topics]))
+                        (it.slot, line_of(it.index, id_of(it.data), list(it.topics)))
                         for it in page.entries
                     ]
                     told = dict(asked=asked, first=first, next=page.next, covers=None)
@@ -111,28 +107,14 @@ class Payees:
         if status != 200:
             return None
         entries = [
-            (it["slot"], line_of(it["index"], id_of(b64decode(it["data"])), rest))
+            (it["slot"], line_of(it["index"], id_of(b64decode(it["data"])), it["topics"]))
             for it in page["entries"]
-            for rest in [[it.get("key", ""), *it["topics"]]]
         ]
         # A page that is not full must itself reach as far as a current read has to.
         covers = page["next" if len(entries) < limit else "retrieved"] if current else None
         told = dict(asked=asked, first=first, next=page["next"], covers=covers)
         self.note(port.name, entries, topic=topic, **told)
-        if entries and random.random() < 0.1:
-            self.ask_for_receipt(port, random.choice(page["entries"]))
         return page["next"]
-
-    def ask_for_receipt(self, port: GatewayPort, entry: dict):
-        position, kind = [entry["slot"], entry["index"]], random.choice(["pages", "compact"])
-        status, receipt = port.ask("/v1/receipts/{}/{}?receipt={}".format(*position, kind))
-        if status == 200:
-            try:
-                slot, index, transaction = verify(port.cluster, receipt)
-                proven = [slot, index, id_of(transaction)]
-            except Unproven:
-                proven = None
-            self.pen.note("handed", who=port.name, position=position, proven=proven)
 
     def consume(self, table: str):
         """Reads the newest rows as they appear, and in the end waits for the exporters."""
@@ -141,7 +123,7 @@ class Payees:
             if not self.running.may_wait():
                 return self.pen.note("missed", who=table, why=f"it ends at slot {first}")
             time.sleep(3 * PAUSE_S)
-            first = self.read_table(table, self.tables[table], first) or first
+            first = self.read_table(table, TABLES[table], first) or first
             if self.running.stop.is_set():
                 end = end or self.head
 

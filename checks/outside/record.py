@@ -9,19 +9,15 @@ times compare. A transaction is known by its id: the first 8 bytes of its SHA-25
                               fingerprints of the slots that were not empty
     unproven                  why an answer that should have been a proof was none
     status                    the node's own account
-    log                       the ids in one slot and their `bytes` in all, read when all is over
+    log                       the ids in one slot, read when all is over
     envelope                  the slot, index and bytes of all in it that starts like a payment
 
-Applications add these. Those about a payment have its `outbox` and its `key`.
+Applications add these. Those about a payment have its `gateway` and its `key`.
 
     paying                    the id of its data, and its topics
-    answer                    asked, state, the gateway, `by` which route, and whether `other` data
-                              was sent. If it is saved: position, what its receipt has `proven`, and
-                              the `body`'s id
+    answer                    asked, state, `by` which route, and whether `other` data was sent. If
+                              it is saved: position, what its receipt has `proven`, the `body`'s id
     gave_up                   it was sent once, and the gateway does not know it
-    trespass                  who, what no gateway may grant, the status that is `due`, and the one given
-    handed                    who, the position of a receipt for a payee, and what it has `proven`
-    caught_up                 a payee has reached the end of the log, after the faults
     forged                    the id of an envelope that no gateway made
     verified                  the position of a receipt that `tidelog verify` passed
     shown                     who, asked, topic, first, next, in_order, the fingerprints of the slots
@@ -31,33 +27,20 @@ Whoever causes the faults adds what the judge must know of them:
 
     fault                     what begins; only for people
     forgot                    the node's disk was emptied, made old or damaged
-    damaged, admitted         its spilled chunks were, as it ran; and its status has said so
     liar                      from now on the node is not honest
     held                      its memory and the size of its folder `chunks`, as the kernel has them
     failed                    why: the node ended by itself, or did not do in time what it must
-    gateways                  there are some
-    took                      who, and the memory of that gateway
-    backlog                   who, how many payments were `waiting` when a fault struck, how many were
-                              `left` in the end, and after how many seconds
-    impostor                  who ran on a wrong folder, its exit `code`, whether it `says_why`, and
-                              whether it `answered` about a key that the folder lacks
+    gateway                   its number, when it first starts
     failed_over               a gateway saved and showed a payment while validators were away
     missed                    who, why: as `failed`, of a gateway, an exporter or their readers
-
-The gateways' own audit logs lie beside these files, and their payments count as events too:
-
-    audited                   outbox, keys
 """
 
 import json
 import threading
 import time
-from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 from types import SimpleNamespace as Event
-
-from gateways import outbox_of
 
 
 def id_of(transaction: bytes) -> str:
@@ -89,15 +72,4 @@ class Pen:
 def load(folder: Path) -> list[Event]:
     """All events, by time."""
     lines = (line for file in folder.glob("*.jsonl") for line in file.read_text().splitlines())
-    events = sorted((Event(**json.loads(line)) for line in lines), key=lambda event: event.t)
-    return [it for file in folder.glob("*.audit") for it in _audited(file)] + events
-
-
-def _audited(file: Path):
-    for line in file.read_bytes().splitlines():
-        # A crash or a full disk can tear a line, on which the gateway has then not acted.
-        with suppress(ValueError):
-            if (told := json.loads(line))["action"] == "pay":
-                yield Event(
-                    kind="audited", t=0, outbox=outbox_of(int(file.stem)), keys=told["keys"]
-                )
+    return sorted((Event(**json.loads(line)) for line in lines), key=lambda event: event.t)

@@ -30,12 +30,7 @@ def forgeries(history: History) -> list[tuple[str, list[Event]]]:
 
     def status(**wrong):
         sound = dict(state="voting", accused=[], retrieved=free, unrestored_slots=0)
-        sizes = dict(chunk_store_bytes=0, archive_bytes=0, whole_log_bytes=0)
-        return event("status", **sound | sizes | wrong)
-
-    # The bytes of one chunk of each batch.
-    n = 1 + max(it.node for it in history["status"])
-    chunks = sum(it.bytes for it in history["log"]) / (n - 2 * ((n - 1) // 3))
+        return event("status", **sound | dict(chunk_store_bytes=0) | wrong)
 
     return [
         ("saved_stays", [saved(there, slot + 1)]),
@@ -50,10 +45,7 @@ def forgeries(history: History) -> list[tuple[str, list[Event]]]:
         ("no_repeats", [sent("x"), sent("x", 1), logged("x", "x")]),
         ("nothing_invented", [event("log", slot=slot, ids=["x"])]),
         ("heals", [status(state="recovering")]),
-        ("admits_loss", [status(), status(retrieved=0)]),
-        ("admits_loss", [status(), status(retrieved=0, archive_bytes=0.99 * chunks)]),
-        ("admits_loss", [status(), status(retrieved=0, whole_log_bytes=chunks)]),
-        ("admits_damage", [event("admitted"), event("damaged", 1)]),
+        ("admits_loss", [status(retrieved=0)]),
         ("bounded", [status(chunk_store_bytes=10**9)]),
         ("bounded", [event("held", chunks=10**9, memory=0)]),
         ("bounded", [event("held", chunks=0, memory=10**10)]),
@@ -65,7 +57,7 @@ def bite(events: list[Event]) -> bool:
     """Whether every promise notices each of its forgeries."""
     history = History(events)
     promises, blind = [*PROMISES], _blind(History, PROMISES, events, forgeries(history))
-    if history["gateways"]:
+    if history["gateway"]:
         # These forgeries are beyond the end of the log, so they need little else of the record.
         frame = [history["log"][-1]]
         false = teeth_payments.forgeries(judge_payments.Books(frame))

@@ -11,21 +11,16 @@ def forgeries(books: Books) -> list[tuple[str, list[Event]]]:
     id = id_of(true.encode())
 
     def event(kind, after=0, **fields):
-        return Event(kind=kind, t=end + after, outbox=0, key="x", **fields)
+        return Event(kind=kind, t=end + after, gateway=0, key="x", **fields)
 
     def logged(slot, envelope=true):
         copy = event("envelope", slot=slot, index=0, bytes=envelope.encode().hex())
         return [copy, event("log", slot=slot, ids=[id_of(envelope.encode())])]
 
-    def answer(state, after=0, other=False, gateway=0, **fields):
-        how = dict(asked=end + after, other=other, by="get", gateway=gateway)
-        return event("answer", after, state=state, **how, **fields)
-
-    def impostor(code=1, says_why=True, answered=False):
-        return event("impostor", who="a copy", code=code, says_why=says_why, answered=answered)
-
-    def backlog(left, seconds):
-        return event("backlog", who="gateway 0", waiting=9, left=left, seconds=seconds)
+    def answer(state, after=0, other=False, **fields):
+        return event(
+            "answer", after, asked=end + after, state=state, other=other, by="get", **fields
+        )
 
     def saved(slot, after=0, proves=id, body="one"):
         return answer("saved", after, position=[slot, 0], proven=[slot, 0, proves], body=body)
@@ -49,8 +44,6 @@ def forgeries(books: Books) -> list[tuple[str, list[Event]]]:
 
     paying = event("paying", data=id_of(true.data), topics=["bob"])
     paid, late = [paying, *logged(free)], [paying, *logged(free + 2)]
-    in_time = event("read", 1, node=0, asked=end + 1, current=True, retrieved=free + 1)
-    replayed_later = [*paid, in_time, *logged(free + 2)]
     return [
         ("one_envelope", [*paid, *logged(free + 1, true._replace(lifetime=11))]),
         ("one_envelope", [paying, *logged(free, true._replace(topics=()))]),
@@ -62,12 +55,12 @@ def forgeries(books: Books) -> list[tuple[str, list[Event]]]:
         ("is_final", [saved(free), answer("expired", 1)]),
         ("is_final", [saved(free), saved(free + 1, 1)]),
         ("is_final", [saved(free), saved(free, 1, body="another")]),
-        ("is_final", [*replayed_later, saved(free), saved(free, 2, body="another")]),
         ("is_final", [saved(free), answer("pending", 1)]),
         ("is_final", [answer("pending"), answer("unknown", 1)]),
         ("saved_counts", [paying, saved(free)]),
         ("saved_counts", [*late, saved(free + 2)]),
         ("saved_counts", [*paid, saved(free, proves="another")]),
+        ("saved_is_first", [*paid, *logged(free + 1), saved(free + 1)]),
         ("never_is_never", [*paid, *logged(free + 2), answer("expired")]),
         ("never_is_never", [paying, *logged(free - 20), answer("expired")]),
         ("receipts_show_that_it_counts", [*late, event("verified", position=[free + 2, 0])]),
@@ -77,17 +70,4 @@ def forgeries(books: Books) -> list[tuple[str, list[Event]]]:
         ("read_once", [shown("gateway", None, free, free, {}, in_order=False)]),
         ("current_covers", [saved(free, -1), shown("gateway", "bob", 0, 0, {}, covers=free)]),
         ("go_on", [event("missed", who="a payee", why="it is stuck")]),
-        ("shared_is_one", [saved(free), answer("expired", gateway=1)]),
-        ("shared_is_one", [saved(free), answer("saved", gateway=1, position=[free + 1, 0])]),
-        ("no_stall", [backlog(left=1, seconds=1)]),
-        ("no_stall", [backlog(left=0, seconds=31)]),
-        ("impostors_end", [impostor(code=None)]),
-        ("impostors_end", [impostor(code=0)]),
-        ("impostors_end", [impostor(says_why=False)]),
-        ("impostors_end", [impostor(answered=True)]),
-        ("trespass_fails", [event("trespass", who="gateway 0", what="", due=400, status=404)]),
-        ("is_audited", [*paid, event("audited", keys=["another"])]),
-        ("payees_get_receipts", [*paid, event("handed", position=[free, 0], proven=None)]),
-        ("payees_get_receipts", [*paid, event("handed", position=[free, 0], proven=[free, 0, ""])]),
-        ("stays_small", [event("took", who="gateway 0", memory=10**9)]),
     ]

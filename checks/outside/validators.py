@@ -195,25 +195,6 @@ class Validators:
                 contents[random.randrange(len(contents))] ^= 1 << random.randrange(8)
                 path.write_bytes(contents)
 
-    def damage_spills(self, node: int):
-        """Deletes or garbles each object of spilled chunks, while the validator runs."""
-        objects = [
-            it for it in (self.data(node) / "archive/spilled").rglob("*-*-*") if it.is_file()
-        ]
-        if not objects:
-            return self.pen.note("failed", node=node, why="it has spilled no chunks")
-        self.pen.note("damaged", node=node)
-        for path in objects:
-            # The validator may delete it first.
-            with suppress(FileNotFoundError):
-                if random.random() < 0.5:
-                    path.unlink()
-                    continue
-                with open(path, "r+b") as file:
-                    for at in range(random.randrange(500), path.stat().st_size, 500):
-                        file.seek(at)
-                        file.write(b"damage")
-
     def lie(self, node: int, lies: list):
         """Replaces all that a validator does wrong."""
         if node not in self.liars:

@@ -88,6 +88,24 @@ tests:
               summary: "bad is 20m 0s behind, and losing ground"
               description: "Its link is slower than the log. It still votes and saves, but refuses current reads."
 
+  - name: an archive that grows while nothing is released
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_vote_only{instance="bad"}', values: 1x400 }
+      - { series: 'tidelog_archive_bytes{instance="bad"}', values: 0+100x400 }
+      - { series: 'tidelog_released_slots{instance="bad"}', values: 7x400 }
+      - { series: 'tidelog_vote_only{instance="good"}', values: 1x400 }
+      - { series: 'tidelog_archive_bytes{instance="good"}', values: 0+100x400 }
+      - { series: 'tidelog_released_slots{instance="good"}', values: 7+1x400 }
+    alert_rule_test:
+      - alertname: TidelogVoteOnlyKeepsEveryChunk
+        eval_time: 400m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad is not released from its chunks, so its archive grows"
+              description: "Fewer than n - f validators download the log. If that is intended, plan for the disk and drop this rule."
+
   - name: slow saves
     interval: 1m
     input_series:
@@ -204,32 +222,3 @@ tests:
             exp_annotations:
               summary: "bad has something to tell"
               description: "Such as an archive that is down, or a damaged file. `tidelog status` has its words."
-
-  - name: a certificate with 13 days left, but not one with 15, nor a port without TLS
-    interval: 1m
-    input_series:
-      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="bad"}', values: 1123200x2 }
-      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="good"}', values: 1296000x2 }
-      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0x2 }
-    alert_rule_test:
-      - alertname: TidelogCertificateExpires
-        eval_time: 1m
-        exp_alerts:
-          - exp_labels: { instance: bad, severity: ticket }
-            exp_annotations:
-              summary: "The certificate of bad expires within two weeks, or has expired"
-              description: "Clients will then reject its port. Renew the certificate, and send it SIGHUP."
-
-  - name: a mirror that is away for long, but not one that restarts
-    interval: 1m
-    input_series:
-      - { series: 'tidelog_mirror_heard{instance="bad",name="acme-m1"}', values: 0x15 }
-      - { series: 'tidelog_mirror_heard{instance="good",name="acme-m1"}', values: 1x9 0x5 }
-    alert_rule_test:
-      - alertname: TidelogMirrorSilent
-        eval_time: 12m
-        exp_alerts:
-          - exp_labels: { instance: bad, severity: ticket, name: acme-m1 }
-            exp_annotations:
-              summary: "bad does not hear the mirror acme-m1"
-              description: "The log does not need it, but its readers do. Ask its firm, or take it out of the cluster file."

@@ -52,6 +52,14 @@ groups:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind, and losing ground"
           description: Its link is slower than the log. It still votes and saves, but refuses current reads.
 
+      - alert: TidelogVoteOnlyKeepsEveryChunk
+        expr: tidelog_vote_only == 1 and deriv(tidelog_archive_bytes[1h]) > 0 and deriv(tidelog_released_slots[1h]) == 0
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is not released from its chunks, so its archive grows"
+          description: Fewer than n - f validators download the log. If that is intended, plan for the disk and drop this rule.
+
       - alert: TidelogSavingSlowly
         expr: histogram_quantile(0.99, rate(tidelog_save_seconds_bucket[5m])) > 5
         for: 10m
@@ -114,18 +122,3 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has something to tell"
           description: Such as an archive that is down, or a damaged file. `tidelog status` has its words.
-
-      - alert: TidelogCertificateExpires
-        expr: (tidelog_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
-        labels: { severity: ticket }
-        annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within two weeks, or has expired"
-          description: Clients will then reject its port. Renew the certificate, and send it SIGHUP.
-
-      - alert: TidelogMirrorSilent
-        expr: tidelog_mirror_heard == 0
-        for: 10m
-        labels: { severity: ticket }
-        annotations:
-          summary: "{{ $labels.instance }} does not hear the mirror {{ $labels.name }}"
-          description: The log does not need it, but its readers do. Ask its firm, or take it out of the cluster file.

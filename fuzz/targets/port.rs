@@ -62,7 +62,7 @@ async fn send(address: &str, request: Request) -> Option<()> {
             while pages.get_mut().message().await.ok()?.is_some() {}
         }
         Request::Receipt(edits) => {
-            let request = bent(ReceiptRequest { slot: 1, index: 1, compact: false }, &edits)?;
+            let request = bent(ReceiptRequest { slot: 1, index: 1 }, &edits)?;
             stub().await?.get_receipt(request).await.ok()?;
         }
         Request::Http(which, edits) => {

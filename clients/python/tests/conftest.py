@@ -39,8 +39,7 @@ class Local:
         self.spawn(node, "node", "--config", f".tidelog/node-{node}/node.toml")
 
     def start_gateway(self, *args: object) -> None:
-        new = [] if (self.folder / "outbox").exists() else ["--new"]
-        self.spawn("gateway", "gateway", "--dir=outbox", f"--listen={self.gateway}", *new, *args)
+        self.spawn("gateway", "gateway", "--dir=outbox", f"--listen={self.gateway}", *args)
 
     def spawn(self, name: object, *args: object) -> None:
         command = [TIDELOG, *map(str, args), "--stop-with-input"]

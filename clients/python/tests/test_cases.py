@@ -1,8 +1,7 @@
-"""docs/vectors/: true and forged proofs of every kind, at five sizes of cluster."""
+"""docs/vectors/: true and forged proofs of every kind, at four sizes of cluster."""
 
 import json
 from base64 import b64decode
-from contextlib import suppress
 from functools import cache
 from hashlib import sha256
 from pathlib import Path
@@ -15,11 +14,10 @@ from tidelog.log import outcome
 from tidelog.order import barrier_slot
 from tidelog.proofs import Run, by_checkpoint, by_pages
 from tidelog.reads import Slots
-from tidelog.signers import attested
-from tidelog.topics import attested_pages, topic_page
+from tidelog.topics import topic_page
 from tidelog.untrusted import as_path, require, untrusted
 
-SIZES = [4, 16, 40, 128, 260]
+SIZES = [4, 16, 40, 128]
 
 
 @cache
@@ -55,20 +53,7 @@ def never(cluster, value):
 
 
 def topic(cluster, value):
-    name = value["topic"].encode() if isinstance(value["topic"], str) else bytes(value["topic"])
-    return sum(topic_page(cluster, value["from"], name, value["page"]), [])
-
-
-def with_signers(cluster, value):
-    slots, blocks = attested_pages(cluster, value["from"], value["topic"].encode(), [value["page"]])
-    agreeing = 0
-    for signer in value["signers"]:
-        key = bytes.fromhex(signer["key"])
-        with suppress(Unproven):
-            roots = dict(attested(cluster, key, it) for it in signer["attestations"])
-            agreeing += all(roots.get(it.block) == it.root for it in blocks)
-    require(agreeing >= value["agree"], "too few agree")
-    return sum(slots, [])
+    return sum(topic_page(cluster, value["from"], value["topic"].encode(), value["page"]), [])
 
 
 def head(cluster, value):
@@ -80,10 +65,8 @@ CHECKS = {
     "payment": payment,
     "never": never,
     "topic": topic,
-    "attested": with_signers,
     "head": head,
     "receipt": lambda cluster, value: [verify(cluster, json.dumps(value))],
-    "text": lambda cluster, text: [verify(cluster, text.encode())],
     "runs": runs,
     "read": lambda cluster, value: Slots(cluster).entries(value["slot"], value["proof"]),
 }
@@ -104,7 +87,7 @@ def test_a_case_proves_what_is_published_and_no_more(n, name):
         assert [*map(list, sorted(proven))] == case["proves"]
 
 
-@pytest.mark.parametrize("n", SIZES[:-1])
+@pytest.mark.parametrize("n", SIZES)
 @pytest.mark.parametrize(
     ("name", "kind"), [("runs with a page proof", "page"), ("runs under a checkpoint", "compact")]
 )

@@ -1,15 +1,11 @@
 """The client of a gateway, against a real one."""
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
-from pathlib import Path
 
 import pytest
 
 from tidelog import Client, Expired, Gateway, Refused, Status, verify_payment
-
-KEYS = Path(__file__).parents[3] / "crates/cli/tests/cluster/gateway/keys.json"
 
 
 def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_verify(local):
@@ -30,11 +26,6 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
     assert refusal.value.status == 422
     assert [*gateway.read(topic="a&b é", current=True)] == [(paid.slot, paid.index, payment.data)]
     assert [*gateway.read(topic="carol", current=True)] == []
-    (entry,) = gateway.read(topic="bob")
-    assert (entry.key, entry.topics) == (key, ["a&b é", "bob"])
-    receipts = [gateway.receipt(entry.slot, entry.index, compact=it) for it in (False, True)]
-    assert receipts[0] != receipts[1]
-    assert [verify_payment(local.cluster, it) for it in receipts] == [payment, payment]
 
 
 def test_payers_and_a_follower_outlast_kills_of_the_gateway(local):
@@ -64,17 +55,3 @@ def test_a_payment_that_expires_is_told_apart_from_other_refusals(local):
             Client(local.cluster).submit(b"this takes the slot after the gateway's head")
             gateway.pay(str(number), b"too late")
     assert gateway.status(str(number)) == Status("expired")
-
-
-def test_a_key_arrives_unchanged_or_is_not_sent(local):
-    local.start_gateway()
-    gateway, examples = Gateway(local.gateway), json.loads(KEYS.read_text())
-    for text in examples["not_keys"]:
-        with pytest.raises(ValueError, match="printable ASCII"):
-            gateway.pay(text, b"10")
-        with pytest.raises(ValueError, match="printable ASCII"):
-            gateway.status(text)
-    for key in examples["keys"]:
-        paid = gateway.pay(key, b"10")
-        assert verify_payment(local.cluster, paid.receipt).key == key.encode()
-        assert gateway.status(key).slot == paid.slot

@@ -2,15 +2,16 @@
 
 import threading
 import time
+from base64 import b64decode, b64encode
 from contextlib import suppress
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from test_cases import published
-from test_vectors import CLUSTER, VECTORS
+from test_vectors import CLUSTER, READ, RECEIPT, VECTORS
 
 from tidelog import Client, Unproven, verify
+from tidelog.reads import Slots
 
 
 def respellings(value):
@@ -40,21 +41,11 @@ def test_a_receipt_that_others_would_refuse_is_not_accepted(kind):
             verify(CLUSTER, receipt)
 
 
-@pytest.mark.parametrize("batch", ["a mended batch", "a batch with false prints"])
-def test_nor_is_such_a_receipt_with_a_whole_batch(batch):
-    cluster, cases = published(4)
-    true = cases[f"a whole-batch receipt in {batch}"]["value"]
-    for receipt in respellings(true):
-        # Every verifier takes a chunk to spare.
-        if len(chunks_of(receipt)) <= cluster.k:
-            with pytest.raises(Unproven):
-                verify(cluster, receipt)
-
-
-def chunks_of(receipt):
-    with suppress(LookupError, TypeError):
-        return receipt["proof"]["whole"]["body"]["chunks"]
-    return []
+def test_a_mended_batch_has_its_header_s_length():
+    batch = b64encode(b64decode(READ["body"]["batch"]) + b"\0").decode()
+    body = {"checkpoint": {"log": RECEIPT["proof"]["compact"]["log"], "batch": batch}}
+    with pytest.raises(Unproven, match="not the mended batch"):
+        Slots(CLUSTER).entries(1, {**READ, "body": body})
 
 
 def submit_to_liar(status: int, parts: list[bytes], *, pause=0.0, lost=0, timeout=60.0):

@@ -9,7 +9,6 @@ from test_vectors import CLUSTER, VECTORS
 
 from tidelog import Client, Entry, Expired, Payment, Status, Unproven, verify_payment
 from tidelog.log import counted
-from tidelog.look_back import Source
 from tidelog.payments import Deduplicator
 from tidelog.topics import topic_page
 
@@ -58,24 +57,24 @@ def test_a_reader_finds_the_same_wherever_it_starts_and_however_little_it_rememb
         if 0 <= (payment := Payment.parse(data)).expiry - slot < payment.lifetime:
             first.setdefault(data, (slot, index))
 
-    def read(_, slot, until):
+    def read(slot, until):
         slots = iter(log[slot:until])
         return iter(lambda: [*islice(slots, rng.randint(1, 5))], [])
 
     for start in range(150):
-        found = [it[:2] for it in counted(Source(read), start, most)]
+        found = [it[:2] for it in counted(read, start, most)]
         assert found == [it for it in first.values() if it[0] >= start]
 
 
 def test_a_flood_of_payments_does_not_fill_a_readers_memory():
-    def read(_, first, until):
+    def read(first, until):
         for slot in range(first, until or 400):
             payments = (Payment.after(0, f"{slot}/{it}", b"") for it in range(100))
             yield [[Entry(slot, at, it.envelope) for at, it in enumerate(payments)]]
 
     tracemalloc.start()
     try:
-        assert sum(1 for _ in counted(Source(read), 360, 2000)) == 4000
+        assert sum(1 for _ in counted(read, 360, 2000)) == 4000
         _, peak = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

@@ -3,21 +3,17 @@
 import json
 import os
 import signal
-import socket
 import ssl
 import subprocess
 import threading
-import time
-from contextlib import suppress
 from dataclasses import replace
 from hashlib import sha256
 from itertools import count, islice, takewhile
 from queue import SimpleQueue
-from urllib.parse import urlsplit
 
 import pytest
 
-from tidelog import Client, Refused, Unproven, servers, stream, verify
+from tidelog import Client, Refused, Unproven, stream, verify
 
 
 def payments(number):
@@ -108,33 +104,6 @@ def test_a_client_of_two_validators_outlasts_the_first(local, fault):
     client = Client(local.cluster, [0, 1], timeout=120)
     saved = interrupted(client, payments(20_000), lambda: local.processes[0].send_signal(fault))
     assert set(saved) <= set(log_of(local.cluster, 2))
-
-
-def test_a_validator_that_saves_a_trickle_does_not_keep_the_stream(cluster, monkeypatch):
-    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 3)
-    listener, carried = socket.create_server(("127.0.0.1", 0)), []
-
-    def relay(source, sink, pause):
-        with suppress(OSError):
-            while data := source.recv(16_000):
-                sink.sendall(data)
-                carried.append(len(data))
-                time.sleep(pause)
-
-    def throttle():
-        home = urlsplit(cluster.addresses[0])
-        with listener, listener.accept()[0] as near:
-            far = socket.create_connection((home.hostname, home.port))
-            threading.Thread(target=relay, args=(far, near, 0), daemon=True).start()
-            with far:
-                relay(near, far, 0.04)
-
-    addresses = [f"http://127.0.0.1:{listener.getsockname()[1]}", *cluster.addresses[1:]]
-    threading.Thread(target=throttle, daemon=True).start()
-    given = [os.urandom(50_000) for _ in range(200)]
-    client = Client(replace(cluster, addresses=addresses), [0, 1])
-    assert [it.data for it in client.stream(given)] == given
-    assert sum(carried) < 200 * 50_000 / 2
 
 
 def test_with_no_quorum_it_ends_and_says_what_is_unknown(created):

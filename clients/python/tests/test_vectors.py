@@ -111,6 +111,18 @@ def test_no_altered_proof_of_a_slot_is_read_as_anything_else():
     assert accepted <= 1
 
 
+def test_a_mended_batch_is_read_only_as_its_checkpoint_has_it():
+    def read(batch):
+        body = {"checkpoint": {"log": RECEIPT["proof"]["compact"]["log"], "batch": batch}}
+        return Slots(CLUSTER).entries(1, {**READ, "body": body})
+
+    batch = READ["body"]["batch"]
+    assert read(batch) == Slots(CLUSTER).entries(1, READ)
+    for other in ("", batch.replace("cGF5", "cGF6", 1)):
+        with pytest.raises(Unproven, match="not the mended batch"):
+            read(other)
+
+
 def test_the_page_receipt_proves_its_transaction_and_no_altered_one_verifies():
     receipt = VECTORS["page_receipt"]
     assert verify(CLUSTER, receipt) == Entry(slot=1, index=1, data=b"pay bob 20")

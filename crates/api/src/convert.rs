@@ -8,8 +8,8 @@ use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, 
 
 use crate::slot_proof::Body;
 use crate::{
-    Ack, Block, ChainLink, ChainProof, CheckpointProof, Chunk, Chunks, Contents, Header, Numbers,
-    OrderProof, PageProof, SlotProof,
+    Ack, Block, ChainLink, ChainProof, CheckpointProof, Checkpointed, Chunk, Chunks, Contents,
+    Header, Numbers, OrderProof, PageProof, SlotProof,
 };
 
 /// A message lacks a part, or has one of the wrong size.
@@ -242,7 +242,7 @@ impl TryFrom<ChainProof> for core::ChainProof {
     }
 }
 
-pub(crate) fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
+fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> {
     let write = |(holder, chunk): &(ValidatorId, core::Chunk)| Chunk {
         holder: holder.0.into(),
         data: chunk.data.clone(),
@@ -252,9 +252,7 @@ pub(crate) fn write_chunks(chunks: &[(ValidatorId, core::Chunk)]) -> Vec<Chunk> 
     chunks.iter().map(write).collect()
 }
 
-pub(crate) fn read_chunks(
-    chunks: Vec<Chunk>,
-) -> Result<Vec<(ValidatorId, core::Chunk)>, Malformed> {
+fn read_chunks(chunks: Vec<Chunk>) -> Result<Vec<(ValidatorId, core::Chunk)>, Malformed> {
     let read = |Chunk { holder, data, path, row_path }| {
         let (path, row_path) = (digests(&path)?, digests(&row_path)?);
         Ok((validator(holder)?, core::Chunk { data, path, row_path }))
@@ -267,6 +265,9 @@ impl From<&core::SlotProof> for SlotProof {
         let body = match &proof.body {
             core::Body::Batch(bytes) => Body::Batch(bytes.clone()),
             core::Body::Chunks(chunks) => Body::Chunks(Chunks { chunks: write_chunks(chunks) }),
+            core::Body::Checkpoint { log, batch } => {
+                Body::Checkpoint(Checkpointed { log: Some(log.into()), batch: batch.clone() })
+            }
         };
         Self {
             chain: proof.chain.as_ref().map(Into::into),
@@ -286,6 +287,10 @@ impl TryFrom<SlotProof> for core::SlotProof {
             body: match present(proof.body, "batch")? {
                 Body::Batch(bytes) => core::Body::Batch(bytes),
                 Body::Chunks(Chunks { chunks }) => core::Body::Chunks(read_chunks(chunks)?),
+                Body::Checkpoint(Checkpointed { log, batch }) => core::Body::Checkpoint {
+                    log: present(log, "checkpoint proof")?.try_into()?,
+                    batch,
+                },
             },
         })
     }

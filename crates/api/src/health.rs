@@ -1,6 +1,6 @@
 //! What the figures of a [`Status`] amount to, so that validators and commands judge them alike.
 
-use crate::{Member, Overview, Status};
+use crate::{Member, Status};
 
 /// A validator that has needed a block, or heard no quorum, for this long is stalled.
 const STALL_MS: u64 = 7000;
@@ -24,18 +24,6 @@ impl Status {
     /// Whether a lane lives at its quota, going by its entry in `quota_used_percent`.
     pub fn is_at_quota(percent: u32) -> bool {
         percent >= FULL_PERCENT
-    }
-}
-
-impl Overview {
-    /// The validator or mirror with this `id`.
-    pub fn member(&self, id: u32) -> Option<&Member> {
-        self.members.get(id as usize).or_else(|| self.mirrors.iter().find(|it| it.id == id))
-    }
-
-    /// The status of the validator or mirror whose view this is.
-    pub fn own_status(&self) -> Option<&Status> {
-        self.member(self.validator)?.status.as_ref()
     }
 }
 

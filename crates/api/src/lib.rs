@@ -28,10 +28,6 @@ pub const RETRY_ADVICE: &str = "a retry is safe for a payment (see `submit --key
     64 MB, 400,000 transactions or 8,192 batches, which can pass in seconds), and otherwise it can \
     save them twice";
 
-/// What to tell a reader of a topic whose proofs wait for a checkpoint.
-pub const SIGNERS_ADVICE: &str = "fewer than f + 1 validators keep up with the log; name a mirror or a \
-    validator that does, and whose word you take (`--signers`, or `signers` in a library)";
-
 impl State {
     /// The word for this state in JSON, metrics and tables.
     pub fn name(self) -> &'static str {
@@ -40,7 +36,6 @@ impl State {
             Self::Voting => "voting",
             Self::Recovering => "recovering",
             Self::Halted => "halted",
-            Self::Mirroring => "mirroring",
         }
     }
 }

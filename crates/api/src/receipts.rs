@@ -2,10 +2,9 @@
 
 use tidelog_core::{self as core, Position};
 
-use crate::convert::{Malformed, digests, path, present, read_chunks, write_chunks};
-use crate::generated::receipt::by_whole_batch::Body;
-use crate::generated::receipt::{ByCheckpoint, ByPages, ByWholeBatch, Proof};
-use crate::generated::{Chunks, Receipt};
+use crate::convert::{Malformed, digests, path, present};
+use crate::generated::Receipt;
+use crate::generated::receipt::{ByCheckpoint, ByPages, Proof};
 
 impl From<core::Receipt> for Receipt {
     fn from(receipt: core::Receipt) -> Self {
@@ -15,13 +14,6 @@ impl From<core::Receipt> for Receipt {
             }
             core::Proof::Compact { log, path: siblings } => {
                 Proof::Compact(ByCheckpoint { log: Some((&log).into()), path: path(&siblings) })
-            }
-            core::Proof::Whole { order, body } => {
-                let body = match body {
-                    core::Body::Batch(bytes) => Body::Batch(bytes),
-                    core::Body::Chunks(it) => Body::Chunks(Chunks { chunks: write_chunks(&it) }),
-                };
-                Proof::Whole(ByWholeBatch { order: Some((&order).into()), body: Some(body) })
             }
         };
         Self { transaction: receipt.transaction, proof: Some(proof) }
@@ -39,13 +31,6 @@ impl Receipt {
             Proof::Compact(ByCheckpoint { log, path }) => core::Proof::Compact {
                 log: present(log, "checkpoint proof")?.try_into()?,
                 path: digests(&path)?,
-            },
-            Proof::Whole(ByWholeBatch { order, body }) => core::Proof::Whole {
-                order: present(order, "order proof")?.try_into()?,
-                body: match present(body, "batch")? {
-                    Body::Batch(bytes) => core::Body::Batch(bytes),
-                    Body::Chunks(Chunks { chunks }) => core::Body::Chunks(read_chunks(chunks)?),
-                },
             },
         };
         Ok(core::Receipt { slot, index, transaction: self.transaction, proof })

@@ -4,8 +4,7 @@ use tidelog_core::{self as core, Slot};
 
 use crate::convert::{bytes, read_acks, write_acks};
 use crate::{
-    Attestation, AttestedPage, Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot,
-    digest, digests, path, present,
+    Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot, digest, digests, path,
 };
 
 impl From<core::TopicPage> for TopicPage {
@@ -31,44 +30,6 @@ impl TryFrom<TopicPage> for core::TopicPage {
             checkpoint: core::Checkpoint { slots, root },
             acks: read_acks(page.acks)?,
         })
-    }
-}
-
-impl From<core::AttestedPage> for AttestedPage {
-    fn from(page: core::AttestedPage) -> Self {
-        Self {
-            chain: page.chain.as_ref().map(Into::into),
-            slots: page.slots.into_iter().map(write_slot).collect(),
-            path: path(&page.path),
-        }
-    }
-}
-
-impl TryFrom<AttestedPage> for core::AttestedPage {
-    type Error = Malformed;
-
-    fn try_from(page: AttestedPage) -> Result<Self, Malformed> {
-        Ok(Self {
-            chain: page.chain.map(TryInto::try_into).transpose()?,
-            slots: page.slots.into_iter().map(read_slot).collect::<Result<_, _>>()?,
-            path: digests(&page.path)?,
-        })
-    }
-}
-
-impl From<core::Attestation> for Attestation {
-    fn from(core::Attestation { block, root, signature }: core::Attestation) -> Self {
-        Self { block: bytes(&block), root: bytes(&root), signature: signature.0.to_vec().into() }
-    }
-}
-
-impl TryFrom<Attestation> for core::Attestation {
-    type Error = Malformed;
-
-    fn try_from(it: Attestation) -> Result<Self, Malformed> {
-        let signature = present(it.signature[..].try_into().ok(), "signature")?;
-        let signature = core::Signature(signature);
-        Ok(Self { block: digest(&it.block)?, root: digest(&it.root)?, signature })
     }
 }
 

@@ -1,9 +1,6 @@
 //! How many payments a gateway on two cores carries over gRPC, with four validators on the others.
 //!
-//! `cargo bench -p tidelog --bench gateway -- [--rate 50000] [--seconds 60] [--audit] [--shared 2]`
-//!
-//! With `--shared`, that many gateways split the load, with two cores each. Their outbox is in a PostgreSQL
-//! from `POSTGRES_BIN` that has a synchronous standby.
+//! `cargo bench -p tidelog --bench gateway -- [--rate 50000] [--seconds 60]`
 //!
 //! Payments have 250 bytes, a random key and a topic. They are offered on a schedule, and latency
 //! counts from when one was due. Afterwards every answer is compared with the log.
@@ -14,15 +11,12 @@
 mod gateway;
 #[path = "../tests/cluster/harness.rs"]
 mod harness;
-#[path = "../tests/cluster/postgres.rs"]
-mod postgres;
 
 use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
 use clap::Parser;
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tidelog_core::{Digest, Position, Slot};
@@ -31,7 +25,6 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::App;
 use crate::harness::Cluster;
-use crate::postgres::Postgres;
 
 /// Linux counts a process's time in hundredths of a second.
 const TICKS_PER_S: f64 = 100.0;
@@ -47,12 +40,6 @@ struct Args {
     /// Payments in a request
     #[arg(long, default_value_t = 100)]
     group: usize,
-    /// Keep an audit log
-    #[arg(long)]
-    audit: bool,
-    /// How many gateways share an outbox in PostgreSQL
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4))]
-    shared: Option<u16>,
     /// Which cargo passes
     #[arg(long, hide = true)]
     bench: bool,
@@ -67,10 +54,9 @@ fn payment(number: usize) -> Payment {
     Payment { key: key(number), data: format!("{number:0250}").into(), topics }
 }
 
-/// The position of each payment from number `first` on, and the latency of each request.
+/// The position of each payment, and the latency of each request.
 async fn load(
     app: &App,
-    first: usize,
     Args { rate, seconds, group, .. }: Args,
 ) -> (Vec<Position>, Vec<Duration>) {
     let (start, requests) = (Instant::now(), rate * seconds / group);
@@ -80,7 +66,7 @@ async fn load(
         if due(request) > Instant::now() {
             sleep_until(due(request)).await;
         }
-        SubmitRequest { payments: (first + request * group..).take(group).map(payment).collect() }
+        SubmitRequest { payments: (request * group..).take(group).map(payment).collect() }
     });
     let mut responses = app.grpc().submit(offered).await.unwrap().into_inner();
     let (mut positions, mut latencies) = (Vec::new(), Vec::new());
@@ -98,7 +84,7 @@ async fn load(
 async fn check(cluster: &Cluster, app: &App, positions: &[Position]) {
     let copies = gateway::copies(cluster, 1).await;
     assert_eq!(copies.len(), positions.len());
-    assert!(positions.iter().enumerate().all(|(number, at)| copies[&key(number)].contains(at)));
+    assert!(positions.iter().enumerate().all(|(number, at)| copies[&key(number)][0] == *at));
     let committee = gateway::committee(cluster);
     for number in (0..RECEIPTS_CHECKED).map(|_| rand::random_range(0..positions.len())) {
         let answer = app.state(&key(number)).await;
@@ -123,81 +109,35 @@ fn usage(process: u32) -> (f64, String) {
     (ticks / TICKS_PER_S, peak.unwrap())
 }
 
-/// A primary and its synchronous standby, from `port` on.
-fn servers(port: u16) -> [Postgres; 2] {
-    let mut primary = Postgres::created(port);
-    primary.configure("shared_buffers = 1GB\nmax_wal_size = 4GB");
-    primary.start();
-    let standby = primary.synchronous_standby(port + 1);
-    [primary, standby]
-}
-
-/// What the database takes for each of `payments`.
-fn report_tables(primary: &Postgres, payments: usize) {
-    let tables = ["keys", "outcomes", "receipts", "pending"].map(|table| {
-        let size = format!("SELECT pg_total_relation_size('tidelog_{table}') / {payments}");
-        format!("{} in {table}", primary.query(&size))
-    });
-    let log = primary.query(&format!("SELECT round((pg_current_wal_lsn() - '0/0') / {payments})"));
-    println!("bytes a payment: {}, {log} of write-ahead log", tables.join(", "));
-}
-
 fn main() {
     let args = Args::parse();
-    let count = args.shared.unwrap_or(1);
     // A process and a thread start on the processors of the thread that makes them.
-    let mut others = sched_getaffinity(None).unwrap();
-    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| others.is_set(*core)));
-    cores.iter().take(2 * usize::from(count)).for_each(|core| others.unset(*core));
-    let to_the_others = || sched_setaffinity(None, &others).expect("it needs more processors");
-    to_the_others();
+    let (mut two, mut others) = (CpuSet::new(), sched_getaffinity(None).unwrap());
+    for core in Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| others.is_set(*core)).take(2)) {
+        two.set(core);
+        others.unset(core);
+    }
     let mut cluster = Cluster::created(4);
-    let servers = args.shared.map(|_| servers(cluster.spare_port() + count));
-    let start = |(which, cores): (u16, &[usize])| {
-        let mut two = CpuSet::new();
-        cores.iter().for_each(|core| two.set(*core));
-        sched_setaffinity(None, &two).unwrap();
-        let (audit_log, home) = (format!("audit-{which}.log"), which.to_string());
-        let audit = if args.audit { &["--audit-log", &audit_log][..] } else { &[] };
-        let Some([primary, _]) = &servers else { return gateway::start(&cluster, audit) };
-        let outbox = ["--outbox", &primary.address(), "--new", "--node", &home];
-        gateway::start_with(&cluster, which, &[&outbox, audit].concat())
-    };
-    let gateways = Vec::from_iter((0..count).zip(cores.chunks(2)).map(start));
-    to_the_others();
+    sched_setaffinity(None, &two).unwrap();
+    let (process, app) = gateway::start(&cluster, &[]);
+    sched_setaffinity(None, &others).expect("it needs more than two processors");
     cluster.start_all();
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        for (_, app) in &gateways {
-            assert_eq!(gateway::insist(app.get("/readyz")).await.0, 200);
-        }
-        let (start, each) = (Instant::now(), Args { rate: args.rate / gateways.len(), ..args });
-        let share = each.rate * each.seconds / each.group * each.group;
-        let loads = gateways.iter().zip(0..).map(|((_, app), at)| load(app, at * share, each));
-        let (positions, latencies): (Vec<_>, Vec<_>) = join_all(loads).await.into_iter().unzip();
-        let (positions, mut latencies) = (positions.concat(), latencies.concat());
-        let (process, app) = &gateways[0];
+        assert_eq!(gateway::insist(app.get("/readyz")).await.0, 200);
+        let start = Instant::now();
+        let (positions, mut latencies) = load(&app, args).await;
         let (seconds, (processor, memory)) = (start.elapsed().as_secs_f64(), usage(process.0.id()));
-        let payments = positions.len() as u64;
-        match &servers {
-            Some([primary, _]) => report_tables(primary, positions.len()),
-            None => {
-                let disk = folder_bytes(&cluster.path("outbox")) / payments;
-                println!("{disk} bytes of disk a payment");
-            }
-        }
-        if let Ok(log) = fs::metadata(cluster.path("audit-0.log")) {
-            println!("{} bytes of audit log a payment", log.len() / share as u64);
-        }
-        check(&cluster, app, &positions).await;
+        let disk = folder_bytes(&cluster.path("outbox")) / positions.len() as u64;
+        check(&cluster, &app, &positions).await;
 
         latencies.sort();
         let [p50, p99] = [50, 99].map(|it| latencies[latencies.len() * it / 100].as_millis());
         println!(
-            "offered {} tx/s, saved {:.0} tx/s, p50 {p50} ms, p99 {p99} ms; a gateway took {:.2} cores, \
-             and {memory} at the peak; all answers are right",
+            "offered {} tx/s, saved {:.0} tx/s, p50 {p50} ms, p99 {p99} ms, {:.2} cores, \
+             {memory} at the peak, {disk} bytes of disk a payment; all answers are right",
             args.rate,
-            payments as f64 / seconds,
+            positions.len() as f64 / seconds,
             processor / seconds,
         );
     });

@@ -8,38 +8,23 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::select_ok;
-use tidelog_client::{Client, Credentials, Error, Identity, Options, Signers};
-use tidelog_core::{Cluster, Operator, ValidatorId, Verifier};
+use tidelog_client::{Client, Credentials, Error, Identity, Options};
+use tidelog_core::{Cluster, ValidatorId, Verifier};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
-pub const MB: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct Access {
     /// The cluster file
     #[arg(long, env = "TIDELOG_CLUSTER", default_value = DEFAULT_CLUSTER_FILE, value_name = "FILE")]
     pub cluster: PathBuf,
-    /// The validator or mirror to ask
+    /// The validator to ask
     #[arg(long, value_name = "I")]
     pub node: Option<u16>,
-    /// Contact only this validator or mirror, given by its id, its name or a URL; `status` then shows what it
+    /// Contact only this validator, given by its id, its name or a URL; `status` then shows what it
     /// has heard of the others
     #[arg(long, env = "TIDELOG_VIA", value_name = "VALIDATOR")]
     via: Option<String>,
-    /// The mirrors or validators, by id or name, whose word is taken that a topic is complete, and that a
-    /// payment never counts. Each is contacted [default: any f + 1 validators]
-    #[arg(long, env = "TIDELOG_SIGNERS", value_delimiter = ',', value_name = "A,B,…")]
-    signers: Vec<String>,
-    /// How many of those must agree [default: all]
-    #[arg(long, env = "TIDELOG_AGREE", requires = "signers", value_name = "N")]
-    agree: Option<usize>,
-    /// Read from this mirror before any validator, given by its id or its name. Repeat it to name several
-    #[arg(long, env = "TIDELOG_MIRROR", value_name = "MIRROR", value_delimiter = ',')]
-    mirror: Vec<String>,
-    /// A look back for earlier copies of a few payments that would download more than this reads only the
-    /// payments that have the same validity
-    #[arg(long, default_value_t = Options::default().look_back_bytes / MB, value_name = "MB")]
-    look_back_mb: u64,
     /// Print JSON
     #[arg(long)]
     pub json: bool,
@@ -59,17 +44,8 @@ impl Access {
         Ok(Cluster::load(&self.cluster)?)
     }
 
-    /// A client with `options`, but for its home, its signers and its credentials.
+    /// A client with `options`, but for its home and its credentials.
     pub async fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
-        let agree = self.agree.unwrap_or(self.signers.len());
-        let signers =
-            (!self.signers.is_empty()).then(|| Signers::named(cluster, &self.signers, agree));
-        let options = Options { signers: signers.transpose()?, ..options };
-        let options = Options {
-            mirrors: self.mirrors(cluster)?,
-            look_back_bytes: self.look_back_mb.saturating_mul(MB),
-            ..options
-        };
         if let Some((_, client)) = self.via(cluster, options.clone()).await? {
             return Ok(client);
         }
@@ -77,22 +53,7 @@ impl Access {
             Some(node) => ValidatorId(node),
             None => self.find_home(cluster).await?,
         };
-        let options = match cluster.mirror(home) {
-            Some(mirror) => with_first_mirror(options, home, &mirror.addresses.client),
-            None => options,
-        };
         self.client_of_all(cluster, Options { home, ..options })
-    }
-
-    /// The mirrors that `--mirror` names, each with its address.
-    fn mirrors(&self, cluster: &Cluster) -> Result<Vec<(ValidatorId, String)>> {
-        let find = |name: &String| {
-            let mirror = called(cluster, name).and_then(|id| cluster.mirror(id)).with_context(|| {
-                format!("no mirror is called {name}\nremedy: give --mirror the `id` or the `name` of a `[[mirror]]` in {}", self.cluster.display())
-            })?;
-            Ok((mirror.id, mirror.addresses.client.clone()))
-        };
-        self.mirror.iter().map(find).collect()
     }
 
     /// The validator that `--via` names, and a client that keeps to it. `--node` overrides that.
@@ -111,21 +72,15 @@ impl Access {
                 status.map_err(with_remedy).with_context(|| format!("cannot use {via}"))?;
             (ValidatorId(status.validator.try_into()?), via)
         } else {
-            let found = called(cluster, via).and_then(|id| Some((id, cluster.addresses_of(id)?)));
-            let (id, addresses) = found.with_context(|| {
-                format!(
-                    "no validator is called {via}\nremedy: give --via an `id` or a `name` from {}",
-                    self.cluster.display()
-                )
+            let is_named = |id: &ValidatorId| {
+                id.0.to_string() == *via || cluster.operators[id.index()].name == *via
+            };
+            let id = cluster.committee.thresholds().validators().find(is_named).with_context(|| {
+                format!("no validator is called {via}\nremedy: give --via an `id` or a `name` from {}", self.cluster.display())
             })?;
-            (id, &addresses.client)
+            (id, &cluster.addresses[id.index()].client)
         };
-        let options = match cluster.mirror(home) {
-            Some(_) => with_first_mirror(options, home, address),
-            None => options,
-        };
-        let signers = options.signers.map(|signers| signers.reaching(home, address));
-        Ok(Some((home, only(address, Options { home, failover: false, signers, ..options })?)))
+        Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
     }
 
     /// A client that may contact any validator.
@@ -136,8 +91,8 @@ impl Access {
 
     /// Whoever has seen a token can use it, so the user should hear when that may have happened.
     pub fn warn_of_shown_token(&self, cluster: &Cluster, home: ValidatorId) {
-        if let Some(Operator { name, .. }) = self.token_file.as_ref().and(cluster.operator_of(home))
-        {
+        if self.token_file.is_some() {
+            let name = &cluster.operators[home.index()].name;
             eprintln!(
                 "note: every port that --ca trusts is shown the token. `--via {name}` keeps it to that one."
             );
@@ -167,10 +122,8 @@ impl Access {
         let read = |path: &PathBuf| {
             fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
         };
-        let mirrors = options.mirrors.iter().map(|(_, address)| address);
         ensure!(
-            self.ca.is_some()
-                || !addresses.iter().chain(mirrors).any(|it| it.starts_with("https:")),
+            self.ca.is_some() || !addresses.iter().any(|it| it.starts_with("https:")),
             "the validators' addresses are https, and no certificate is trusted\n\
              remedy: name the ports' certificates, or their authorities, with --ca; or give a port on \
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
@@ -184,21 +137,6 @@ impl Access {
         };
         Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
     }
-}
-
-/// The validator or mirror with this id or name.
-fn called(cluster: &Cluster, name: &str) -> Option<ValidatorId> {
-    let mirrors = cluster.mirrors.iter().map(|mirror| mirror.id);
-    let is_called = |id: &ValidatorId| {
-        id.to_string() == name || cluster.operator_of(*id).is_some_and(|it| it.name == name)
-    };
-    cluster.committee.thresholds().validators().chain(mirrors).find(is_called)
-}
-
-fn with_first_mirror(mut options: Options, id: ValidatorId, address: &str) -> Options {
-    options.mirrors.retain(|(other, _)| *other != id);
-    options.mirrors.insert(0, (id, address.into()));
-    options
 }
 
 /// Adds what a user of the command line can do about `error`.
@@ -216,7 +154,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "check that --cluster is this cluster's file, or try another --node"
         }
         Error::VoteOnly { .. } => {
-            "leave --node out, or name one that `tidelog status` shows reading; --mirror names a mirror"
+            "leave --node out, or name one that `tidelog status` shows reading"
         }
         Error::Expired(_) => "to pay after all, give a new --key",
         Error::Size(_) => "send at least one byte, and split what is larger",

@@ -16,13 +16,6 @@ pub struct Daemon {
     stop_with_input: bool,
 }
 
-/// For the other commands: prints what the client library warns of, such as that a read waits for signers.
-pub fn show_warnings() {
-    let filter = EnvFilter::new("tidelog_client=warn");
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    logs.with_ansi(false).without_time().with_target(false).log_internal_errors(false).init();
-}
-
 impl Daemon {
     /// With `json`, the log has a JSON object a line.
     pub fn start(&self, json: bool) -> Result<()> {

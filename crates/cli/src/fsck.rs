@@ -1,5 +1,5 @@
-//! `tidelog fsck`: verifies a stopped validator's data and archive, and lists for the validator what it
-//! has lost. It changes nothing else, unless it is told to rebuild what is derived.
+//! `tidelog fsck`: verifies a stopped validator's data and archive, and changes neither unless it is
+//! told to rebuild what is derived.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -57,7 +57,7 @@ pub fn run(args: Args) -> Result<()> {
         !inspection.has_losses(),
         "validator {} lacks data that it should have\n\
          remedy: check the hardware, and run this again with --rebuild; then start the validator, \
-         which fetches the rest from its peers",
+         which fetches the rest from its peers; a damaged slot in the archive is repaired once it is read",
         config.id()
     );
     ensure!(
@@ -84,12 +84,6 @@ fn describe(inspection: &Inspection, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "archive         {packs} objects")?;
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
-    }
-    for run in &inspection.lost_shares {
-        writeln!(out, "MISSING chunks  {} to {}", run.start, run.end.minus(1))?;
-    }
-    if let Some(error) = &inspection.write_error {
-        writeln!(out, "NOT LISTED      the validator must find these losses by itself: {error}")?;
     }
     for file in &inspection.repaired_files {
         writeln!(out, "repaired file   {file}")?;

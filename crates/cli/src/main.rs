@@ -10,7 +10,6 @@ mod export;
 mod found;
 mod fsck;
 mod gateway;
-mod mirror;
 mod node;
 mod read;
 mod status;
@@ -36,8 +35,6 @@ enum Command {
     Dev(dev::Args),
     /// Run one validator
     Node(node::Args),
-    /// Make or run a mirror: a node with no vote, which keeps and serves the whole log
-    Mirror(mirror::Args),
     /// Run the daemon through which applications pay exactly once, and read
     Gateway(gateway::Args),
     /// Submit transactions, and wait until they are saved
@@ -74,13 +71,9 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<()> {
-    if matches!(command, Command::Submit(_) | Command::Read(_) | Command::Export(_)) {
-        daemon::show_warnings();
-    }
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
-        Command::Mirror(args) => mirror::run(args),
         Command::Gateway(args) => block_on(gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => verify::run(args),

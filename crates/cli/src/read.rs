@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::io::{self, BufWriter, IsTerminal, Write};
-use std::path::PathBuf;
 
 use anyhow::Result;
 use base64::Engine;
@@ -11,11 +10,9 @@ use serde_json::{Value, json};
 use tidelog_client::{Client, Entry, Options, Page, Read, Select};
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 
-use crate::access::{Access, MB, with_remedy};
+use crate::access::{Access, with_remedy};
 
 const ENCODED: &str = "base64:";
-/// Room for the memos of the longest look back over the whole log, at 150,000 payments a second.
-pub const MEMO_MB: u32 = 1100;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -40,9 +37,6 @@ pub struct Args {
     /// The same, and mark each entry whose bytes are also in the SLOTS slots before it
     #[arg(long, value_name = "SLOTS")]
     mark_repeats: Option<u64>,
-    /// A folder in which to keep up to 1.1 GB of what it has looked back over, so that the next run does not repeat that
-    #[arg(long, env = "TIDELOG_MEMOS", value_name = "DIR")]
-    memos: Option<PathBuf>,
     #[command(flatten)]
     access: Access,
 }
@@ -51,12 +45,7 @@ pub struct Args {
 type End = Option<(ValidatorId, Slot)>;
 
 pub async fn run(args: Args) -> Result<()> {
-    let options = Options {
-        failover: args.access.node.is_none(),
-        memo_bytes: args.memos.as_ref().map_or(0, |_| u64::from(MEMO_MB) * MB),
-        memo_folder: args.memos.clone(),
-        ..Options::default()
-    };
+    let options = Options { failover: args.access.node.is_none(), ..Options::default() };
     let client = args.access.client(&args.access.load()?, options).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?

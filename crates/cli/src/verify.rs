@@ -5,8 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use serde_json::value::RawValue;
-use tidelog_client::from_json;
 use tidelog_core::{Digest, Payment, Receipt};
 
 use crate::access::Access;
@@ -31,8 +29,7 @@ pub fn run(args: Args) -> Result<()> {
         )
     };
     let mut receipts = serde_json::Deserializer::from_reader(BufReader::new(open(&args.receipt)?))
-        .into_iter::<Box<RawValue>>()
-        .map(|text| from_json::<Receipt>(text?.get()))
+        .into_iter::<Receipt>()
         .peekable();
     ensure!(receipts.peek().is_some(), not_a_receipt(&"it is empty"));
 

@@ -1,4 +1,4 @@
-//! Verifies what validators send (rules F11, O7, E7 and E9). Nothing reaches the caller without passing here.
+//! Verifies what validators send (rules F11, O7 and E7). Nothing reaches the caller without passing here.
 //!
 //! Signatures are the expensive part, so the acks of a block or checkpoint are verified once, and
 //! then stand in for whatever acks a later proof about the same statement brings along.
@@ -11,9 +11,8 @@ use bytes::Bytes;
 use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, AttestedPage, BlockLeaves, ChainProof, CheckpointProof, Committee, Digest, OrderProof,
-    PageProof, Position, ProofError, Receipt, Slot, SlotProof, Statement, TopicPage, TopicSlot,
-    Verifier, verify_acks,
+    Ack, Body, ChainProof, CheckpointProof, Committee, Digest, OrderProof, PageProof, Position,
+    ProofError, Receipt, Slot, SlotProof, Statement, TopicPage, Verifier, verify_acks,
 };
 
 use crate::error::Lie;
@@ -96,13 +95,19 @@ impl Auditor {
 
     /// What `proof` shows to be at `slot`.
     pub fn slot(&mut self, slot: Slot, proof: api::SlotProof) -> Result<SlotContent, Lie> {
-        let SlotProof { chain, header, body } = proof.try_into()?;
-        self.follow(chain)?;
+        let SlotProof { chain, header, mut body } = proof.try_into()?;
+        if let Some(mut chain) = chain {
+            self.acks(chain.verify_links()?, &mut chain.acks)?;
+            self.chain = Some(chain);
+        }
         let digest = header.digest();
         if self.chain.as_ref().and_then(|chain| chain.header(slot)) != Some(digest) {
             return Err(ProofError::Elsewhere.into());
         }
-        let batch = body.judge(self.committee.thresholds(), &header)?;
+        if let Body::Checkpoint { log, .. } = &mut body {
+            self.acks(log.checkpoint.statement(), &mut log.acks)?;
+        }
+        let batch = body.judge(self.committee.thresholds(), slot, &header)?;
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
@@ -120,28 +125,6 @@ impl Auditor {
         page.verify_paths(first, topic)?;
         self.acks(page.checkpoint.statement(), &mut page.acks)?;
         Ok(page)
-    }
-
-    /// The same for a reader with signers. It is true only once they attest to the blocks that come with it.
-    pub fn attested(
-        &mut self,
-        first: Slot,
-        topic: &[u8],
-        page: api::AttestedPage,
-    ) -> Result<(Vec<TopicSlot>, Vec<BlockLeaves>), Lie> {
-        let mut page = AttestedPage::try_from(page)?;
-        self.follow(page.chain.take())?;
-        let blocks = page.roots(self.chain.as_ref().ok_or(ProofError::Elsewhere)?, first, topic)?;
-        Ok((page.slots, blocks))
-    }
-
-    /// Verifies the read's next chain, if there is one.
-    fn follow(&mut self, chain: Option<ChainProof>) -> Result<(), ProofError> {
-        if let Some(mut chain) = chain {
-            self.acks(chain.verify_links()?, &mut chain.acks)?;
-            self.chain = Some(chain);
-        }
-        Ok(())
     }
 
     /// A slot that was ordered after `challenge` was drawn.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_api::{Overview, ReceiptRequest, Status, StatusRequest};
-use tidelog_core::{Committee, Payment, Position, Proof, Receipt, Slot, ValidatorId};
+use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId};
 use tokio::time::timeout;
 
 use crate::connection::Connection;
@@ -20,7 +20,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     validators: Validators,
-    head: Arc<Head>,
+    head: Head,
 }
 
 impl Client {
@@ -33,13 +33,12 @@ impl Client {
     ) -> Result<Self, Error> {
         Ok(Self {
             validators: Validators::new(committee, addresses, options)?,
-            head: Arc::default(),
+            head: Head::default(),
         })
     }
 
     /// A slot from which to count a payment's lifetime. It is proven to be ordered, and to come after all
-    /// that was saved 10 s ago. The first call takes as long as a payment. For ten minutes after each call it
-    /// is renewed in the background, and further calls do not wait. So a program that will pay calls this at its start.
+    /// that was saved 10 s ago. While calls keep coming it is renewed in the background, and they do not wait.
     pub async fn head(&self) -> Result<Slot, Error> {
         self.head.recent(&self.validators).await
     }
@@ -97,52 +96,38 @@ impl Client {
         Reader::new(self.validators.clone(), read, Scope::default())
     }
 
-    /// The same for the payments that are listed under `topic`. It takes no limit, and whole slots only.
-    pub fn read_topic(&self, topic: Bytes, read: Read) -> Reader {
-        Reader::new(self.validators.clone(), read, Scope { topic: Some(topic), ..Scope::default() })
-    }
-
-    /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's: then it
-    /// holds the whole batch. Any node can give it, also one that only votes.
+    /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
-        self.fetch_receipt(position, false).await
-    }
-
-    /// The same as a compact receipt, which waits until f + 1 validators have downloaded the batch.
-    pub async fn compact_receipt(&self, position: Position) -> Result<Receipt, Error> {
-        self.fetch_receipt(position, true).await
-    }
-
-    async fn fetch_receipt(&self, position: Position, compact: bool) -> Result<Receipt, Error> {
-        let request = ReceiptRequest { slot: position.slot.0, index: position.index, compact };
-        let mut errors = Vec::new();
-        for validator in self.validators.sources().into_iter().take(self.validators.source_tries())
-        {
-            // The time grows with each failure, since a whole batch may be slow on the client's own link.
-            let limit = match self.validators.options.failover {
-                true => ATTEMPT_TIMEOUT * (1 + errors.len().min(3) as u32),
-                false => self.validators.options.timeout,
-            };
+        let request = ReceiptRequest { slot: position.slot.0, index: position.index };
+        let limit = if self.validators.options.failover {
+            ATTEMPT_TIMEOUT
+        } else {
+            self.validators.options.timeout
+        };
+        let (mut errors, mut vote_only) = (Vec::new(), None);
+        for validator in self.validators.candidates() {
+            if errors.len() >= self.validators.tries() {
+                break;
+            }
             let mut stub = self.validators.stub(validator);
-            let answer = self.validators.ask(validator, limit, stub.get_receipt(request)).await;
+            let answer = answered(validator, limit, stub.get_receipt(request)).await;
             let verify = |answer: tonic::Response<_>| {
                 audit::receipt(&self.validators.committee, position, answer.into_inner())
                     .map_err(|lie| lie.by(validator))
             };
             match answer.and_then(verify) {
-                Ok(receipt) if compact && !matches!(receipt.proof, Proof::Compact { .. }) => {
-                    errors.push(Error::unavailable(validator, "it gives no compact receipt"));
-                }
                 Ok(receipt) => return Ok(receipt),
+                Err(error @ Error::VoteOnly { .. }) => vote_only = Some(error),
                 Err(error) => errors.push(error),
             }
         }
-        Err(errors.into_iter().next().unwrap_or(Error::Stopped))
+        Err(errors.into_iter().next().or(vote_only).unwrap_or(Error::Stopped))
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
-        let mut stub = self.validators.connection(validator)?.shared();
+        self.validators.require_member(validator)?;
+        let mut stub = self.validators.connections[validator.index()].shared();
         Ok(answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}))
             .await?
             .into_inner())
@@ -159,19 +144,14 @@ impl Client {
 
     /// What `validator` has heard of all of them. That cannot be verified either.
     pub async fn overview(&self, validator: ValidatorId) -> Result<Overview, Error> {
-        let mut stub = self.validators.connection(validator)?.shared();
+        self.validators.require_member(validator)?;
+        let mut stub = self.validators.connections[validator.index()].shared();
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_overview(StatusRequest {}));
         Ok(answer.await?.into_inner())
     }
 
-    /// What this client and its clones have exchanged with each validator so far, by id, and then with
-    /// each of its mirrors.
+    /// What this client and its clones have exchanged with each validator so far, by id.
     pub fn traffic(&self) -> Vec<Traffic> {
         self.validators.connections.iter().map(Connection::traffic).collect()
-    }
-
-    /// The same for each of its signers, in their order.
-    pub fn traffic_with_signers(&self) -> Vec<Traffic> {
-        self.validators.to_signers.iter().map(Connection::traffic).collect()
     }
 }

@@ -2,8 +2,7 @@
 //!
 //! Whether a copy counts depends on the slots since its validity began. Normally a reader *remembers* the
 //! payments that it has met until they expire. If some begin before the slots that it knows, it first *looks
-//! back* that far: seconds for an honest payer, and never more than [`Validity::LONGEST`] slots. The module `known`
-//! decides what to read for that, `look_back` reads it, and [`Memo`]s save a reader from reading it twice.
+//! back* that far: seconds for an honest payer, and never more than [`Validity::LONGEST`] slots.
 //!
 //! Liars can make more payments valid at once than any reader has room for. The reader then forgets
 //! them all, and judges one *stretch* of the log by reading more:
@@ -17,21 +16,58 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use tidelog_core::{Deduplicator, Digest, Payment, Slot, Validity};
+use bytes::Bytes;
+use tidelog_core::{Deduplicator, Digest, Payment, Position, Slot, ValidatorId, Validity};
 
-use crate::known::{Known, needed};
-use crate::look_back::{Found, LookBack};
-use crate::source::Source;
-use crate::{Error, Memo, Read, Reader};
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Error, Page, Read, Reader};
 
 /// Whatever the other readers of its client remember, a reader may have one of this many parts of the limit.
 const PARTS: usize = 64;
 
+/// The part of the log that one reader is about. Copies have the same topics, so it needs no other.
+pub(crate) struct Source {
+    pub validators: Validators,
+    pub topic: Option<Bytes>,
+    pub verify: bool,
+    pub follow: bool,
+    pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
+    /// Who served the last page. It has the slots before that, which home may lack.
+    pub witness: Option<ValidatorId>,
+}
+
+impl Source {
+    /// Starts `read` at `from`, and asks `first` before home.
+    pub fn open(&self, from: Slot, first: Option<ValidatorId>, read: Read) -> Reader {
+        self.start(from, read, Scope { first, ..Scope::default() })
+    }
+
+    fn look_back(&self, from: Slot, until: Slot) -> Reader {
+        let scope = Scope { until: Some(until), first: self.witness, ..Scope::default() };
+        self.start(from, Read { follow: self.follow, ..Read::default() }, scope)
+    }
+
+    fn start(&self, from: Slot, read: Read, scope: Scope) -> Reader {
+        let read = Read { from: Position { slot: from, index: 0 }, verify: self.verify, ..read };
+        Reader::new(self.validators.clone(), read, Scope { topic: self.topic.clone(), ..scope })
+    }
+
+    /// The copies before `end`. A liar can send more than was asked for.
+    fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
+        let parse =
+            |(at, bytes): (Position, &Bytes)| Some((at.slot, Payment::parse(bytes.clone())?));
+        let copies = page.entries().filter(move |(at, _)| at.slot < end).filter_map(parse);
+        copies.filter(|(_, payment)| (self.wanted)(payment))
+    }
+}
+
 enum Stage {
-    /// All copies that are `known` have been noted. A look back adds to those.
+    /// All copies from `known_from` on have been noted. A look back goes from its slot up to there.
     Remembering {
-        known: Known,
-        look_back: Option<Box<LookBack>>,
+        start: Slot,
+        known_from: Slot,
+        look_back: Option<(Slot, Reader)>,
     },
     /// The stretch ends before `until` so far, and no validity in it begins before `begins`.
     Collecting {
@@ -59,23 +95,12 @@ pub(crate) struct Counter {
 }
 
 impl Counter {
-    pub fn new(source: &Source, start: Slot) -> Self {
+    pub fn new(validators: &Validators, start: Slot) -> Self {
         Self {
-            stage: Stage::Remembering { known: Known::new(start), look_back: None },
+            stage: Stage::Remembering { start, known_from: start, look_back: None },
             noted: Deduplicator::new(Digest(rand::random())),
-            total: source.validators.remembered.clone(),
+            total: validators.remembered.clone(),
             reported: 0,
-        }
-    }
-
-    /// Notes the payments of `memo` that are valid at `from` or later, if it ends where the known slots begin.
-    pub fn recall(&mut self, source: &Source, from: Slot, memo: &Memo) {
-        let is_full = self.is_full(source.validators.options.remembered_payments / 2);
-        if let Stage::Remembering { known, look_back: None } = &mut self.stage
-            && !is_full
-            && known.extend(&memo.slots)
-        {
-            note(&mut self.noted, memo, from);
         }
     }
 
@@ -91,32 +116,34 @@ impl Counter {
             let is_full = self.is_full(source.validators.options.remembered_payments);
             match &mut self.stage {
                 Stage::Remembering { .. } if is_full => {
-                    *self = Self::new(source, from);
+                    *self = Self::new(&source.validators, from);
                     let begins =
                         copies.clone().map(|(slot, it)| collect(&mut self.noted, slot, it));
                     let begins = begins.fold(from, Slot::min);
                     let reader = source.open(next, source.witness, Read::default());
                     self.stage = Stage::Collecting { until: next, begins, reader };
                 }
-                Stage::Remembering { known, look_back: look_back @ None } => {
-                    let Some(look) = known.plan(from, copies.clone()) else { return Ok(next) };
-                    *look_back = Some(Box::new(LookBack::new(source, look)));
+                Stage::Remembering { start, known_from, look_back: look_back @ None } => {
+                    let needed = copies.clone().map(|(slot, it)| needed(slot, it)).min();
+                    let Some(needed) = needed.filter(|it| it < known_from) else { return Ok(next) };
+                    // Each look at least doubles the distance, so that a liar cannot call for thousands.
+                    let doubled = known_from.minus(start.0 - known_from.0);
+                    let first = needed.min(doubled.max(from.minus(Validity::LONGEST.into())));
+                    *look_back = Some((first, source.look_back(first, *known_from)));
                 }
-                Stage::Remembering { known, look_back } => {
-                    let it = look_back.as_mut().expect("the arm above has the other case");
-                    match it.next(source, from).await? {
-                        Found::Memo(memo) => note(&mut self.noted, &memo, from),
-                        Found::Page(page, end) => {
-                            let copies = source.copies(&page, end);
-                            for (slot, it) in copies.filter(|(_, it)| it.validity().expiry >= from)
-                            {
-                                self.noted.counts(slot, &it);
-                            }
-                        }
-                        Found::End => known.add(&look_back.take().expect("it is there").look),
+                Stage::Remembering { start, known_from, look_back: Some((first, reader)) } => {
+                    let Some(page) = reader.next().await.transpose()? else {
+                        self.stage = Stage::Remembering {
+                            start: *start,
+                            known_from: *first,
+                            look_back: None,
+                        };
+                        continue;
+                    };
+                    let copies = source.copies(&page, *known_from);
+                    for (slot, payment) in copies.filter(|(_, it)| it.validity().expiry >= from) {
+                        self.noted.counts(slot, &payment);
                     }
-                    let most = source.validators.options.look_back_bytes;
-                    look_back.take_if(|it| known.breaks_off(&it.look, most));
                 }
                 Stage::Collecting { until, begins, reader } => {
                     // A failure only makes the stretch shorter.
@@ -129,7 +156,7 @@ impl Counter {
                         }
                         *until = page.next;
                     } else {
-                        let reader = source.look_back(*begins..from, None);
+                        let reader = source.look_back(*begins, from);
                         self.stage = Stage::Striking { until: *until, reader };
                     }
                 }
@@ -144,7 +171,7 @@ impl Counter {
                 Stage::Rereading { until } if from < *until || from == next => {
                     return Ok(next.min(*until));
                 }
-                Stage::Rereading { .. } => *self = Self::new(source, from),
+                Stage::Rereading { .. } => *self = Self::new(&source.validators, from),
             }
         }
     }
@@ -166,8 +193,9 @@ impl Counter {
     /// Closes the read in progress. The next `prepare` goes on where that was.
     pub fn interrupt(&mut self) {
         match &mut self.stage {
-            Stage::Remembering { look_back: Some(it), .. } => it.interrupt(),
-            Stage::Collecting { reader, .. } | Stage::Striking { reader, .. } => reader.interrupt(),
+            Stage::Remembering { look_back: Some((_, reader)), .. }
+            | Stage::Collecting { reader, .. }
+            | Stage::Striking { reader, .. } => reader.interrupt(),
             Stage::Remembering { look_back: None, .. } | Stage::Rereading { .. } => {}
         }
     }
@@ -194,10 +222,10 @@ impl Drop for Counter {
     }
 }
 
-/// Notes the payments of `memo` that are valid at `from` or later.
-fn note(noted: &mut Deduplicator, memo: &Memo, from: Slot) {
-    let valid = memo.payments().filter(|(_, expiry)| *expiry >= from);
-    valid.for_each(|(id, expiry)| noted.note(id, expiry));
+/// The first slot that it takes to judge a copy.
+fn needed(slot: Slot, payment: &Payment) -> Slot {
+    let validity = payment.validity();
+    if validity.contains(slot) { validity.first() } else { slot }
 }
 
 /// Notes a copy of the stretch, and returns what is [`needed`] for it.

@@ -3,27 +3,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::channel::mpsc as feed;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
 use tidelog_core::{Position, ValidatorId, Verifier};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
 
 use crate::audit::{Auditor, Claim, Proven};
+use crate::connection::Stub;
 use crate::error::Lie;
 use crate::routing::{Command, Router, Run};
-use crate::validators::{ATTEMPT_TIMEOUT, Validators};
+use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{Error, Receipts, Saved};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
 const ANSWERS: usize = 16;
-/// A validator sends four windows in this time, so one that sends nothing is failing.
-const SILENCE: Duration = Duration::from_secs(1);
 
 enum News {
     Opened,
@@ -49,6 +48,10 @@ pub struct Driver {
     serial: u64,
     tasks: JoinSet<()>,
     denied_by: BTreeSet<ValidatorId>,
+    /// The unsaved transactions that some validator was sent and has not refused.
+    sent: RangeSet<u64>,
+    /// Those that were sent again after that.
+    resent: RangeSet<u64>,
     saved: mpsc::UnboundedSender<Result<Saved, Error>>,
     trouble: Arc<Mutex<Option<Error>>>,
 }
@@ -61,8 +64,6 @@ impl Driver {
     ) -> Self {
         let (now, home) = (Instant::now(), validators.options.home);
         let router = if validators.options.failover {
-            // A mirror takes no transactions, so some validator stands in for it.
-            let home = validators.committee.thresholds().chunk_of(home);
             Router::roaming(now, home, validators.committee.thresholds().n as u16, &mut rand::rng())
         } else {
             Router::pinned(now, home)
@@ -75,6 +76,8 @@ impl Driver {
             serial: 0,
             tasks: JoinSet::new(),
             denied_by: BTreeSet::new(),
+            sent: RangeSet::new(),
+            resent: RangeSet::new(),
             saved,
             trouble,
         }
@@ -111,13 +114,16 @@ impl Driver {
             Command::Open(validator) => {
                 self.serial += 1;
                 let (requests, feed) = feed::unbounded();
-                let (validators, serial) = (self.validators.clone(), self.serial);
-                let task =
-                    self.tasks.spawn(relay(validators, feed, validator, serial, reporter.clone()));
+                let (stub, serial) = (self.validators.stub(validator), self.serial);
+                let task = self.tasks.spawn(relay(stub, feed, validator, serial, reporter.clone()));
                 self.streams.insert(validator, Stream { serial, requests, task });
             }
             Command::Send(validator, run) => {
                 let Some(stream) = self.streams.get(&validator) else { return };
+                if self.sent.overlaps(&run.numbers()) {
+                    self.resent.insert(run.numbers());
+                }
+                self.sent.insert(run.numbers());
                 let _ = stream.requests.unbounded_send(SubmitRequest {
                     first: run.numbers().start,
                     transactions: run.transactions().to_vec(),
@@ -187,7 +193,10 @@ impl Driver {
         match outcome {
             Outcome::Refused(refused) => {
                 let numbers = present(refused.numbers, "numbers")?.range();
-                self.router.refused(now, validator, numbers);
+                if self.router.owed(validator, numbers.clone()).is_some() {
+                    self.sent.remove(numbers.clone());
+                }
+                self.router.refused(validator, numbers);
                 *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
             }
             Outcome::Window(window) => {
@@ -236,16 +245,15 @@ impl Driver {
         let (slot, evidence) = proven;
         *self.trouble.lock() = None;
         let numbers = claims.iter().map(|claim| claim.numbers.clone());
-        let place = |run: Run| {
-            let first = run.numbers().start;
-            let which = claims.partition_point(|claim| claim.numbers.end <= first);
-            let index = claims[which].index + (first - claims[which].numbers.start) as u32;
+        for run in self.router.saved(now, validator, numbers) {
+            let numbers = run.numbers();
+            let which = claims.partition_point(|claim| claim.numbers.end <= numbers.start);
+            let index = claims[which].index + (numbers.start - claims[which].numbers.start) as u32;
             let (position, evidence) = (Position { slot, index }, evidence[which].clone());
-            Saved { numbers: run.numbers(), position, validator, run, evidence }
-        };
-        let news =
-            Vec::from_iter(self.router.saved(now, validator, numbers).into_iter().map(place));
-        for saved in news.chunk_by(Saved::is_followed_by).flat_map(Saved::joined) {
+            let resent = self.resent.overlaps(&numbers);
+            self.sent.remove(numbers.clone());
+            self.resent.remove(numbers.clone());
+            let saved = Saved { numbers, position, validator, resent, run, evidence };
             let _ = self.saved.send(Ok(saved));
         }
     }
@@ -253,37 +261,27 @@ impl Driver {
 
 /// Opens one stream and reports all that comes of it.
 async fn relay(
-    validators: Validators,
+    mut stub: Stub,
     requests: feed::UnboundedReceiver<SubmitRequest>,
     validator: ValidatorId,
     serial: u64,
     reporter: mpsc::Sender<Report>,
 ) {
     let report = |news| reporter.send((validator, serial, news));
-    let (mut stub, failing) = (validators.stub(validator), &validators.failing);
-    let error = match validators.ask(validator, ATTEMPT_TIMEOUT, stub.submit(requests)).await {
+    let error = match answered(validator, ATTEMPT_TIMEOUT, stub.submit(requests)).await {
         Err(error) => error,
         Ok(response) => {
             let mut answers = response.into_inner();
             let _ = report(News::Opened).await;
-            let error = loop {
-                let Ok(answer) = timeout(SILENCE, answers.message()).await else {
-                    failing.add(validator);
-                    continue;
-                };
-                match answer.map(|answer| answer.map(|answer| answer.outcome)) {
-                    Ok(Some(Some(outcome))) => {
-                        failing.remove(validator);
-                        let _ = report(News::Answer(outcome.into())).await;
-                    }
+            loop {
+                match answers.message().await.map(|answer| answer.map(|answer| answer.outcome)) {
+                    Ok(Some(Some(outcome))) => drop(report(News::Answer(outcome.into())).await),
                     // A later version may have other things to say.
                     Ok(Some(None)) => {}
                     Ok(None) => break Error::unavailable(validator, "it ended the stream"),
                     Err(status) => break Error::from_status(validator, &status),
                 }
-            };
-            failing.add(validator);
-            error
+            }
         }
     };
     let _ = report(News::Ended(error)).await;

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
-use crate::counting::Counter;
-use crate::source::Source;
+use crate::counting::{Counter, Source};
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
-use crate::{Error, Memo, Page, Read, Reader, memo};
+use crate::{Error, Page, Read, Reader};
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
@@ -19,7 +18,7 @@ pub struct Select {
     /// The first slot. It need not exist yet.
     pub from: Slot,
     /// Only the payments of this topic, at little more than their size, and with proof that none is
-    /// missing. Unless the read is raw, that waits for the client's [signers](crate::Options::signers).
+    /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them.
     pub topic: Option<Bytes>,
     /// Whether to wait for more at the end, and to outlast failures.
     pub follow: bool,
@@ -92,7 +91,7 @@ impl EntryReader {
             Source { validators, topic, verify, follow, wanted: Box::new(|_| true), witness: None };
         Self {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
-            counter: Counter::new(&source, from),
+            counter: Counter::new(&source.validators, from),
             unjudged: None,
             failed: false,
             home_trusted_at: Instant::now(),
@@ -104,22 +103,11 @@ impl EntryReader {
     }
 
     /// Passes over the payments for which `wanted` is false, such as those that no known payer has signed.
-    /// They cost no look back, and no memory unless a memo lists them. Its answer must depend on the payment alone.
+    /// They cost no memory and no look back. Its answer must depend on the payment alone.
     #[must_use]
     pub fn keep_only(mut self, wanted: impl Fn(&Payment) -> bool + Send + Sync + 'static) -> Self {
         self.source.wanted = Box::new(wanted);
         self
-    }
-
-    /// Saves it from looking back over the slots of `memo`. Give it the stored memos before the first entries
-    /// are read, newest first. It passes over one of another cluster or topic, one that would leave a gap, and
-    /// those that it has no room for, and then reads those slots if it needs them. A reader that
-    /// [keeps only](Self::keep_only) some payments needs memos that have at least those.
-    pub fn recall(&mut self, memo: &Memo) {
-        let Source { validators, topic, .. } = &self.source;
-        if memo.scope == memo::scope(&validators.committee.id(), topic.as_deref()) {
-            self.counter.recall(&self.source, self.from, memo);
-        }
     }
 
     /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
@@ -172,7 +160,7 @@ impl EntryReader {
             let Self { from, current, .. } = *self;
             match (self.reader.next().await, self.left_home_at) {
                 (Some(Ok(page)), _) => {
-                    if page.next > from && page.validator == self.source.validators.first_source() {
+                    if page.next > from && page.validator == self.source.validators.options.home {
                         self.home_trusted_at = Instant::now();
                     }
                     return Ok(Some(page));
@@ -187,7 +175,7 @@ impl EntryReader {
                 }
                 (None, None) => {
                     let is_in_doubt = !current && self.home_trusted_at.elapsed() >= ATTEMPT_TIMEOUT;
-                    let other = self.source.validators.sources().get(1).copied();
+                    let other = self.source.validators.candidates().get(1).copied();
                     let first @ Some(_) = other.filter(|_| is_in_doubt) else { return Ok(None) };
                     let read = Read { follow: self.source.follow, ..Read::default() };
                     self.reader = self.source.open(from, first, read);

@@ -53,10 +53,6 @@ pub enum Error {
         /// What was wrong.
         reason: String,
     },
-    /// A read by topic waits for signers that are behind or away. The text says which, and what to do.
-    /// A reader that follows goes on waiting, and logs this as a warning through `tracing`.
-    #[error("waiting for signers: {0}")]
-    Unsigned(String),
     /// No receipt came in time. [`RETRY_ADVICE`] says when sending it again is safe. With failover,
     /// more than one validator may have it already.
     #[error(

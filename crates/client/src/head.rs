@@ -3,11 +3,8 @@
 //! Acks show that a slot is not too high. But a liar could show an old one, and payments would then be
 //! made that have already expired. So a head is the slot of a barrier that answers this client's
 //! challenge, and its age is counted from when that challenge was drawn.
-//!
-//! A barrier takes as long as a payment. So once a head has been asked for, it is renewed in the background,
-//! and only a client's first payment waits for one.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,52 +13,41 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tidelog_api::HeadRequest;
 use tidelog_core::{Slot, ValidatorId};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::audit::Auditor;
-use crate::validators::Validators;
+use crate::validators::{Validators, answered};
 
-/// An older head is not used, and one of half this age is renewed.
+/// An older head is not used, and one of half this age is renewed while it is still in use.
 const OLDEST: Duration = Duration::from_secs(10);
-/// Renewing ends when nobody has asked for this long, so that an idle cluster comes to rest.
-const KEPT_FOR: Duration = Duration::from_secs(600);
 /// A validator has this long before the next one is asked as well.
 const ASK_ANOTHER: Duration = Duration::from_secs(2);
 /// The same after a failure.
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// What a client and its clones know of the head.
-#[derive(Default)]
+/// Clones share what they know.
+#[derive(Clone, Default)]
 pub(crate) struct Head {
-    known: Mutex<Option<(Instant, Slot)>>,
-    /// When it was last asked for.
-    wanted: Mutex<Option<Instant>>,
+    known: Arc<Mutex<Option<(Instant, Slot)>>>,
     /// Held by whoever renews it, so that many payers share one barrier.
-    renewing: tokio::sync::Mutex<()>,
-    /// Held by the task that does so in the background.
-    keeping: Arc<tokio::sync::Mutex<()>>,
+    renewing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Head {
     /// A slot after all that was saved [`OLDEST`] ago.
-    pub async fn recent(self: &Arc<Self>, validators: &Validators) -> Result<Slot, Error> {
-        *self.wanted.lock() = Some(Instant::now());
-        let slot = self.within(OLDEST, validators).await?;
-        if let Ok(keeping) = self.keeping.clone().try_lock_owned() {
-            let keep = keep(Arc::downgrade(self), validators.clone());
-            tokio::spawn(async move { drop((keep.await, keeping)) });
-        }
-        Ok(slot)
-    }
-
-    /// The known head if it is younger than `age`, and otherwise a new one.
-    async fn within(&self, age: Duration, validators: &Validators) -> Result<Slot, Error> {
-        if let Some(slot) = self.younger_than(age) {
+    pub async fn recent(&self, validators: &Validators) -> Result<Slot, Error> {
+        if let Some(slot) = self.younger_than(OLDEST) {
+            if self.younger_than(OLDEST / 2).is_none()
+                && let Ok(renewing) = self.renewing.clone().try_lock_owned()
+            {
+                let (head, validators) = (self.clone(), validators.clone());
+                tokio::spawn(async move { drop((head.fresh(&validators).await, renewing)) });
+            }
             return Ok(slot);
         }
         let _renewing = self.renewing.lock().await;
-        match self.younger_than(age) {
+        match self.younger_than(OLDEST) {
             Some(slot) => Ok(slot),
             None => Ok(self.fresh(validators).await?.0),
         }
@@ -82,17 +68,6 @@ impl Head {
 
     fn younger_than(&self, age: Duration) -> Option<Slot> {
         self.known.lock().filter(|(asked, _)| asked.elapsed() < age).map(|(_, slot)| slot)
-    }
-}
-
-/// Renews the head until its client is gone, it is no longer wanted, or that fails.
-async fn keep(head: Weak<Head>, validators: Validators) -> Option<()> {
-    loop {
-        let (asked, _) = (*head.upgrade()?.known.lock())?;
-        sleep_until(asked + OLDEST / 2).await;
-        let head = head.upgrade()?;
-        head.wanted.lock().filter(|at| at.elapsed() < KEPT_FOR)?;
-        head.within(OLDEST / 2, &validators).await.ok()?;
     }
 }
 
@@ -127,7 +102,7 @@ async fn ask(validators: &Validators, validator: ValidatorId) -> Result<(Instant
     let (asked, challenge) = (Instant::now(), rand::random::<[u8; 32]>());
     let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge) };
     let mut stub = validators.stub(validator);
-    let proof = validators.ask(validator, OLDEST, stub.get_head(request)).await?.into_inner();
+    let proof = answered(validator, OLDEST, stub.get_head(request)).await?.into_inner();
     let slot = Auditor::new(validators.committee.clone()).barrier(proof, &challenge);
     Ok((asked, slot.map_err(|lie| lie.by(validator))?))
 }

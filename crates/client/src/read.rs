@@ -12,24 +12,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_api::{self as api, ReadRequest, SIGNERS_ADVICE, digest, present};
-use tidelog_core::{Position, Slot, TopicSlot, ValidatorId};
+use tidelog_api::{self as api, ReadRequest, digest, present};
+use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::Instant;
 use tonic::Streaming;
 
 use crate::audit::Auditor;
 use crate::error::Lie;
 use crate::repeats::Repeats;
-use crate::signers::Heard;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
-use crate::{Error, Page, Signers, SlotContent};
+use crate::{Error, Page, SlotContent};
 
 /// How long a reader that follows waits after a failure.
 const PAUSE: Duration = Duration::from_millis(200);
 /// How long one validator serves a read that names its end.
 const TURN: Duration = Duration::from_secs(10);
-/// How long a validator serves a reader that has mirrors.
-const AWAY_FROM_MIRRORS: Duration = Duration::from_secs(60);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -81,10 +78,6 @@ struct Answer {
     began: Instant,
     /// Only the first page may be empty, or a liar could hold the reader with empty ones for ever.
     first: bool,
-    /// Whether the validator has said that the next page waits for a checkpoint. It may say so once.
-    awaits_checkpoint: bool,
-    /// A page that waits for the signers. It is kept here, since that wait can be cancelled.
-    unconfirmed: Option<api::Page>,
 }
 
 /// A read in progress.
@@ -93,9 +86,6 @@ pub struct Reader {
     read: Read,
     scope: Scope,
     auditor: Auditor,
-    heard: Vec<Heard>,
-    /// Since when the next slot has waited for signers.
-    unsigned_since: Option<Instant>,
     repeats: Option<Repeats>,
     /// Whom to ask, starting with the present one.
     candidates: Vec<ValidatorId>,
@@ -112,17 +102,10 @@ pub struct Reader {
 
 impl Reader {
     pub(crate) fn new(validators: Validators, read: Read, scope: Scope) -> Self {
-        let mut candidates = validators.sources();
-        // Mirrors and signers have the log, while most others may only vote.
-        let signers = || validators.options.signers.iter().flat_map(Signers::members);
-        let is_likely =
-            |id: &ValidatorId| validators.is_mirror(*id) || signers().any(|it| it.id == *id);
-        candidates[1..].sort_by_key(|validator| !is_likely(validator));
+        let mut candidates = validators.candidates();
         candidates.sort_by_key(|validator| Some(*validator) != scope.first);
         Self {
             auditor: Auditor::new(validators.committee.clone()),
-            heard: Vec::new(),
-            unsigned_since: None,
             repeats: read.mark_repeats.map(Repeats::new),
             candidates,
             answer: None,
@@ -164,21 +147,10 @@ impl Reader {
             self.interruptions = self.interruptions.saturating_add(1);
             self.candidates.rotate_left(1);
             let hopeless = matches!(error, Error::Denied { .. } | Error::FalseAnswer { .. });
-            match (hopeless, self.read.follow) {
-                // A follower gives up only when all in turn lie or deny it, and not for one that does so again and again.
-                (false, true) => self.failures = 0,
-                _ => self.failures += usize::from(hopeless || !advanced),
-            }
-            let tries = if self.read.follow {
-                self.candidates.len()
-            } else {
-                self.validators.source_tries()
-            };
-            // Asking others is of no use if it is the signers that are missing.
-            let timeout = self.validators.options.timeout;
-            let is_in_vain = self.unsigned_since.is_some_and(|since| since.elapsed() >= timeout)
-                && matches!(error, Error::Unsigned(_));
-            if self.failures >= tries || (is_in_vain && !self.read.follow) {
+            self.failures += usize::from(hopeless || !(self.read.follow || advanced));
+            let tries =
+                if self.read.follow { self.candidates.len() } else { self.validators.tries() };
+            if self.failures >= tries {
                 self.ended = true;
                 return Some(Err(error));
             }
@@ -192,9 +164,8 @@ impl Reader {
     /// Closes the stream, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
         (self.answer, self.failures, self.ended) = (None, 0, false);
-        self.unsigned_since = None;
         if self.candidates.is_empty() {
-            self.candidates = self.validators.sources();
+            self.candidates = self.validators.candidates();
         }
     }
 
@@ -218,44 +189,22 @@ impl Reader {
                 let challenge: [u8; 32] = rand::random();
                 let (mut stub, request) =
                     (self.validators.stub(validator), self.request(&challenge));
-                let pages =
-                    self.validators.ask(validator, limit, stub.read(request)).await?.into_inner();
+                let pages = answered(validator, limit, stub.read(request)).await?.into_inner();
                 self.answer.insert(Answer {
                     pages,
                     challenge,
                     from: self.next,
                     began: Instant::now(),
                     first: true,
-                    awaits_checkpoint: false,
-                    unconfirmed: None,
                 })
             }
         };
-        if answer.unconfirmed.is_none() {
-            answer.unconfirmed = match answered(validator, limit, answer.pages.message()).await {
-                Err(Error::Unavailable { .. }) if answer.awaits_checkpoint => {
-                    return Err(no_checkpoint(self.next));
-                }
-                page => page?,
-            };
-        }
-        let attested = answer.unconfirmed.as_ref().and_then(|page| page.attested.clone());
-        let confirmed = self.confirm(validator, attested, limit).await?;
-        let answer = self.answer.as_mut().expect("only an error drops it");
-        let page = answer.unconfirmed.take();
-        let awaits = page.as_ref().is_some_and(|it| it.awaits_checkpoint);
-        let is_news = !std::mem::replace(&mut answer.awaits_checkpoint, awaits) && awaits;
+        let page = answered(validator, limit, answer.pages.message()).await?;
         let (challenge, first) = (answer.challenge, std::mem::take(&mut answer.first));
-        if awaits && !self.needs_checkpoints() {
-            return Err(Lie::Gap.by(validator));
-        } else if is_news {
-            self.unsigned_since.get_or_insert_with(Instant::now);
-            self.validators.warn(&no_checkpoint(self.next));
-        }
         let from = self.next;
         match page {
-            Some(page) => match self.accept(page, confirmed, &challenge) {
-                Ok(_) if self.next == from && !first && !is_news => Err(Lie::Gap.by(validator)),
+            Some(page) => match self.accept(page, &challenge) {
+                Ok(_) if self.next == from && !first => Err(Lie::Gap.by(validator)),
                 accepted => accepted.map(Some).map_err(|lie| lie.by(validator)),
             },
             None if self.read.follow || self.scope.until.is_some() => {
@@ -268,44 +217,8 @@ impl Reader {
         }
     }
 
-    /// The slots of a page, once the signers have attested to them. Only a read with signers has any.
-    async fn confirm(
-        &mut self,
-        validator: ValidatorId,
-        page: Option<api::AttestedPage>,
-        limit: Duration,
-    ) -> Result<Vec<TopicSlot>, Error> {
-        let Validators { committee, options, to_signers, .. } = &self.validators;
-        let (Some(signers), Some(topic), Some(page)) = (&options.signers, &self.scope.topic, page)
-        else {
-            return Ok(Vec::new());
-        };
-        let (slots, blocks) =
-            self.auditor.attested(self.next, topic, page).map_err(|lie| lie.by(validator))?;
-        self.unsigned_since.get_or_insert_with(Instant::now);
-        let limit = if self.read.follow { limit.min(ATTEMPT_TIMEOUT) } else { limit };
-        let asked = (&**committee, &to_signers[..]);
-        let confirmed = signers.confirm(asked, &mut self.heard, (validator, &blocks), limit).await;
-        if let Err(error @ Error::Unsigned(_)) = &confirmed {
-            self.validators.warn(error);
-        }
-        confirmed.map(|()| slots)
-    }
-
-    fn needs_checkpoints(&self) -> bool {
-        self.read.verify && self.scope.topic.is_some() && self.validators.options.signers.is_none()
-    }
-
     /// The validator whose turn is over comes second, so that the read goes back to it if the next one fails.
     fn end_turn(&mut self) {
-        // A reader that has left its mirrors goes back now and then, since a validator may lag for good.
-        let is_long = |answer: &mut Answer| answer.began.elapsed() > AWAY_FROM_MIRRORS;
-        if !self.validators.options.mirrors.is_empty()
-            && !self.validators.is_mirror(self.candidates[0])
-            && self.answer.take_if(is_long).is_some()
-        {
-            self.candidates = self.validators.sources();
-        }
         let has_others = self.candidates.len().min(self.validators.tries()) > 1;
         let is_over =
             |answer: &mut Answer| answer.from < self.next && answer.began.elapsed() > TURN;
@@ -335,21 +248,15 @@ impl Reader {
             challenge: Bytes::copy_from_slice(challenge),
             topic: self.scope.topic.clone(),
             until: self.scope.until.unwrap_or_default().0,
-            attested: self.validators.options.signers.is_some(),
         }
     }
 
-    fn accept(
-        &mut self,
-        mut page: api::Page,
-        confirmed: Vec<TopicSlot>,
-        challenge: &[u8],
-    ) -> Result<Page, Lie> {
+    fn accept(&mut self, mut page: api::Page, challenge: &[u8]) -> Result<Page, Lie> {
         if self.must_be_current() {
             self.verify_barrier(&mut page, challenge)?;
         }
         let (slots, matches) = match self.scope.topic.clone() {
-            Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page, confirmed)?),
+            Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page)?),
             None => (self.accept_slots(&mut page)?, Vec::new()),
         };
         Ok(Page {
@@ -366,16 +273,12 @@ impl Reader {
         &mut self,
         topic: &[u8],
         page: &mut api::Page,
-        confirmed: Vec<TopicSlot>,
     ) -> Result<Vec<(Position, Bytes)>, Lie> {
         let (matches, next) = if self.read.verify {
-            let slots = match page.topic.take().filter(|_| self.needs_checkpoints()) {
-                Some(proof) => self.auditor.topic(self.next, topic, proof)?.slots,
-                None => confirmed,
-            };
-            let payments = (0..).zip(&slots).flat_map(|(at, it)| it.payments(self.next.plus(at)));
-            let matches = payments.map(|(at, bytes)| (at, bytes.clone()));
-            (matches.collect(), self.next.plus(slots.len() as u64))
+            let Some(proof) = page.topic.take() else { return Ok(Vec::new()) };
+            let proven = self.auditor.topic(self.next, topic, proof)?;
+            let matches = proven.payments(self.next).map(|(at, bytes)| (at, bytes.clone()));
+            (matches.collect(), self.next.plus(proven.slots.len() as u64))
         } else {
             let read = |api::Match { slot, index, transaction }| {
                 (Position { slot: Slot(slot), index }, transaction)
@@ -384,7 +287,6 @@ impl Reader {
         };
         if next > self.next {
             (self.next, self.interruptions, self.failures) = (next, 0, 0);
-            self.unsigned_since = None;
         }
         Ok(matches)
     }
@@ -435,10 +337,6 @@ impl Reader {
         };
         (0..).zip(page.slots.drain(..)).map(verify).collect()
     }
-}
-
-fn no_checkpoint(slot: Slot) -> Error {
-    Error::Unsigned(format!("slot {slot} has no checkpoint yet, since {SIGNERS_ADVICE}"))
 }
 
 fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {

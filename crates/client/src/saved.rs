@@ -26,31 +26,14 @@ pub struct Saved {
     pub position: Position,
     /// The validator that proved it.
     pub validator: ValidatorId,
+    /// Whether the pipeline may have left another copy in the log, by sending them more than once. A
+    /// liar can make copies in any case.
+    pub resent: bool,
     pub(crate) run: Run,
     pub(crate) evidence: Arc<Evidence>,
 }
 
 impl Saved {
-    /// Whether `next` comes right after this, by its numbers and in the log, and has the same proof.
-    pub(crate) fn is_followed_by(&self, next: &Self) -> bool {
-        let end = u64::from(self.position.index) + self.transactions().len() as u64;
-        Arc::ptr_eq(&self.evidence, &next.evidence)
-            && (self.numbers.end, end) == (next.numbers.start, next.position.index.into())
-    }
-
-    /// `parts` that follow each other, in pieces as large as a message. Whoever keeps a proof for each
-    /// then keeps one for a batch, however few transactions were sent at a time.
-    pub(crate) fn joined(parts: &[Self]) -> impl Iterator<Item = Self> {
-        let Self { numbers: all, position, validator, evidence, .. } = &parts[0];
-        let transactions = parts.iter().flat_map(Self::transactions).cloned().collect();
-        Run::new(all.start, transactions).messages().map(|run| {
-            let (numbers, evidence) = (run.numbers(), evidence.clone());
-            let index = position.index + (numbers.start - all.start) as u32;
-            let position = Position { index, ..*position };
-            Self { numbers, position, validator: *validator, run, evidence }
-        })
-    }
-
     /// The transactions.
     pub fn transactions(&self) -> &[Bytes] {
         self.run.transactions()

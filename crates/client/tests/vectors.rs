@@ -5,15 +5,11 @@ use std::collections::BTreeSet;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, from_value, json};
-use tidelog_client::from_json;
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Attestation, AttestedPage, BlockLeaves, Body, CheckpointProof, Committee, Digest, Encoding,
-    OrderProof, PageProof, Payment, Receipt, Slot, SlotProof, Thresholds, TopicPage, Verifier,
-    verify_acks,
+    Body, CheckpointProof, Committee, Digest, Encoding, OrderProof, PageProof, Payment, Receipt,
+    Slot, SlotProof, Thresholds, TopicPage, Verifier, verify_acks,
 };
 
 /// The slot, the index and the id of each transaction that a proof shows.
@@ -57,7 +53,7 @@ fn miscoded_batches_have_the_published_verdicts() {
         let thresholds = Thresholds::of(from_value(published["n"].clone()).unwrap());
         let body: Body = from_value(published["body"].clone()).unwrap();
         let header = from_value(published["header"].clone()).unwrap();
-        let batch = body.judge(thresholds, &header).unwrap();
+        let batch = body.judge(thresholds, Slot(0), &header).unwrap();
         let second = batch.as_ref().and_then(|batch| batch.transactions().nth(1));
         assert_eq!(second, (published["valid"] == true).then_some(&b"pay bob 20"[..]));
     }
@@ -65,7 +61,7 @@ fn miscoded_batches_have_the_published_verdicts() {
 
 #[test]
 fn every_case_at_every_size_of_cluster_proves_what_is_published_and_no_more() {
-    for n in [4, 16, 40, 128, 260] {
+    for n in [4, 16, 40, 128] {
         let path = format!("{}/../../docs/vectors/{n}.json", env!("CARGO_MANIFEST_DIR"));
         let file: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
         let committee = Committee::new(from_value(file["charter"].clone()).unwrap()).unwrap();
@@ -77,12 +73,10 @@ fn every_case_at_every_size_of_cluster_proves_what_is_published_and_no_more() {
             let patch: Option<json_patch::Patch> = from_value(case["patch"].clone()).unwrap();
             json_patch::patch(&mut value, &patch.unwrap_or_default()).unwrap();
             let proven = match case["kind"].as_str().unwrap() {
-                "receipt" => receipt(&committee, &value.to_string()),
-                "text" => receipt(&committee, value.as_str().unwrap()),
+                "receipt" => receipt(&committee, value),
                 "payment" => payment(&committee, value),
                 "never" => never(&committee, value),
                 "topic" => topic(&committee, value),
-                "attested" => attested(&committee, &value),
                 "head" => head(&committee, value),
                 "runs" => runs(&committee, value),
                 "read" => read(&committee, value),
@@ -93,21 +87,16 @@ fn every_case_at_every_size_of_cluster_proves_what_is_published_and_no_more() {
     }
 }
 
-/// Reads a part of a case that a validator would have sent.
-fn untrusted<T: Serialize + DeserializeOwned>(value: &Value) -> Option<T> {
-    from_json(&value.to_string()).ok()
-}
-
-fn receipt(committee: &Committee, text: &str) -> Option<Proven> {
-    let receipt: Receipt = from_json(text).ok()?;
+fn receipt(committee: &Committee, value: Value) -> Option<Proven> {
+    let receipt: Receipt = from_value(value).ok()?;
     receipt.verify(committee).ok()?;
     Some([(receipt.slot, receipt.index, Digest::of(&receipt.transaction))].into())
 }
 
 fn payment(committee: &Committee, value: Value) -> Option<Proven> {
-    let Receipt { slot, transaction, .. } = untrusted(&value)?;
+    let Receipt { slot, transaction, .. } = from_value(value.clone()).ok()?;
     Payment::parse(transaction).filter(|it| it.validity().contains(slot))?;
-    receipt(committee, &value.to_string())
+    receipt(committee, value)
 }
 
 fn never(committee: &Committee, value: Value) -> Option<Proven> {
@@ -125,34 +114,12 @@ fn never(committee: &Committee, value: Value) -> Option<Proven> {
 
 fn topic(committee: &Committee, mut value: Value) -> Option<Proven> {
     let from = from_value(value["from"].take()).unwrap();
-    let page: TopicPage = untrusted(&value["page"])?;
-    let topic: bytes::Bytes = serde_json::from_value(value["topic"].take()).unwrap();
-    page.verify_paths(from, &topic).ok()?;
+    let page: TopicPage = from_value(value["page"].take()).ok()?;
+    page.verify_paths(from, value["topic"].as_str().unwrap().as_bytes()).ok()?;
     verify_acks(committee, &page.checkpoint.statement(), &page.acks).ok()?;
     Some(
         page.payments(from).map(|(at, payment)| (at.slot, at.index, Digest::of(payment))).collect(),
     )
-}
-
-fn attested(committee: &Committee, value: &Value) -> Option<Proven> {
-    let from = from_value(value["from"].clone()).unwrap();
-    let page: AttestedPage = untrusted(&value["page"])?;
-    let chain = page.chain.as_ref()?;
-    verify_acks(committee, &chain.verify_links().ok()?, &chain.acks).ok()?;
-    let blocks = page.roots(chain, from, value["topic"].as_str().unwrap().as_bytes()).ok()?;
-    let agrees = |signer: &&Value| {
-        let key: Digest = from_value(signer["key"].clone()).unwrap();
-        let given: Vec<Attestation> = untrusted(&signer["attestations"]).unwrap_or_default();
-        blocks.iter().all(|&BlockLeaves { block, root, .. }| {
-            given
-                .iter()
-                .any(|it| (it.block, it.root) == (block, root) && it.is_by(&key.0, committee))
-        })
-    };
-    let agreeing = value["signers"].as_array().unwrap().iter().filter(agrees).count();
-    let payments = (0..).zip(&page.slots).flat_map(|(at, it)| it.payments(from.plus(at)));
-    let proven = payments.map(|(at, payment)| (at.slot, at.index, Digest::of(payment)));
-    (agreeing as u64 >= value["agree"].as_u64().unwrap()).then(|| proven.collect())
 }
 
 fn head(committee: &Committee, value: Value) -> Option<Proven> {
@@ -200,10 +167,13 @@ fn runs(committee: &Committee, mut value: Value) -> Option<Proven> {
 
 fn read(committee: &Committee, mut value: Value) -> Option<Proven> {
     let slot = from_value(value["slot"].take()).unwrap();
-    let SlotProof { chain, header, body } = untrusted(&value["proof"])?;
+    let SlotProof { chain, header, body } = from_value(value["proof"].take()).ok()?;
     let chain = chain.filter(|chain| chain.header(slot) == Some(header.digest()))?;
     verify_acks(committee, &chain.verify_links().ok()?, &chain.acks).ok()?;
-    let batch = body.judge(committee.thresholds(), &header).ok()?.unwrap_or_default();
+    if let Body::Checkpoint { log, .. } = &body {
+        log.verify(committee).ok()?;
+    }
+    let batch = body.judge(committee.thresholds(), slot, &header).ok()?.unwrap_or_default();
     let entries = (0..).zip(batch.transactions()).filter(|(_, it)| !it.is_empty());
     Some(entries.map(|(index, transaction)| (slot, index, Digest::of(transaction))).collect())
 }

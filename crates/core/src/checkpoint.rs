@@ -1,6 +1,5 @@
 //! Checkpoints (rule F10): a tree over a retrieved prefix, with a leaf a slot and the verdict in it.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,14 +22,9 @@ pub struct Contents {
 impl Contents {
     /// Hashes every transaction of `batch`.
     pub fn of(batch: &Batch) -> Self {
-        Self::with_index(batch).0
-    }
-
-    fn with_index(batch: &Batch) -> (Self, TopicIndex) {
         let leaves = batch.leaves();
-        let index = TopicIndex::with_leaves(batch, &leaves);
-        let root = merkle::Tree::new(leaves).root();
-        (Self { count: batch.count(), root, topics: index.root() }, index)
+        let topics = TopicIndex::with_leaves(batch, &leaves).root();
+        Self { count: batch.count(), root: merkle::Tree::new(leaves).root(), topics }
     }
 
     /// Checks that `transaction` is at `index`. An empty index holds none.
@@ -63,13 +57,6 @@ impl Leaf {
     /// The leaf of a judged batch.
     pub fn new(slot: Slot, header: &Header, verdict: &Verdict) -> Self {
         Self { slot, header: header.digest(), contents: verdict.as_ref().ok().map(Contents::of) }
-    }
-
-    /// The same, with the batch's [outline](TopicIndex::outline), which then takes no more hashing.
-    pub fn with_outline(slot: Slot, header: &Header, verdict: &Verdict) -> (Self, Bytes) {
-        let (contents, index) = verdict.as_ref().ok().map(Contents::with_index).unzip();
-        let outline = index.map(|index| index.outline()).unwrap_or_default();
-        (Self { slot, header: header.digest(), contents }, outline)
     }
 
     /// Its hash in the log's tree.

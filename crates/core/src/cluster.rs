@@ -1,10 +1,11 @@
 //! The cluster file: the committee, and where to reach its members.
 //!
-//! Every validator and every client holds a copy. Names, addresses, quotas and mirrors are not part of the
+//! Every validator and every client holds a copy. Names, addresses and quotas are not part of the
 //! cluster's identity, so they can change without a new founding. The file states the
 //! identity too, so that a copy in which a part of it was changed is refused before it is used.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,10 +13,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
-use crate::mirror::{MirrorEntry, check_mirrors};
 use crate::{
-    Addresses, Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Mirror,
-    Operator, Quota, Rules, ValidatorId, read_toml,
+    Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Quota, Rules,
+    ValidatorId, read_toml,
 };
 
 const VERSION: u32 = 2;
@@ -23,6 +23,64 @@ const FRESH_COPY: &str =
     "get a fresh copy of the file: only names, contacts, addresses and quotas may be edited";
 const IF_MISSING: &str = "name the cluster file that you were given, or make a local cluster with \
                           `tidelog dev`";
+
+/// Where one validator can be reached.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Addresses {
+    /// Its peer port, as `host:port`.
+    pub peer: String,
+    /// Its client port, as `http://host:port` or `https://host:port`.
+    pub client: String,
+}
+
+impl Addresses {
+    /// Names the key that is malformed, and what it should look like.
+    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
+        let client = ["http://", "https://"].iter().find_map(|s| self.client.strip_prefix(s));
+        if !is_host_and_port(&self.peer) {
+            Err(("peer", "write it as \"host:port\", with a host that others can dial"))
+        } else if !client.is_some_and(is_host_and_port) {
+            Err(("client", "write it as \"https://host:port\", or with http:// on loopback"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Whether `address` has the form `host:port`, and is not a wildcard to listen on. The host is not
+/// looked up.
+pub fn is_host_and_port(address: &str) -> bool {
+    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
+    !is_wildcard
+        && address.rsplit_once(':').is_some_and(|(host, port)| {
+            let is_name = !host.is_empty() && !host.contains(['/', ' ']);
+            is_name && port.parse::<u16>().is_ok_and(|port| port > 0)
+        })
+}
+
+/// Who runs a validator, for the people who run the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Operator {
+    /// What the validator is called, such as "acme-1".
+    pub name: String,
+    /// Whom to call about it, such as "Acme Bank, +1 555 0100". It may be empty.
+    pub contact: String,
+}
+
+impl Operator {
+    /// Names the key that is malformed, and what it should look like. Both come from another firm,
+    /// and are printed to terminals.
+    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+        if !(1..=40).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
+            Err(("name", "use 1 to 40 letters, digits, - and _"))
+        } else if self.contact.chars().count() > 200 || self.contact.contains(char::is_control) {
+            Err(("contact", "write one line of at most 200 characters"))
+        } else {
+            Ok(())
+        }
+    }
+}
 
 /// A checked cluster file.
 #[derive(Clone, Debug)]
@@ -33,8 +91,6 @@ pub struct Cluster {
     pub addresses: Vec<Addresses>,
     /// Who runs them, likewise.
     pub operators: Vec<Operator>,
-    /// The mirrors, in the order of their ids. They are no part of the committee.
-    pub mirrors: Vec<Mirror>,
 }
 
 #[derive(Deserialize)]
@@ -52,8 +108,6 @@ struct ClusterFile {
     coin_key: Bytes,
     rules: SharedRules,
     validator: Vec<Entry>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    mirror: Vec<MirrorEntry>,
 }
 
 /// The rules, without the rates that the file lists with each validator.
@@ -92,7 +146,7 @@ impl Cluster {
             let problem = format!("`version` is {version}, and this program reads {VERSION}");
             return Err(FileError::new(path, problem, "use the release that wrote the file"));
         }
-        let ClusterFile { fingerprint, epoch, coin_key, rules, validator, mirror, .. } =
+        let ClusterFile { fingerprint, epoch, coin_key, rules, validator, .. } =
             read_toml(path, IF_MISSING)?;
 
         let SharedRules { window, leader_views, quota: default_quota } = rules;
@@ -145,31 +199,7 @@ impl Cluster {
                            has been changed";
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
-        let mirrors = check_mirrors(&committee, mirror)
-            .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?;
-        // A reader trusts the key that it finds under a signer's name (rule E9).
-        let mut names = BTreeSet::new();
-        let mut all = operators.iter().chain(mirrors.iter().map(|mirror| &mirror.operator));
-        if let Some(Operator { name, .. }) = all.find(|it| !names.insert(&it.name)) {
-            let remedy = "give the newer one another name";
-            return Err(FileError::new(path, format!("two nodes are called {name}"), remedy));
-        }
-        Ok(Self { committee: Arc::new(committee), addresses, operators, mirrors })
-    }
-
-    /// The mirror with the number `id`.
-    pub fn mirror(&self, id: ValidatorId) -> Option<&Mirror> {
-        self.mirrors.iter().find(|mirror| mirror.id == id)
-    }
-
-    /// Where the validator or the mirror with the number `id` is.
-    pub fn addresses_of(&self, id: ValidatorId) -> Option<&Addresses> {
-        self.addresses.get(id.index()).or_else(|| Some(&self.mirror(id)?.addresses))
-    }
-
-    /// Who runs the validator or the mirror with the number `id`.
-    pub fn operator_of(&self, id: ValidatorId) -> Option<&Operator> {
-        self.operators.get(id.index()).or_else(|| Some(&self.mirror(id)?.operator))
+        Ok(Self { committee: Arc::new(committee), addresses, operators })
     }
 
     /// The text of its cluster file.
@@ -185,16 +215,7 @@ impl Cluster {
         };
         let validator = members.into_iter().enumerate().map(entry).collect();
         let fingerprint = self.committee.id();
-        let mirror = self.mirrors.iter().map(MirrorEntry::from).collect();
-        let file = ClusterFile {
-            version: VERSION,
-            fingerprint,
-            epoch,
-            coin_key,
-            rules,
-            validator,
-            mirror,
-        };
+        let file = ClusterFile { version: VERSION, fingerprint, epoch, coin_key, rules, validator };
         format!(
             "# A Tidelog cluster. It holds no secret. Only names, contacts, addresses and quotas may be edited.\n\n{}",
             toml::to_string(&file).expect("the file is made of strings, numbers and tables")

@@ -21,12 +21,6 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("our types have sequences of known length").into()
 }
 
-/// The length of [`encode`]'s result.
-pub fn encoded_length<T: Serialize + ?Sized>(value: &T) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .expect("our types have sequences of known length")
-}
-
 /// The value that `bytes` encode, all of them. Memory use is proportional to their length.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {

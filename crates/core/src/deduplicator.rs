@@ -32,12 +32,6 @@ impl Deduplicator {
         self.by_expiry.entry(stretch).or_default().insert(hash)
     }
 
-    /// Takes note of a payment that is known to have counted, by the hash of its bytes.
-    pub fn note(&mut self, id: &Digest, expiry: Slot) {
-        let half = self.half(id);
-        self.by_expiry.entry(expiry.0 / STRETCH).or_default().insert(half);
-    }
-
     /// Forgets the payment of a copy in `slot`, if that copy is valid, and says whether it was remembered.
     pub fn take(&mut self, slot: Slot, payment: &Payment) -> bool {
         let Some((stretch, hash)) = self.name(slot, payment) else { return false };
@@ -47,13 +41,11 @@ impl Deduplicator {
     /// Where and as what a payment is remembered, if its copy in `slot` is valid.
     fn name(&self, slot: Slot, payment: &Payment) -> Option<(u64, u128)> {
         let validity = payment.validity();
-        let name = || (validity.expiry.0 / STRETCH, self.half(&Digest::of(payment.bytes())));
-        validity.contains(slot).then(name)
-    }
-
-    fn half(&self, id: &Digest) -> u128 {
-        let hash = Hasher::new(&self.salt.0).digest(id).finish();
-        u128::from_be_bytes(*hash.0.first_chunk().expect("a digest has 32 bytes"))
+        validity.contains(slot).then(|| {
+            let hash = Hasher::new(&self.salt.0).bytes(payment.bytes()).finish();
+            let half = hash.0.first_chunk().expect("a digest has 32 bytes");
+            (validity.expiry.0 / STRETCH, u128::from_be_bytes(*half))
+        })
     }
 
     /// Forgets payments that expire before `slot`. No copy from an earlier slot may be judged after this.

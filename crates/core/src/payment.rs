@@ -10,10 +10,8 @@ use crate::{MAX_TRANSACTION_BYTES, Slot};
 
 /// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
 const MAGIC: &[u8; 8] = b"\xfftidepay";
-/// The magic, the expiry and the lifetime.
-const COHORT_BYTES: usize = MAGIC.len() + 8 + 2;
-/// Those, and the length of the key.
-const KEY_START: usize = COHORT_BYTES + 2;
+/// The magic, the expiry, the lifetime and the length of the key.
+const KEY_START: usize = MAGIC.len() + 8 + 2 + 2;
 
 /// The slots in which a copy of a payment is valid: the last `lifetime` up to `expiry`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -170,15 +168,9 @@ impl Payment {
         std::iter::from_fn(move || take_topic(&mut rest))
     }
 
-    /// The topics by which its payees find it: its own, or the empty one if it has none.
+    /// The topics by which a read finds it: its own, or the empty one if it has none.
     pub fn listed_under(&self) -> impl Iterator<Item = &[u8]> {
         self.topics().chain(self.topics().next().is_none().then_some(&[][..]))
-    }
-
-    /// One more topic that lists it, with all payments of the same validity: the start of its envelope, up to the
-    /// lifetime. A reader finds its earlier copies there, however busy its own topics are.
-    pub fn cohort(&self) -> &[u8] {
-        &self.bytes[..COHORT_BYTES]
     }
 
     /// The application's bytes.

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::blob;
 use crate::merkle::{self, Tree};
 use crate::{
-    Ack, Batch, Block, Chunk, Digest, FullBlock, Header, ProofError, Slot, Statement, Thresholds,
-    ValidatorId, check, mend, rebuild,
+    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, ProofError,
+    Slot, Statement, Thresholds, ValidatorId, check, mend, rebuild,
 };
 
 /// What one slot of a read holds, and why.
@@ -33,19 +33,35 @@ pub enum Body {
     Batch(#[serde(with = "blob")] Bytes),
     /// An unclean batch: k of its chunks with both paths, each with its holder.
     Chunks(Vec<(ValidatorId, Chunk)>),
+    /// An unclean batch whose chunks are gone, because enough validators have judged it.
+    Checkpoint {
+        /// Their verdict.
+        log: CheckpointProof,
+        /// The batch if it is mended, and otherwise no bytes.
+        #[serde(with = "blob")]
+        batch: Bytes,
+    },
 }
 
 impl Body {
-    /// The batch that `header` names, or `None` if that is invalid. The caller must check that `header`
-    /// is ordered.
+    /// The batch that is at `slot`, or `None` if that is invalid. The caller must check that `header`
+    /// has the slot, and must verify the acks of a checkpoint.
     pub fn judge(
         self,
         thresholds: Thresholds,
+        slot: Slot,
         header: &Header,
     ) -> Result<Option<Batch>, ProofError> {
         match self {
             Self::Batch(bytes) => Ok(Some(check(thresholds, header, bytes)?)),
             Self::Chunks(chunks) => judge_chunks(thresholds, header, chunks),
+            Self::Checkpoint { log, batch } => {
+                log.verify_path()?;
+                let batch = log.leaf.contents.map(|_| Batch::framed(header, batch)).transpose()?;
+                let holds =
+                    log.leaf.slot == slot && log.leaf.contents == batch.as_ref().map(Contents::of);
+                holds.then_some(batch).ok_or(ProofError::Elsewhere)
+            }
         }
     }
 }

@@ -5,12 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    Body, CheckpointProof, Digest, Invalid, OrderProof, PageProof, Position, Slot, ValidatorId,
-    Verifier,
+    CheckpointProof, Digest, Invalid, OrderProof, PageProof, Position, Slot, ValidatorId, Verifier,
 };
 
-/// That these bytes are at this position of the log for good. Its JSON is the receipt file,
-/// which `tidelog_client::from_json` reads.
+/// That these bytes are at this position of the log for good. Its JSON is the receipt file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Receipt {
@@ -25,8 +23,8 @@ pub struct Receipt {
     pub proof: Proof,
 }
 
-/// The three ways to prove a position. Order acks with a path to the transaction would not be a
-/// fourth: a liar can make such a path into a batch that later turns out invalid.
+/// The two ways to prove a position. Order acks with a path to the transaction would not be a
+/// third: a liar can make such a path into a batch that later turns out invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 #[allow(clippy::large_enum_variant, reason = "a receipt holds kilobytes on the heap anyway")]
@@ -44,14 +42,6 @@ pub enum Proof {
         log: CheckpointProof,
         /// The transaction's path to the root of those contents.
         path: Vec<Digest>,
-    },
-    /// The verifier judges the whole batch, as a reader does. This is for a liar's batch, which may
-    /// have no page proofs (rule P9).
-    Whole {
-        /// That the batch's header has the slot.
-        order: OrderProof,
-        /// The batch, or k of its chunks.
-        body: Body,
     },
 }
 
@@ -98,7 +88,7 @@ impl Receipt {
     /// The acks that it rests on.
     pub fn acks(&self) -> &[crate::Ack] {
         match &self.proof {
-            Proof::Pages { order, .. } | Proof::Whole { order, .. } => &order.acks,
+            Proof::Pages { order, .. } => &order.acks,
             Proof::Compact { log, .. } => &log.acks,
         }
     }
@@ -117,14 +107,6 @@ impl Receipt {
                 let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
                 contents.verify(self.index, &self.transaction, path)?;
                 log.leaf.slot == self.slot
-            }
-            Proof::Whole { order, body } => {
-                order.verify(verifier)?;
-                let batch = body.clone().judge(verifier.thresholds(), &order.header)?;
-                let batch = batch.ok_or(ProofError::InvalidSlot)?;
-                let found = batch.transactions().nth(self.index as usize);
-                let found = found.filter(|transaction| !transaction.is_empty());
-                order.slot == self.slot && found == Some(&self.transaction[..])
             }
         };
         holds.then_some(()).ok_or(ProofError::Elsewhere)

@@ -1,4 +1,4 @@
-//! Everything that a validator or a mirror ever signs (rule F7).
+//! Everything that a validator ever signs (rule F7).
 
 use serde::{Deserialize, Serialize};
 
@@ -56,13 +56,6 @@ pub enum Statement {
         /// The view in it.
         view: View,
     },
-    /// An attestation: I have retrieved and judged this block's batches. Mirrors sign this too.
-    Leaves {
-        /// The block's hash.
-        block: Digest,
-        /// The Merkle root of its slots' leaves.
-        root: Digest,
-    },
 }
 
 impl Statement {
@@ -87,7 +80,6 @@ impl Statement {
                 kind(7).number(instance.0).number(view.0).number(lock)
             }
             Self::Coin { instance, view } => kind(8).number(instance.0).number(view.0),
-            Self::Leaves { block, root } => kind(9).digest(block).digest(root),
         }
         .finish()
     }

@@ -62,7 +62,7 @@ impl TopicSlot {
         listed.map(move |it| (Position { slot, index: it.index }, &it.transaction))
     }
 
-    pub(crate) fn leaf(&self, slot: Slot, topic: &[u8]) -> Result<Digest, ProofError> {
+    fn leaf(&self, slot: Slot, topic: &[u8]) -> Result<Digest, ProofError> {
         let widen = |of: &TopicContents| {
             of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
         };

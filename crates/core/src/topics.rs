@@ -9,14 +9,49 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use crate::merkle::Tree;
-use crate::topic_proof::{leaf_hash, list_hash, root};
-use crate::{Batch, Digest, Listed, Payment, TopicLeaf, TopicOutline, TopicProof};
+use crate::codec::blob;
+use crate::merkle::{self, Branch, Tree};
+use crate::{Batch, Digest, Hasher, Payment, ProofError};
 
-/// An outline takes at most a quarter of its batch's length, and this. A liar's batch of tiny payments with many
-/// topics would need more, and gets none.
-const OUTLINE_SLACK: usize = 256;
+/// A transaction that is listed under a topic.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listed {
+    /// Its place in its batch.
+    pub index: u32,
+    /// Its bytes: a whole envelope.
+    #[serde(with = "blob")]
+    pub transaction: Bytes,
+}
+
+/// What one leaf of an index holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopicLeaf {
+    /// The topic.
+    #[serde(with = "blob")]
+    pub topic: Bytes,
+    /// The hash of the list of its payments.
+    pub list: Digest,
+}
+
+impl TopicLeaf {
+    fn hash(&self) -> Digest {
+        leaf_hash(&self.list, &self.topic)
+    }
+}
+
+fn leaf_hash(list: &Digest, topic: &[u8]) -> Digest {
+    merkle::leaf(&[&list.0[..], topic].concat())
+}
+
+/// `list` gives each payment's index, and its leaf hash in the tree of the batch's transactions.
+fn list_hash(list: impl Iterator<Item = (u32, Digest)>) -> Digest {
+    let add = |hasher: Hasher, (index, leaf)| hasher.number(index).digest(&leaf);
+    list.fold(Hasher::new(b"tidelog/list/"), add).finish()
+}
 
 /// Where some bytes are in a batch.
 #[derive(Clone, Copy, Debug)]
@@ -70,8 +105,7 @@ impl TopicIndex {
             let Some(payment) = Payment::parse(bytes.slice_ref(transaction)) else { continue };
             let transaction = Span::of(bytes, transaction);
             let list = |topic| Listing { topic: Span::of(bytes, topic), index, transaction };
-            let others = payment.listed_under().filter(|topic| *topic != payment.cohort());
-            listings.extend(others.chain([payment.cohort()]).map(list));
+            listings.extend(payment.listed_under().map(list));
         }
         let topic = |listing: &Listing| &bytes[listing.topic.range()];
         listings.sort_by_key(topic);
@@ -120,34 +154,54 @@ impl TopicIndex {
         TopicProof { payments, neighbours, size, first, path: self.tree.range_path(leaves) }
     }
 
-    /// The encoding of its [`TopicOutline`]. That has no bytes if the batch has no payments, or if it would
-    /// be too large.
-    pub fn outline(&self) -> Bytes {
-        let most = self.batch.len() / 4 + OUTLINE_SLACK;
-        if self.topics.is_empty() || self.topics.len() * size_of::<Digest>() > most {
-            return Bytes::new();
-        }
-        let outlined = |(at, &(start, list)): (usize, &(u32, Digest))| {
-            let topic = self.batch.slice(self.listings[start as usize].topic.range());
-            let place = |it: &Listing| (it.index, it.transaction.range());
-            (TopicLeaf { topic, list }, self.listings_of(at).iter().map(place))
-        };
-        let outline = TopicOutline::encode(self.topics.iter().enumerate().map(outlined));
-        Some(outline).filter(|it| it.len() <= most).unwrap_or_default()
-    }
-
-    /// The listings of the topic at place `at`.
-    fn listings_of(&self, at: usize) -> &[Listing] {
-        let end = self.topics.get(at + 1).map_or(self.listings.len(), |(end, _)| *end as usize);
-        &self.listings[self.topics[at].0 as usize..end]
-    }
-
-    /// Its payments.
+    /// The payments of the topic at place `at`.
     fn listed(&self, at: usize) -> Vec<Listed> {
+        let end = self.topics.get(at + 1).map_or(self.listings.len(), |(end, _)| *end as usize);
         let listed = |it: &Listing| Listed {
             index: it.index,
             transaction: self.batch.slice(it.transaction.range()),
         };
-        self.listings_of(at).iter().map(listed).collect()
+        self.listings[self.topics[at].0 as usize..end].iter().map(listed).collect()
+    }
+}
+
+/// The size is part of the root, since a path alone does not show which leaf is the last.
+fn root(size: usize, tree: &Digest) -> Digest {
+    Hasher::new(b"tidelog/topics/").number(size as u64).digest(tree).finish()
+}
+
+/// That a batch lists exactly these payments under some topic.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopicProof {
+    /// The payments, by rising index.
+    pub payments: Vec<Listed>,
+    /// If there are none: the leaves before and after the topic's place, as far as there are any.
+    pub neighbours: Vec<TopicLeaf>,
+    /// How many topics the batch has.
+    pub size: u32,
+    /// The place among them of the topic's leaf, or of the first neighbour.
+    pub first: u32,
+    /// The joint path of that leaf, or of the neighbours.
+    pub path: Vec<Digest>,
+}
+
+impl TopicProof {
+    /// The root of an index that lists just these payments under `topic`. The proof holds if the slot's
+    /// leaf has that root, which the caller must check.
+    pub fn root(&self, topic: &[u8]) -> Result<Digest, ProofError> {
+        let (first, size) = (self.first as usize, self.size as usize);
+        let spans_the_topic = match (&self.payments[..], &self.neighbours[..]) {
+            ([], []) => return Ok(root(0, &Tree::new(Vec::new()).root())),
+            ([], [only]) if *only.topic > *topic => first == 0,
+            ([], [only]) => *only.topic < *topic && first + 1 == size,
+            ([], [before, after]) => *before.topic < *topic && *topic < *after.topic,
+            (_, neighbours) => neighbours.is_empty(),
+        };
+        let list = self.payments.iter().map(|it| (it.index, merkle::leaf(&it.transaction)));
+        let own = (!self.payments.is_empty()).then(|| leaf_hash(&list_hash(list), topic));
+        let leaves = own.into_iter().chain(self.neighbours.iter().map(TopicLeaf::hash)).collect();
+        let branch = Branch::new(first, leaves, size, &self.path).filter(|_| spans_the_topic);
+        Ok(root(size, &branch.ok_or(ProofError::Path("topic"))?.root()))
     }
 }

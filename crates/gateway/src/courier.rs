@@ -4,28 +4,31 @@
 //!
 //! | the copy that it proves | outcome |
 //! | --- | --- |
-//! | is valid | saved there, at once. Readers may see it at an earlier copy, and count it once all the same. |
+//! | is valid, and was sent once | saved there |
+//! | is valid, but an earlier sending may have been ordered too | saved, where the log shows the first copy |
 //! | is past the expiry | saved if the log shows an earlier valid copy, and otherwise expired |
 //!
-//! The second reads the gateway's own topic, which waits until f + 1 validators have downloaded that
-//! far. It runs beside the rest, so only those payments wait.
+//! The last two read the gateway's own topic, which waits until f + 1 validators have downloaded that
+//! far. Until then the payment stays pending: an answer is final, so it must not be a guess.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::ops::Range;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use tidelog_client::{Client, Outcome as Found, Saved, Saves, Sender};
-use tidelog_core::{Payment, Validity};
-use tokio::sync::mpsc;
+use tidelog_core::{Payment, Position, Validity};
+use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::Refusal;
 use crate::metrics::Metrics;
-use crate::outbox::{Outbox, Outcome, Settlement};
+use crate::outbox::{Handle, Outcome, Settlement, shifted};
 
 const PAUSE: Duration = Duration::from_millis(250);
-/// The most receipts, or payments without one, that are handed to the outbox at once.
+/// Receipts that are fetched at once.
+const FETCHES: usize = 16;
+/// Settlements that are handed to the outbox at once.
 const GROUP: usize = 256;
 
 /// How payments are sent.
@@ -39,10 +42,20 @@ pub struct Courier {
     pub client: Client,
     /// With connections of its own, so that a search never holds up receipts.
     pub searcher: Client,
-    pub outbox: Arc<dyn Outbox>,
+    pub outbox: Handle,
     pub settings: Settings,
     pub metrics: Metrics,
 }
+
+/// Some consecutive payments of a receipt, which are all valid where it puts them, or all not.
+struct Copies {
+    saved: Saved,
+    offsets: Range<usize>,
+    payments: Vec<Payment>,
+}
+
+/// Unbounded, but all that is in it is pending, and so within the outbox's limit.
+type Queue = mpsc::UnboundedSender<Copies>;
 
 impl Courier {
     /// After any failure it starts again from the outbox, as after a crash.
@@ -60,13 +73,13 @@ impl Courier {
     }
 
     async fn deliver(&self) -> Result<Infallible, Refusal> {
-        let earlier = self.outbox.unsettled().await?;
+        let earlier = self.outbox.call(|outbox, _| Ok(outbox.unsettled())).await?;
+        let sent_before = earlier.len() as u64;
         let (sender, saves) = self.client.pipeline();
-        // Unbounded, but all that is in it is pending, and so within the outbox's limit.
-        let (late, queue) = mpsc::unbounded_channel();
+        let (doubtful, queue) = mpsc::unbounded_channel();
         tokio::select! {
             failure = self.send(sender, earlier) => failure,
-            failure = self.receive(saves, late) => failure,
+            failure = self.receive(saves, sent_before, doubtful) => failure,
             failure = self.search(queue) => failure,
         }
     }
@@ -76,69 +89,104 @@ impl Courier {
         mut sender: Sender,
         mut payments: Vec<Payment>,
     ) -> Result<Infallible, Refusal> {
+        let mut condition = self.outbox.condition();
         loop {
-            let was_idle = payments.is_empty();
             // A stopped pipeline tells `receive` why.
-            let envelopes = payments.into_iter().map(|payment| payment.bytes().clone()).collect();
+            let envelopes = payments.iter().map(|payment| payment.bytes().clone()).collect();
             if sender.send(envelopes).await.is_err() {
                 return std::future::pending().await;
             }
-            if was_idle {
-                self.outbox.until_work().await;
-            }
-            self.outbox.condition().map_err(Refusal::Halted)?;
+            until_unstamped(&mut condition).await;
             let head = persist("find the head of the log", || self.client.head()).await;
-            payments = self.outbox.stamp(Validity::after(head, self.settings.lifetime)).await?;
+            let validity = Validity::after(head, self.settings.lifetime);
+            payments = self.outbox.call(move |outbox, _| outbox.stamp(validity)).await?;
         }
     }
 
     async fn receive(
         &self,
         mut saves: Saves,
-        late: mpsc::UnboundedSender<Payment>,
+        sent_before: u64,
+        doubtful: Queue,
     ) -> Result<Infallible, Refusal> {
         loop {
             let first = saves.next().await.unwrap_or(Err(tidelog_client::Error::Stopped));
             let ready = std::iter::from_fn(|| saves.next().now_or_never().flatten());
             let mut settlements = Vec::new();
             for saved in [first].into_iter().chain(ready).take(GROUP) {
-                settlements.extend(valid_copies(&saved?, |payment| drop(late.send(payment))));
+                let saved = saved?;
+                let was_sent_once = !saved.resent && saved.numbers.start >= sent_before;
+                for (is_valid, copies) in Copies::split(&saved) {
+                    if is_valid && was_sent_once {
+                        settlements.extend(copies.settlements());
+                    } else {
+                        drop(doubtful.send(copies));
+                    }
+                }
             }
             self.settle(settlements).await?;
         }
     }
 
-    /// Settles the payments from `queue`, which are past their expiry, by what the log shows of them.
+    /// Settles the payments from `queue` by what the log shows of them.
     async fn search(
         &self,
-        mut queue: mpsc::UnboundedReceiver<Payment>,
+        mut queue: mpsc::UnboundedReceiver<Copies>,
     ) -> Result<Infallible, Refusal> {
         loop {
-            let mut payments = Vec::new();
-            queue.recv_many(&mut payments, usize::MAX).await;
+            let mut all = Vec::new();
+            queue.recv_many(&mut all, usize::MAX).await;
+            let payments: Vec<_> = all.iter().flat_map(|it| it.payments.clone()).collect();
             self.metrics.searched.inc_by(payments.len() as u64);
-            let outcomes = persist("look for earlier copies", || self.outcomes(&payments)).await;
-            let found: Vec<_> = payments.into_iter().zip(outcomes).collect();
-            for found in found.chunks(GROUP) {
-                let neighbours = found.chunk_by(|a, b| a.1.shifted(1) == b.1);
-                let settlements = neighbours.map(|run| {
-                    let envelopes = run.iter().map(|(payment, _)| payment.bytes().clone());
-                    Settlement::found(envelopes.collect(), run[0].1)
-                });
-                self.settle(settlements.collect()).await?;
+            let search = persist("look for earlier copies", || self.first_copies(&payments));
+            let mut firsts = search.await.into_iter();
+
+            let (mut settlements, mut elsewhere) = (Vec::new(), Vec::new());
+            for copies in &all {
+                let first_at = |offset| match firsts.next().expect("each payment has an outcome") {
+                    Some(first) if first == copies.position(offset) => First::Here,
+                    Some(first) => First::At(first),
+                    None => First::Nowhere,
+                };
+                let places: Vec<_> = copies.offsets.clone().map(first_at).collect();
+                for (place, part) in copies.parts(&places) {
+                    match place {
+                        First::Here => settlements.extend(part.settlements()),
+                        First::At(position) => elsewhere.push(position),
+                        First::Nowhere => settlements.push(Settlement::expired(
+                            part.saved.transactions()[part.offsets].to_vec(),
+                        )),
+                    }
+                }
+            }
+            self.settle(settlements).await?;
+
+            let fetch = async |position: Position| {
+                let fetch = persist("get a receipt", || self.searcher.receipt(position));
+                Settlement::of_receipt(fetch.await)
+            };
+            let fetched = stream::iter(elsewhere).map(fetch).buffer_unordered(FETCHES);
+            let mut fetched = fetched.ready_chunks(GROUP);
+            while let Some(settlements) = fetched.next().await {
+                self.settle(settlements).await?;
             }
         }
     }
 
-    async fn outcomes(&self, payments: &[Payment]) -> Result<Vec<Outcome>, tidelog_client::Error> {
-        let decide = |found| match found {
-            Found::Counted(position) => Some(Outcome::Saved(position)),
-            Found::Never => Some(Outcome::Expired),
-            Found::Open => None,
-        };
+    /// Where each of `payments` counts, or `None` if it never will. A copy of each has been ordered.
+    async fn first_copies(
+        &self,
+        payments: &[Payment],
+    ) -> Result<Vec<Option<Position>>, tidelog_client::Error> {
         loop {
-            match self.searcher.outcomes(payments).await?.into_iter().map(decide).collect() {
-                Some(outcomes) => return Ok(outcomes),
+            let decide = |found| match found {
+                Found::Counted(position) => Some(Some(position)),
+                Found::Never => Some(None),
+                Found::Open => None,
+            };
+            let found = self.searcher.outcomes(payments).await?;
+            match found.into_iter().map(decide).collect() {
+                Some(firsts) => return Ok(firsts),
                 None => sleep(PAUSE).await,
             }
         }
@@ -152,24 +200,54 @@ impl Courier {
             };
             counter.inc_by(settlement.count() as u64);
         }
-        self.outbox.settle(settlements).await
+        let settle = move |outbox: &mut crate::outbox::Outbox, now| {
+            settlements.into_iter().try_for_each(|settlement| outbox.settle(settlement, now))
+        };
+        self.outbox.call(settle).await
     }
 }
 
-/// The settlements of those payments in `saved` that are valid where they are. The others go to `late`.
-fn valid_copies(saved: &Saved, mut late: impl FnMut(Payment)) -> Vec<Settlement> {
-    let payments: Vec<_> = saved.transactions().iter().cloned().map_while(Payment::parse).collect();
-    let is_valid = |payment: &Payment| payment.validity().contains(saved.position.slot);
-    let (mut settlements, mut start) = (Vec::new(), 0);
-    for run in payments.chunk_by(|a, b| is_valid(a) == is_valid(b)) {
-        if is_valid(&run[0]) {
-            settlements.extend(Settlement::of_saved(saved, start..start + run.len()));
-        } else {
-            run.iter().cloned().for_each(&mut late);
-        }
-        start += run.len();
+/// Where the copy that counts is, seen from the copy of a receipt.
+#[derive(Clone, Copy, PartialEq)]
+enum First {
+    Here,
+    At(Position),
+    Nowhere,
+}
+
+impl Copies {
+    /// The payments of `saved`, in parts that are valid there or not.
+    fn split(saved: &Saved) -> Vec<(bool, Self)> {
+        let payments = saved.transactions().iter().cloned().map_while(Payment::parse).collect();
+        let all = Self { saved: saved.clone(), offsets: 0..saved.transactions().len(), payments };
+        let is_valid = |payment: &Payment| payment.validity().contains(saved.position.slot);
+        all.parts(&Vec::from_iter(all.payments.iter().map(is_valid)))
     }
-    settlements
+
+    /// Splits where `labels`, of which each payment has one, change.
+    fn parts<T: Copy + PartialEq>(&self, labels: &[T]) -> Vec<(T, Self)> {
+        let mut end = 0;
+        let part = |same: &[T]| {
+            let start = end;
+            end += same.len();
+            let offsets = self.offsets.start + start..self.offsets.start + end;
+            let payments = self.payments[start..end].to_vec();
+            (same[0], Self { saved: self.saved.clone(), offsets, payments })
+        };
+        labels.chunk_by(T::eq).map(part).collect()
+    }
+
+    fn position(&self, offset: usize) -> Position {
+        shifted(self.saved.position, offset)
+    }
+
+    fn settlements(&self) -> Vec<Settlement> {
+        Settlement::of_saved(&self.saved, self.offsets.clone())
+    }
+}
+
+async fn until_unstamped(condition: &mut watch::Receiver<crate::outbox::Condition>) {
+    let _ = condition.wait_for(|it| it.as_ref().is_ok_and(|usage| usage.has_unstamped)).await;
 }
 
 /// Tries until it works. The first failure is logged.

@@ -2,9 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
-use tidelog_core::{Digest, Slot, Validity};
+use tidelog_core::{Digest, Validity};
 
 /// Something that the operator has to see to.
 #[derive(Debug, thiserror::Error)]
@@ -12,7 +11,7 @@ use tidelog_core::{Digest, Slot, Validity};
 pub enum Error {
     #[error(
         "others can reach {0}, and could pay in this firm's name\n\
-         remedy: listen on 127.0.0.1, or give both --listen-identity and --applications"
+         remedy: listen on 127.0.0.1, or give both --listen-identity and --listen-token-file"
     )]
     Exposed(SocketAddr),
 
@@ -20,43 +19,22 @@ pub enum Error {
     EmptyToken,
 
     #[error(
-        "{path}: {1}\nremedy: mend it as \"Access\" in docs/gateway.md describes",
-        path = .0.display()
+        "the gateway's certificate or key is unusable: {0}\n\
+         remedy: put the certificate chain and its key in one PEM file"
     )]
-    Applications(PathBuf, String),
+    Tls(String),
 
-    #[error(
-        "cannot open {path}: {1}\nremedy: give --audit-log a file that the gateway may write",
-        path = .0.display()
-    )]
-    AuditLog(PathBuf, io::Error),
-
-    #[error("{0}{remedy}", remedy = port_remedy(.0))]
-    Port(#[from] tidelog_listener::Error),
+    #[error("cannot listen on {0}: {1}\nremedy: choose another --listen, or stop what uses it")]
+    Listen(SocketAddr, io::Error),
 
     #[error("a lifetime must be 1 to {} slots", Validity::LONGEST)]
     Lifetime,
 
     #[error(
         "the outbox belongs to cluster {found}, and this is {expected}\n\
-         remedy: name that cluster's file with --cluster, or use another --dir or --outbox"
+         remedy: name that cluster's file with --cluster, or use another --dir"
     )]
     Foreign { found: Digest, expected: Digest },
-
-    #[error(
-        "there is no outbox at that place, and a new one would not know what has been paid\n\
-         remedy: check the path and that its disk is mounted, or the database's address. Only if this gateway has never paid, \
-         start it once with --new. Otherwise see \"A lost or damaged outbox\" in docs/gateway.md"
-    )]
-    NoOutbox,
-
-    #[error(
-        "this outbox is old or a copy: the log has a payment at slot {0} that another state of it has \
-         sent, so it does not know all that has been paid\n\
-         remedy: start the gateway on its newest outbox. If that is lost, or two copies have both \
-         paid, see \"A lost or damaged outbox\" in docs/gateway.md"
-    )]
-    OldOrCopied(Slot),
 
     #[error("the outbox has format {0}, which is unknown\nremedy: run the release that wrote it")]
     Format(u32),
@@ -64,46 +42,19 @@ pub enum Error {
     #[error("{0}{remedy}", remedy = remedy(.0))]
     Store(tidelog_store::Error),
 
-    #[error(
-        "this database has lost commits, so it does not know all that has been paid: it is a backup, a \
-         copy, or a standby that was not synchronous\n\
-         remedy: name the newest database in --outbox. If that is lost, see \"A lost or old database\" \
-         in docs/shared-outbox.md"
-    )]
-    OldDatabase,
-
-    #[error(
-        "the outbox's database: {0:#}\n\
-         remedy: check --outbox, --outbox-password-file and --outbox-ca, and the rights that \
-         docs/shared-outbox.md lists"
-    )]
-    Database(anyhow::Error),
-
     #[error("the index of keys failed: {0}")]
     Index(String),
 
     #[error("a payment that was not waiting for an outcome was given one")]
     Unasked,
 
-    #[error("cannot start a thread: {0}")]
+    #[error("cannot start the outbox's thread: {0}")]
     Thread(io::Error),
 }
 
 impl From<tidelog_store::Error> for Error {
     fn from(error: tidelog_store::Error) -> Self {
         Self::Store(error)
-    }
-}
-
-fn port_remedy(error: &tidelog_listener::Error) -> &'static str {
-    use tidelog_listener::Error::*;
-    match error {
-        Listen(..) => "\nremedy: choose another --listen, or stop what uses it",
-        Tls { .. } => "\nremedy: put the certificate chain and its key in one PEM file",
-        Certificate(_) => "",
-        Crowded { .. } | Descriptors { .. } => {
-            "\nremedy: raise the hard limit on open files (`ulimit -n`, or `LimitNOFILE`)"
-        }
     }
 }
 

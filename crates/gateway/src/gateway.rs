@@ -1,56 +1,30 @@
 //! Puts the parts together.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_client::Client;
-use tidelog_core::{Committee, Digest, Validity, Verifier};
-use tidelog_database::Database;
-use tokio::time::timeout;
+use tidelog_core::{Committee, Validity, Verifier};
+use tidelog_store::{Disk, FolderDisk};
 
 use crate::Error;
 use crate::courier::{Courier, Settings};
-use crate::lookout::Lookout;
 use crate::metrics::Metrics;
-use crate::outbox::folder::Folder;
-use crate::outbox::postgres::Postgres;
-use crate::outbox::{Limits, Outbox};
+use crate::outbox::{Handle, Limits, Outbox};
 use crate::payments::Payments;
-use crate::port::{Listen, Port, Prepared, Shared};
+use crate::port::{self, Listen, Listener, Shared};
 
-/// How long a start waits for the log to show whether its outbox is old. The look goes on afterwards.
-const FIRST_LOOK: Duration = Duration::from_secs(2);
-
-/// Where the outbox is kept.
-pub enum Store {
-    /// In this folder, which one process at a time can hold.
-    Folder(PathBuf),
-    /// In this database, which several gateways can share.
-    Postgres(Database),
-}
-
-impl Store {
-    async fn open(
-        self,
-        new: bool,
-        cluster: Digest,
-        limits: Limits,
-    ) -> Result<Arc<dyn Outbox>, Error> {
-        match self {
-            Self::Folder(path) => Ok(Arc::new(Folder::open(&path, new, cluster, limits).await?)),
-            Self::Postgres(it) => Ok(Arc::new(Postgres::open(it, new, cluster, limits).await?)),
-        }
-    }
-}
+/// A gateway that was just killed holds its folder until the kernel has finished its last write.
+const LOCK_WAIT: Duration = Duration::from_secs(5);
+const LOCK_ATTEMPTS: u32 = 100;
 
 /// All that an operator chooses.
 pub struct Config {
-    /// Where the outbox is.
-    pub store: Store,
-    /// Whether to make the outbox if there is none. Otherwise a lost one would pass for an empty one.
-    pub new: bool,
+    /// The folder of the outbox. One process at a time can hold it.
+    pub folder: PathBuf,
     /// Where applications reach the gateway, and how they are known.
     pub listen: Listen,
     /// How much the outbox holds.
@@ -61,10 +35,9 @@ pub struct Config {
 
 /// A gateway that has its outbox and its socket.
 pub struct Gateway {
-    port: Port,
+    listener: Listener,
     shared: Shared,
     courier: Courier,
-    lookout: Option<Lookout>,
 }
 
 impl Gateway {
@@ -74,49 +47,51 @@ impl Gateway {
         client: Client,
         config: Config,
     ) -> Result<Self, Error> {
-        let Config { store, new, listen, limits, settings } = config;
+        let Config { folder, listen, limits, settings } = config;
         if !(1..=Validity::LONGEST).contains(&settings.lifetime) {
             return Err(Error::Lifetime);
         }
-        let port = Prepared::new(listen)?;
-        let outbox = store.open(new, committee.id(), limits).await?;
-        // The first payment then does not wait for the head of the log.
-        let early = client.clone();
-        tokio::spawn(async move { early.head().await });
-        let mut lookout = Lookout::new(client.separate(), outbox.clone());
-        if let Some(lookout) = lookout.as_mut().filter(|it| it.has_a_past()) {
-            timeout(FIRST_LOOK, lookout.look()).await.unwrap_or(Ok(()))?;
-        }
-        let port = port.bind()?;
+        listen.check()?;
+        // The lock on the folder lasts as long as this, also while the outbox is halted.
+        let disk: Arc<dyn Disk> = Arc::new(lock(&folder).await?);
+        let (index, cluster) = (folder.join("index"), committee.id());
+        let open = move || Outbox::open(disk.clone(), &index, cluster, limits);
+        let outbox = open()?;
+        let listener = Listener::bind(&listen).await?;
 
-        let metrics = Metrics::new(limits);
-        let payments = Payments {
-            outbox: outbox.clone(),
-            limits,
-            client: client.separate(),
-            identity: outbox.identity(),
-            thresholds: committee.thresholds(),
-            metrics: metrics.clone(),
-        };
+        let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
+        let (outbox, thresholds) = (Handle::start(outbox, open)?, committee.thresholds());
+        let payments =
+            Payments { outbox: outbox.clone(), identity, thresholds, metrics: metrics.clone() };
         let shared = Shared::new(payments, client.clone());
         let courier = Courier { searcher: client.separate(), client, outbox, settings, metrics };
-        Ok(Self { port, shared, courier, lookout })
+        Ok(Self { listener, shared, courier })
     }
 
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
-        self.port.address()
+        self.listener.address
     }
 
-    /// Serves until it is dropped, or the log shows that the outbox is old or a copy. To end it at any
-    /// moment, in any way, is safe.
-    pub async fn serve(self) -> Error {
-        let (room, lookout) = (self.shared.payments.clone().report_room(), self.lookout);
+    /// Serves until it is dropped. To end it at any moment, in any way, is safe.
+    pub async fn serve(self) -> Infallible {
         tokio::select! {
-            Some(proof) = async { Some(lookout?.run().await) } => proof,
-            never = self.port.serve(self.shared) => match never {},
-            never = self.courier.run() => match never {},
-            never = room => match never {},
+            never = self.listener.serve(port::routes(self.shared)) => never,
+            never = self.courier.run() => never,
         }
     }
+}
+
+async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {
+    for attempt in 0..LOCK_ATTEMPTS {
+        match FolderDisk::open(folder) {
+            Err(tidelog_store::Error::Locked(_)) if attempt > 0 => {}
+            Err(tidelog_store::Error::Locked(_)) => {
+                tracing::info!("waiting for another process to let go of the outbox");
+            }
+            opened => return opened,
+        }
+        tokio::time::sleep(LOCK_WAIT / LOCK_ATTEMPTS).await;
+    }
+    FolderDisk::open(folder)
 }

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //!                    ┌─▶ payments ──▶ outbox ◀──▶ courier ◀─┐
-//! applications ─▶ port                   └──────◀ lookout ◀─┼─▶ tidelog-client ─▶ validators
+//! applications ─▶ port                (the disk)            ├─▶ tidelog-client ─▶ validators
 //!                    └─▶ reads ◀────────────────────────────┘
 //! ```
 //!
@@ -14,7 +14,6 @@
 mod courier;
 mod error;
 mod gateway;
-mod lookout;
 mod metrics;
 pub mod outbox;
 mod payments;
@@ -33,6 +32,6 @@ pub mod api {
 
 pub use courier::Settings;
 pub use error::Error;
-pub use gateway::{Config, Gateway, Store};
-pub use port::{Applications, Listen};
+pub use gateway::{Config, Gateway};
+pub use port::Listen;
 pub use refusal::Refusal;

@@ -28,8 +28,7 @@ pub struct Metrics {
     pending: Gauge,
     pending_bytes: Gauge,
     disk_bytes: Gauge,
-    needed_bytes: Gauge,
-    oldest_pending: Gauge,
+    oldest_time: Gauge,
 }
 
 impl Metrics {
@@ -50,8 +49,7 @@ impl Metrics {
             registry.register(name, help, counter.clone());
             counter
         };
-        let searched =
-            counter("searched", "Payments past their expiry that were looked for in the log");
+        let searched = counter("searched", "Payments that were looked for in the log");
         let entries_read = counter("entries_read", "Verified entries sent to applications");
 
         let mut gauge = |name, help| {
@@ -59,16 +57,16 @@ impl Metrics {
             registry.register(name, help, gauge.clone());
             gauge
         };
-        let halted = gauge("halted", "1 while the outbox cannot be used");
+        let halted = gauge("halted", "1 while the outbox's disk fails");
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
         gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
-        let oldest_pending =
-            gauge("oldest_pending_seconds", "How long the oldest of them has waited");
-        let disk_bytes = gauge("disk_bytes", "What the outbox takes of the disk");
-        let needed_bytes =
-            gauge("disk_needed_bytes", "The part of that which may not be deleted yet");
-        gauge("disk_limit_bytes", "The limit of both").set(limits.disk_bytes as i64);
+        let disk_bytes = gauge("disk_bytes", "The outbox's records, without the index");
+        gauge("disk_limit_bytes", "The limit of that").set(limits.disk_bytes as i64);
+        let help = "When the keys that will be forgotten next were settled, or 0";
+        let oldest_time = gauge("oldest_keys_timestamp_seconds", help);
+        gauge("keep_seconds", "The least that a key is remembered")
+            .set(limits.keep.as_secs() as i64);
 
         let answer_seconds = Histogram::new(exponential_buckets(0.01, 2.0, 14));
         let help = "From taking a request to the outcomes of all its payments";
@@ -88,8 +86,7 @@ impl Metrics {
             pending,
             pending_bytes,
             disk_bytes,
-            needed_bytes,
-            oldest_pending,
+            oldest_time,
         }
     }
 
@@ -99,8 +96,7 @@ impl Metrics {
             self.pending.set(usage.pending as i64);
             self.pending_bytes.set(usage.pending_bytes as i64);
             self.disk_bytes.set(usage.disk_bytes as i64);
-            self.needed_bytes.set(usage.needed_bytes as i64);
-            self.oldest_pending.set(usage.oldest_pending.as_secs() as i64);
+            self.oldest_time.set(usage.oldest_time.unwrap_or(0) as i64);
         }
         let mut text = String::new();
         prometheus_text::encode(&mut text, &self.registry).expect("a string has room");

@@ -23,8 +23,6 @@ const KEPT: usize = 64;
 const KEPT_PAYMENTS: usize = 4_000_000;
 /// A page ends with the batch that takes it past this.
 const PAGE_BYTES: usize = 8 << 20;
-/// What an entry takes beyond its own bytes, in a cursor and in an answer. It bounds a page of tiny entries.
-const ENTRY_BYTES: usize = 256;
 
 /// Entries of consecutive slots.
 pub struct Page {
@@ -132,15 +130,10 @@ impl Cursor {
                 break;
             }
             length += batch.len();
-            bytes += batch.iter().map(|entry| entry.transaction.len() + ENTRY_BYTES).sum::<usize>();
+            bytes += batch.iter().map(|entry| entry.transaction.len()).sum::<usize>();
         }
         length
     }
-}
-
-/// The key of `entry`, if it is a payment and that is text.
-pub fn key(entry: &Entry) -> Option<String> {
-    str::from_utf8(entry.payment.as_ref()?.key()).ok().map(String::from)
 }
 
 /// The topics of `entry` that are text, which leaves out those that gateways add for themselves.

@@ -1,7 +1,7 @@
 //! One machine's part of a run, from an empty folder to its record.
 //!
 //! 1. The machines find each other, and build their links.
-//! 2. The validators start, and connect to all their peers. Then the gateways start.
+//! 2. The validators start, and connect to all their peers.
 //! 3. The machines agree on the start of the load. From then on, links, events, gauges and clients
 //!    each follow the scenario by the clock.
 //! 4. When the clients of all machines are done, everything is killed and its disks are removed.
@@ -23,8 +23,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::children::{Programs, Scratch};
 use crate::clients::{self, Accesses, Stage};
-use crate::gateways::{self, Gateway, Keeper};
-use crate::gauges::Residents;
 use crate::links::{self, Links, Ports};
 use crate::machines::{Machine, Rendezvous};
 use crate::record::{Outside, Record, Seen, Setting};
@@ -39,7 +37,7 @@ const READY_POLL: Duration = Duration::from_millis(100);
 const NOTICE: Duration = Duration::from_secs(1);
 /// How long validators are kept running for another machine's audit, after settling is over.
 const AUDITS: Duration = Duration::from_secs(300);
-/// What is kept of the logs of all validators, on all machines together. Gateways get as much.
+/// What is kept of the logs of all validators, on all machines together.
 const LOG_BYTES: u64 = 8 << 20;
 
 /// What `tidelog-lab run` is told.
@@ -141,27 +139,24 @@ impl Run<'_> {
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
         let authority = (!is_open).then(|| Authority::new(scenario)).transpose()?;
         let (rules, authority) = (self.rules(), authority.as_ref());
-        let (cluster, validators) =
+        let (committee, validators) =
             validators::found(rules, &local, &links, authority, scratch.path(), &logs)?;
         let accesses = Accesses::new(&links, authority)?;
-        let gateways = gateways::install(scenario, &cluster, &accesses, scratch.path(), &logs)?;
-        let (scenario, start, committee) =
-            (scenario.clone(), Instant::now(), cluster.committee.clone());
-        let stage = Stage { scenario, start, committee, cluster, accesses, local };
+        let (scenario, start) = (scenario.clone(), Instant::now());
+        let stage = Stage { scenario, start, committee, accesses, local };
 
-        let seen = self.play(stage, &validators, &gateways, &mut links, &rendezvous).await;
-        let share = LOG_BYTES / u64::from(self.scenario.nodes);
-        validators.iter().try_for_each(|validator| validator.resident.trim_log(share))?;
-        let share = share * validators.len() as u64 / gateways.len().max(1) as u64;
-        gateways.iter().try_for_each(|gateway| gateway.resident.trim_log(share))?;
+        let validators = Arc::from(validators);
+        let seen = self.play(stage, &validators, &mut links, &rendezvous).await;
+        for validator in validators.iter() {
+            validator.trim_log(LOG_BYTES / u64::from(self.scenario.nodes))?;
+        }
         seen
     }
 
     async fn play(
         &self,
         mut stage: Stage,
-        validators: &[Validator],
-        gateways: &[Gateway],
+        validators: &Arc<[Validator]>,
         links: &mut Links,
         rendezvous: &Rendezvous,
     ) -> Result<Seen> {
@@ -171,15 +166,8 @@ impl Run<'_> {
         let mut supervisors = supervisors.collect::<Result<Vec<_>>>()?;
         let accidents =
             select_all(supervisors.iter_mut().map(|supervisor| Box::pin(supervisor.accident())));
-        let get_ready = async {
-            let deadline = Instant::now() + READY_TIMEOUT;
-            await_validators(&stage, deadline).await?;
-            let keepers = gateways.iter().map(|it| Keeper::begin(it, scenario, programs, deadline));
-            let keepers = try_join_all(keepers).await?;
-            anyhow::Ok((keepers, self.agree_on_start(rendezvous, deadline).await?))
-        };
-        let (mut keepers, start) = tokio::select! {
-            ready = get_ready => ready?,
+        let start = tokio::select! {
+            start = self.agree_on_start(&stage, rendezvous) => start?,
             (accident, ..) = accidents => bail!(accident?),
         };
         links.begin(start).await?;
@@ -191,16 +179,11 @@ impl Run<'_> {
             rendezvous.meet(0, start + scenario.length + scenario.settle + AUDITS).await;
             Ok(seen)
         };
-        let residents = Arc::new(Residents {
-            validators: validators.iter().map(|it| it.resident.clone()).collect(),
-            gateways: gateways.iter().map(|it| it.resident.clone()).collect(),
-        });
         let world = async {
             tokio::try_join!(
                 try_join_all(supervisors.iter_mut().map(|supervisor| supervisor.live(start))),
-                try_join_all(keepers.iter_mut().map(|keeper| keeper.live(start, outside))),
                 gauges::watch_links(links, outside),
-                gauges::watch_processes(&residents, scenario, start, outside),
+                gauges::watch_processes(validators, scenario, start, outside),
             )
         };
         tokio::select! {
@@ -210,11 +193,9 @@ impl Run<'_> {
     }
 
     /// The time that was asked for, unless a machine is not ready by then.
-    async fn agree_on_start(
-        &self,
-        rendezvous: &Rendezvous,
-        deadline: Instant,
-    ) -> Result<SystemTime> {
+    async fn agree_on_start(&self, stage: &Stage, rendezvous: &Rendezvous) -> Result<SystemTime> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        await_validators(stage, deadline).await?;
         let ready = SystemTime::now() + NOTICE;
         let earliest = self.asked_start().map_or(ready, |asked| asked.max(ready));
         let millis = earliest.duration_since(UNIX_EPOCH)?.as_millis() as u64;
@@ -231,7 +212,7 @@ impl Run<'_> {
     /// A validator refuses a chunk store that is too small for the quota. So the founders choose
     /// the largest quota that fits, as its error message advises.
     fn fit_quota(&self, quota: &mut Quota, chunk_store_mb: u64) {
-        let thresholds = Thresholds::of(self.scenario.validators.into());
+        let thresholds = Thresholds::of(self.scenario.nodes.into());
         let store = Settings {
             chunk_budget: chunk_store_mb.saturating_mul(1_000_000),
             ..Settings::new(Digest::ZERO, ValidatorId(0), thresholds)
@@ -250,7 +231,7 @@ impl Run<'_> {
 
     /// The cluster's settings. The report names those that the scenario's file does not explain.
     fn rules(&self) -> Rules {
-        let mut rules = Rules::for_size(self.scenario.validators.into());
+        let mut rules = Rules::for_size(self.scenario.nodes.into());
         if let Some(batches_per_s) = self.scenario.limits.lane_batches_per_s {
             rules.default_quota.batches_per_s = batches_per_s;
         }
@@ -303,19 +284,14 @@ impl Run<'_> {
     }
 }
 
-/// Waits until every node here votes or follows, and is connected to all validators.
+/// Waits until every validator here votes, and is connected to all others.
 async fn await_validators(stage: &Stage, deadline: Instant) -> Result<()> {
-    let validators = u32::from(stage.scenario.validators);
+    let client = stage.accesses.direct.client(&stage.committee, Default::default())?;
+    let peers = u32::from(stage.scenario.nodes - 1);
     for &node in &stage.local {
-        let options = tidelog_client::Options { home: ValidatorId(node), ..Default::default() };
-        let client = stage.accesses.direct.client(&stage.committee, options)?;
-        let ready = match stage.scenario.is_mirror(node) {
-            true => (State::Mirroring, validators),
-            false => (State::Voting, validators - 1),
-        };
         loop {
             let trouble = match client.status(ValidatorId(node)).await {
-                Ok(status) if (status.state(), status.peers) == ready => break,
+                Ok(status) if status.state() == State::Voting && status.peers == peers => break,
                 Ok(status) => format!("it is {:?} with {} peers", status.state(), status.peers),
                 Err(error) => error.to_string(),
             };

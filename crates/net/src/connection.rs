@@ -16,7 +16,6 @@ use crate::frame::Kind;
 use crate::handshake::Stream;
 use crate::link::Link;
 use crate::pacing::Stamp;
-use crate::share::Padding;
 use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
 
 /// A connection is dead after this many heartbeat intervals without a byte. A live one receives
@@ -82,8 +81,7 @@ fn reset_pacing(link: &Link) {
 impl Connection<'_> {
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, End> {
         let Link { peer, channel, ref pacer, .. } = *self.link;
-        let room = self.paused(self.link.admit_connection()).await?;
-        let mut padding = Padding::new(self.received());
+        let room = self.paused(self.link.admit(0)).await?;
         self.link.inbox.push(Event::Connected { peer, channel }, Some(room));
         loop {
             let (kind, length) = Kind::parse(reader.read_u32().await?);
@@ -96,9 +94,7 @@ impl Connection<'_> {
             if length > limit {
                 return Err(End::Oversized(length));
             }
-            padding.on_frame(self.received(), length);
-            let is_asked_for = kind == Kind::Part && pacer.with(|it, _| it.has_credit(peer));
-            let room = self.paused(self.link.admit(length, is_asked_for)).await?;
+            let room = self.paused(self.link.admit(length)).await?;
             let count = |bytes, is_complete| match kind {
                 Kind::Message => {
                     pacer.with(|it, now| it.on_received(now, peer, bytes, channel, is_complete))
@@ -106,7 +102,7 @@ impl Connection<'_> {
                 Kind::Part => pacer.with(|it, now| it.on_part(now, peer, bytes)),
                 Kind::Stamp | Kind::Bulletin => {}
             };
-            let bytes = self.read_body(&mut reader, length, &mut padding, count).await?;
+            let bytes = read_exactly(&mut reader, length, count).await?;
             match kind {
                 Kind::Message | Kind::Part if length == 0 => {}
                 Kind::Message | Kind::Part => {
@@ -130,35 +126,6 @@ impl Connection<'_> {
         }
     }
 
-    /// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
-    /// `progress` is told how many bytes each read brought, and whether they were the last.
-    async fn read_body(
-        &self,
-        reader: &mut (impl AsyncRead + Unpin),
-        length: usize,
-        padding: &mut Padding,
-        progress: impl Fn(usize, bool),
-    ) -> io::Result<Bytes> {
-        let mut bytes = Vec::with_capacity(length);
-        let mut reader = reader.take(length as u64);
-        loop {
-            if let unexplained @ 1.. = padding.take(self.received()) {
-                self.paused(self.link.charge(unexplained)).await;
-            }
-            if bytes.len() == length {
-                return Ok(bytes.into());
-            }
-            match reader.read_buf(&mut bytes).await? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read => progress(read, bytes.len() == length),
-            }
-        }
-    }
-
-    fn received(&self) -> u64 {
-        self.link.meter.bytes_received.load(Relaxed)
-    }
-
     async fn paused<T>(&self, wait: impl Future<Output = T>) -> T {
         self.paused.store(true, Relaxed);
         let result = wait.await;
@@ -170,8 +137,8 @@ impl Connection<'_> {
         let Link { peer, channel, ref pacer, ref queue, .. } = *self.link;
         loop {
             queue.due().await;
-            if channel == Channel::Control {
-                pacer.turn(queue.bytes()).await;
+            if channel != Channel::Bulk {
+                pacer.turn(queue.bytes(), channel == Channel::Chunks).await;
             }
             let frames = queue.take();
             let total: usize = frames.iter().map(|(_, body)| 4 + body.len()).sum();
@@ -246,96 +213,48 @@ async fn gather(
     Ok(())
 }
 
+/// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
+/// `progress` is told how many bytes each read brought, and whether they were the last.
+async fn read_exactly(
+    reader: &mut (impl AsyncRead + Unpin),
+    length: usize,
+    progress: impl Fn(usize, bool),
+) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity(length);
+    let mut reader = reader.take(length as u64);
+    while bytes.len() < length {
+        match reader.read_buf(&mut bytes).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => progress(read, bytes.len() == length),
+        }
+    }
+    Ok(bytes.into())
+}
+
 #[cfg(test)]
 mod tests {
-    use std::pin::Pin;
     use std::sync::Arc;
-    use std::task::{Context, Poll};
-    use std::time::Duration;
 
     use tidelog_core::ValidatorId;
-    use tokio::io::ReadBuf;
 
     use super::*;
     use crate::Limits;
     use crate::pacer::Pacer;
 
-    fn link(channel: Channel) -> Link {
+    /// How a connection ends that brings one frame and is then closed.
+    async fn end_after(channel: Channel, kind: Kind, length: usize) -> End {
         let limits = Limits {
             message_bytes: 1000,
             queued_bytes: 1000,
-            unprocessed_bytes: 1 << 20,
+            unprocessed_bytes: 1000,
             bytes_per_second: 1000,
             messages_per_second: 1000,
         };
-        Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4))
-    }
-
-    fn frame(kind: Kind, length: usize) -> Vec<u8> {
+        let link = Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4));
         let body = vec![0; length];
-        [&kind.prefix(&body).unwrap()[..], &body].concat()
-    }
-
-    /// How a connection ends that brings one frame and is then closed.
-    async fn end_after(channel: Channel, kind: Kind, length: usize) -> End {
-        let (link, frame) = (link(channel), frame(kind, length));
+        let frame = [&kind.prefix(&body).unwrap()[..], &body].concat();
         let Err(end) = Connection { link: &link, paused: false.into() }.read(&frame[..]).await;
         end
-    }
-
-    /// For how many whole seconds of the test's own clock it is not read from, while it `brings` something.
-    async fn seconds_for(link: &Link, brings: impl AsyncRead + Unpin) -> u64 {
-        let began = tokio::time::Instant::now();
-        let Err(_) = Connection { link, paused: false.into() }.read(brings).await;
-        began.elapsed().as_secs()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn parts_are_read_at_once_as_far_as_they_have_credit_and_beyond_that_at_the_peers_rate() {
-        for (credit, seconds) in [(20_000, 0), (9500, 7), (0, 17)] {
-            let link = link(Channel::Bulk);
-            link.pacer.with(|pacing, now| {
-                pacing.expect(link.peer, credit);
-                pacing.poll(now + Duration::from_secs(1), |_| true, &mut Vec::new());
-            });
-            let parts = frame(Kind::Part, 1000).repeat(20);
-            assert_eq!(seconds_for(&link, &parts[..]).await, seconds, "with credit for {credit}");
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn empty_and_tiny_frames_are_charged_for_their_framing_also_with_credit() {
-        for (kind, length) in [(Kind::Message, 0), (Kind::Part, 0), (Kind::Part, 1)] {
-            let link = link(Channel::Bulk);
-            link.pacer.with(|pacing, now| {
-                pacing.expect(link.peer, 20_000);
-                pacing.poll(now + Duration::from_secs(1), |_| true, &mut Vec::new());
-            });
-            // In TLS records of their own, these would be 26 KB or more.
-            let frames = frame(kind, length).repeat(1000);
-            assert!(seconds_for(&link, &frames[..]).await >= 24, "{kind:?} of {length}");
-        }
-    }
-
-    /// Gives one byte at a time, each of which has taken 1,000 on the wire.
-    struct Padded<'a>(&'a [u8], &'a Link);
-
-    impl AsyncRead for Padded<'_> {
-        fn poll_read(
-            mut self: Pin<&mut Self>,
-            _: &mut Context<'_>,
-            buffer: &mut ReadBuf<'_>,
-        ) -> Poll<io::Result<()>> {
-            buffer.put_slice(self.0.split_off(..1).unwrap_or_default());
-            self.1.meter.bytes_received.fetch_add(1000, Relaxed);
-            Poll::Ready(Ok(()))
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn padding_is_charged_like_any_other_bytes() {
-        let (link, frame) = (link(Channel::Control), frame(Kind::Message, 1000));
-        assert!(seconds_for(&link, Padded(&frame, &link)).await > 800);
     }
 
     #[tokio::test]

@@ -31,7 +31,7 @@ use crate::token::{Token, TokenKeys};
 
 const MAGIC: &[u8; 4] = b"TLOG";
 /// Rises with every change to the framing or to the encoding of a message.
-const WIRE_VERSION: u16 = 3;
+const WIRE_VERSION: u16 = 2;
 /// The time allowed from the first packet to the last hello: four round trips on a crowded link.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
@@ -133,9 +133,7 @@ impl Identity {
         self.greet(&mut stream, hello.channel).await?;
         let channel =
             hello.check(self.cluster).map_err(|mismatch| Failure::Mismatch(peer, mismatch))?;
-        let introduction = Introduction::read(&mut stream, began).await?;
-        // A mirror may have been taken off the list while it took its time.
-        Ok((self.peer_of(&stream)?, channel, introduction, stream))
+        Ok((peer, channel, Introduction::read(&mut stream, began).await?, stream))
     }
 
     async fn greet(&self, stream: &mut Stream, channel: u8) -> io::Result<()> {

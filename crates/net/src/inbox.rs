@@ -1,18 +1,18 @@
-//! Where messages from all peers wait for one consumer.
+//! Where messages from all peers wait for one consumer, which takes them round-robin.
 //!
 //! Each peer and channel has a queue of its own, bounded by
-//! [`Limits::unprocessed_bytes`](crate::Limits). The queues take [`Turns`] by the time that the
-//! consumer spends on them, so a flood only lengthens the flooder's own queue.
+//! [`Limits::unprocessed_bytes`](crate::Limits). The consumer gets one event from each waiting queue
+//! before it gets a second from any, so a flood only lengthens the flooder's own queue.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_core::ValidatorId;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
-use crate::{Channel, Turns};
+use crate::Channel;
 
 /// Something that happened on the mesh.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,7 +61,16 @@ pub struct Inbox(pub(crate) Arc<Queues>);
 impl Inbox {
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
-        self.0.turns.lock().pop().map(|(_, (event, _room))| event)
+        let mut state = self.0.state.lock();
+        let source = state.turns.pop_front()?;
+        let queue = state.queues.get_mut(&source)?;
+        let (event, _room) = queue.pop_front()?;
+        if queue.is_empty() {
+            state.queues.remove(&source);
+        } else {
+            state.turns.push_back(source);
+        }
+        Some(event)
     }
 
     /// Waits for the next event. Cancelling the wait loses nothing.
@@ -73,35 +82,32 @@ impl Inbox {
             self.0.arrived.notified().await;
         }
     }
-
-    /// Starts a clock on the handling of `event`. The time is charged to its sender when that is dropped.
-    pub fn charge_for(&self, event: &Event) -> impl Drop + use<> {
-        Charge { queues: self.0.clone(), source: event.source(), since: Instant::now() }
-    }
-}
-
-struct Charge {
-    queues: Arc<Queues>,
-    source: Source,
-    since: Instant,
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.queues.turns.lock().charge(self.source, self.since.elapsed());
-    }
 }
 
 #[derive(Default)]
 pub(crate) struct Queues {
-    turns: Mutex<Turns<Source, (Event, Option<OwnedSemaphorePermit>)>>,
+    state: Mutex<State>,
     arrived: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// The queues that are not empty.
+    queues: BTreeMap<Source, VecDeque<(Event, Option<OwnedSemaphorePermit>)>>,
+    /// The keys of `queues`, in the order in which they are served.
+    turns: VecDeque<Source>,
 }
 
 impl Queues {
     /// Puts `event` at the end of its queue. `room` goes back to its sender when it is taken.
     pub fn push(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
-        self.turns.lock().push(event.source(), (event, room));
+        let source = event.source();
+        let mut state = self.state.lock();
+        if !state.queues.contains_key(&source) {
+            state.turns.push_back(source);
+        }
+        state.queues.entry(source).or_default().push_back((event, room));
+        drop(state);
         self.arrived.notify_one();
     }
 }

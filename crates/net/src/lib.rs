@@ -12,8 +12,8 @@
 //!   in order and without gaps, except that uploads wait for their turn and can be withdrawn.
 //! - Messages may be lost, but only together with their connection. The next connection begins with
 //!   [`Event::Connected`] on both sides, which is the cue to resend what the peer may lack.
-//! - Whatever a peer does, it costs no more than its [`Limits`], and takes no more of the
-//!   consumer's time than another peer that is waiting too.
+//! - Whatever a peer does, it costs no more than its [`Limits`], and delays another peer's message
+//!   by at most one of its own per channel.
 //! - Whatever peers and strangers do, the mesh holds no more than [`max_descriptors`] sockets.
 
 mod bulletin;
@@ -27,18 +27,15 @@ mod inbox;
 mod link;
 mod listener;
 mod mesh;
-mod mirrors;
 mod outgoing;
 mod pacer;
 pub mod pacing;
 mod processes;
 mod rate_limiter;
-mod share;
 mod socket;
 mod tcp;
 mod tls;
 mod token;
-mod turns;
 
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
 pub use channel::{Channel, Limits, PerChannel};
@@ -50,4 +47,3 @@ pub use outgoing::Urgency;
 pub use rate_limiter::RateLimiter;
 pub use socket::Traffic;
 pub use tls::UnusableKey;
-pub use turns::Turns;

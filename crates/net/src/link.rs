@@ -19,13 +19,12 @@ use crate::inbox::Queues;
 use crate::outgoing::SendQueue;
 use crate::pacer::Pacer;
 use crate::processes::Processes;
-use crate::share::{FRAMING, Share};
 use crate::socket::Meter;
 use crate::tcp::Throttle;
 use crate::{Channel, Limits, RateLimiter};
 
-/// A new connection makes this validator send things again, so it costs this much time of the share.
-const CONNECTING: Duration = Duration::from_millis(100);
+/// A peer that has been quiet may send this much time's worth of its rates at once.
+const BURST: Duration = Duration::from_secs(2);
 /// The least time between two warnings about one link, so that a peer cannot fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
@@ -44,7 +43,7 @@ pub(crate) struct Link {
     pub processes: Mutex<Processes>,
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
-    share: Share,
+    rate: RateLimiter,
     warnings: RateLimiter,
 }
 
@@ -69,36 +68,14 @@ impl Link {
             quota_differs: AtomicBool::new(false),
             processes: Mutex::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
-            share: Share::new(limits.bytes_per_second),
+            rate: RateLimiter::new(BURST),
             warnings: RateLimiter::new(Duration::ZERO),
         }
     }
 
-    /// Waits until the peer's budgets allow a new connection, and charges them.
-    pub async fn admit_connection(&self) -> io::Result<OwnedSemaphorePermit> {
-        self.share.spend(CONNECTING, &self.throttle).await;
-        self.room_for(0).await
-    }
-
-    /// The same for a frame of `length` bytes. If it `is_asked_for`, those are not charged, and nor is
-    /// its framing as far as that is a sixteenth of them.
-    pub async fn admit(
-        &self,
-        length: usize,
-        is_asked_for: bool,
-    ) -> io::Result<OwnedSemaphorePermit> {
-        let bytes =
-            if is_asked_for { FRAMING.saturating_sub(length / 16) } else { FRAMING + length };
-        self.charge(bytes).await;
-        self.room_for(length).await
-    }
-
-    /// Waits until the peer's share allows so many `bytes` that nobody asked for, and charges it.
-    pub async fn charge(&self, bytes: usize) {
-        self.share.spend(self.limits.cost(bytes), &self.throttle).await;
-    }
-
-    async fn room_for(&self, length: usize) -> io::Result<OwnedSemaphorePermit> {
+    /// Waits until the peer's budgets allow a message of `length` bytes, and charges them.
+    pub async fn admit(&self, length: usize) -> io::Result<OwnedSemaphorePermit> {
+        self.rate.spend(self.limits.cost(length)).await;
         let weight = u32::try_from(length + MESSAGE_OVERHEAD).unwrap_or(u32::MAX);
         let weight = weight.min(self.limits.unprocessed_bytes);
         self.room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)

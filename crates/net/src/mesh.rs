@@ -7,8 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use parking_lot::Mutex;
-use tidelog_core::{Digest, MAX_MIRRORS, ValidatorId};
+use tidelog_core::{Digest, ValidatorId};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -19,7 +18,6 @@ use crate::handshake::Identity;
 use crate::inbox::Queues;
 use crate::link::Link;
 use crate::listener::Listener;
-use crate::mirrors::Mirrors;
 use crate::pacer::Pacer;
 use crate::pacing::{Action, Bandwidth, Stamp, Upload};
 use crate::tls::Tls;
@@ -29,7 +27,7 @@ use crate::{
     Urgency,
 };
 
-/// A validator or a mirror, as the mesh knows it.
+/// A member of the committee, as the mesh knows it.
 #[derive(Clone, Debug)]
 pub struct Peer {
     /// Who it is.
@@ -44,16 +42,14 @@ pub struct MeshConfig {
     pub cluster: [u8; 32],
     /// The digest of all lanes' quotas, which peers should share.
     pub quotas: Digest,
-    /// This validator, or this mirror.
+    /// This validator.
     pub me: ValidatorId,
     /// Its secret key.
     pub key: SigningKey,
     /// The whole committee in the order of ids, this validator included.
     pub peers: Vec<Peer>,
-    /// What each of them may cost.
-    pub limits: Vec<PerChannel<Limits>>,
-    /// What each mirror may cost.
-    pub mirror_limits: PerChannel<Limits>,
+    /// What each peer may cost.
+    pub limits: PerChannel<Limits>,
     /// Bytes that may wait to be written to all peers together. Beyond that, a queue that holds more
     /// than one peer's share of them resets its connection.
     pub queued_bytes: usize,
@@ -73,11 +69,10 @@ pub struct Inboxes {
 pub struct Mesh(Arc<Running>);
 
 struct Running {
-    /// By id: the validators, and then all that mirrors may have. Those to itself never connect.
+    /// By validator id. Those to this validator itself never connect.
     links: Vec<PerChannel<Arc<Link>>>,
     /// By validator id, where it is dialed if its id is higher.
     addresses: Vec<watch::Sender<String>>,
-    mirrors: Mutex<Mirrors>,
     queued_bytes: usize,
     pacer: Arc<Pacer>,
     _tasks: JoinSet<()>,
@@ -86,7 +81,7 @@ struct Running {
 impl Running {
     fn is_crowded_by(&self, link: &Link) -> bool {
         let all = self.links.iter().flat_map(|links| Channel::ALL.map(|channel| &links[channel]));
-        link.queue.bytes() > self.queued_bytes / self.addresses.len()
+        link.queue.bytes() > self.queued_bytes / self.links.len()
             && all.map(|link| link.queue.bytes()).sum::<usize>() > self.queued_bytes
     }
 }
@@ -111,14 +106,17 @@ impl Mesh {
 
         let (mut tasks, pacer) = (JoinSet::new(), Pacer::new(config.peers.len()));
         let (mut all_links, mut addresses) = (Vec::new(), Vec::new());
-        let links_to = |id, limits: &PerChannel<Limits>| {
-            PerChannel::from_fn(|channel| {
-                let inbox = if channel == Channel::Bulk { &bulk } else { &ordering };
-                Arc::new(Link::new(id, channel, limits[channel], inbox.clone(), pacer.clone()))
-            })
-        };
         for (id, peer) in members() {
-            let links = links_to(id, &config.limits[id.index()]);
+            let links = PerChannel::from_fn(|channel| {
+                let inbox = if channel == Channel::Bulk { &bulk } else { &ordering };
+                Arc::new(Link::new(
+                    id,
+                    channel,
+                    config.limits[channel],
+                    inbox.clone(),
+                    pacer.clone(),
+                ))
+            });
             let address = watch::Sender::new(peer.address.clone());
             if id > config.me {
                 let dialer = Dialer { identity: identity.clone(), links: links.clone() };
@@ -127,16 +125,12 @@ impl Mesh {
             addresses.push(address);
             all_links.push(links);
         }
-        let mirror_ids = (0..).map(ValidatorId).skip(config.peers.len()).take(MAX_MIRRORS);
-        all_links.extend(mirror_ids.map(|id| links_to(id, &config.mirror_limits)));
-        let mirrors = Mutex::new(Mirrors::new(config.me, identity.clone()));
         Listener::open(identity, &all_links[..config.me.index()], listener, &mut tasks);
         tasks.spawn(pace(pacer.clone(), all_links.clone()));
 
         let mesh = Self(Arc::new(Running {
             links: all_links,
             addresses,
-            mirrors,
             queued_bytes: config.queued_bytes,
             pacer,
             _tasks: tasks,
@@ -153,30 +147,14 @@ impl Mesh {
         }
     }
 
-    /// Talks to these `mirrors` from now on, and to no others.
-    pub fn set_mirrors(&self, mirrors: Vec<(ValidatorId, Peer)>) {
-        let mut listed = self.0.mirrors.lock();
-        listed.retain(|id, key| mirrors.iter().any(|(it, peer)| *it == id && peer.key == *key));
-        for (id, peer) in mirrors.iter().filter(|(id, _)| id.index() >= self.0.addresses.len()) {
-            if let Some(links) = self.0.links.get(id.index()) {
-                listed.add(links, peer.key, &peer.address);
-            }
-        }
-    }
-
     /// A hook for tests of how peers bear false stamps. Only the first call counts.
     pub fn rewrite_stamps(&self, rewrite: impl Fn(&mut Stamp) + Send + Sync + 'static) {
         _ = self.0.pacer.rewrite_stamps.set(Box::new(rewrite));
     }
 
-    /// A hook for tests of how peers bear a flood: only TCP then holds back what is sent.
-    pub fn ignore_pacing(&self, is_ignored: bool) {
-        self.0.pacer.is_ignored.store(is_ignored, Relaxed);
-    }
-
-    /// How many validators had another quota than this one when they last connected.
+    /// How many peers had another quota than this validator when they last connected.
     pub fn peers_with_another_quota(&self) -> usize {
-        let links = self.0.links.iter().take(self.0.addresses.len());
+        let links = self.0.links.iter();
         links.filter(|links| links[Channel::Control].quota_differs.load(Relaxed)).count()
     }
 
@@ -304,10 +282,10 @@ async fn pace(pacer: Arc<Pacer>, links: Vec<PerChannel<Arc<Link>>>) {
                         pacer.with(|pacing, _| pacing.on_packets(to, sent, lost));
                     }
                 }
-                Action::Limit(to, _) if pacer.is_ignored.load(Relaxed) => {
-                    link(to, Channel::Bulk).throttle.lock().set(u32::MAX.into());
+                Action::Limit { to, chunks, bulk } => {
+                    link(to, Channel::Chunks).throttle.lock().set(chunks);
+                    link(to, Channel::Bulk).throttle.lock().set(bulk);
                 }
-                Action::Limit(to, rate) => link(to, Channel::Bulk).throttle.lock().set(rate),
                 Action::Stamp(to) => link(to, Channel::Control).queue.prompt(),
             }
         }

@@ -1,6 +1,5 @@
 //! [`Pacing`] on the real clock, shared by the connections and by those who send.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,15 +16,13 @@ pub(crate) struct Pacer {
     start: Instant,
     woken: Notify,
     pub rewrite_stamps: OnceLock<Rewrite>,
-    pub is_ignored: AtomicBool,
 }
 
 impl Pacer {
     pub fn new(n: usize) -> Arc<Self> {
         let machine = Mutex::new(Pacing::new(n));
         let (start, woken) = (Instant::now(), Notify::new());
-        let (rewrite_stamps, is_ignored) = Default::default();
-        Arc::new(Self { machine, start, woken, rewrite_stamps, is_ignored })
+        Arc::new(Self { machine, start, woken, rewrite_stamps: OnceLock::new() })
     }
 
     /// Calls the machine, with the time. The lock keeps that from running backwards.
@@ -34,10 +31,10 @@ impl Pacer {
         call(&mut machine, self.start.elapsed())
     }
 
-    /// Waits until so many `bytes` of control messages may leave.
-    pub async fn turn(&self, bytes: usize) {
-        let (now, start) = self.with(|it, now| (now, it.book(now, bytes)));
-        if start > now && !self.is_ignored.load(Relaxed) {
+    /// Waits until so many `bytes` of control messages or chunks may leave.
+    pub async fn turn(&self, bytes: usize, is_chunk: bool) {
+        let (now, start) = self.with(|it, now| (now, it.book(now, bytes, is_chunk)));
+        if start > now {
             sleep_until(self.start + start).await;
         }
     }

@@ -24,7 +24,6 @@ pub(crate) struct Throttle {
     socket: Weak<Mutex<TcpStream>>,
     bytes_per_s: f64,
     packets: (u32, u32),
-    window: Option<u32>,
 }
 
 impl Tcp {
@@ -47,7 +46,6 @@ impl Tcp {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,
             packets: ((written / PACKET_BYTES) as u32, 0),
-            window: None,
         }
     }
 }
@@ -64,15 +62,6 @@ impl Throttle {
         self.packets = ((written / PACKET_BYTES) as u32, again);
         let again = again.wrapping_sub(before.1);
         (self.packets.0.wrapping_sub(before.0).saturating_add(again), again)
-    }
-
-    /// Lets the peer have at most so many `bytes` on their way, or else as many as the kernel likes.
-    pub fn clamp_window(&mut self, bytes: Option<u32>) {
-        if let Some(_socket) = self.socket.upgrade().filter(|_| self.window != bytes) {
-            self.window = bytes;
-            #[cfg(target_os = "linux")]
-            linux::clamp_window(&_socket.lock(), bytes);
-        }
     }
 
     /// This also holds back what the kernel has taken already, and what it sends again after a loss.
@@ -100,8 +89,6 @@ mod linux {
 
     sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
 
-    sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, u32);
-
     /// The start of the kernel's `struct tcp_info`, which ends with `tcpi_total_retrans`. Asking for
     /// no more than that works on every version.
     type InfoWords = [u32; 26];
@@ -110,13 +97,6 @@ mod linux {
 
     pub fn retransmissions(stream: &TcpStream) -> Option<u32> {
         nix::sys::socket::getsockopt(stream, Info).ok()?.last().copied()
-    }
-
-    pub fn clamp_window(stream: &TcpStream, bytes: Option<u32>) {
-        /// The largest window that TCP can announce.
-        const WIDEST: u32 = 1 << 30;
-        let _ =
-            nix::sys::socket::setsockopt(stream, WindowClamp, &bytes.unwrap_or(WIDEST).min(WIDEST));
     }
 
     pub fn limit_rate(stream: &TcpStream, bytes_per_s: f64) {

@@ -1,6 +1,6 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250): no certificates, authorities or expiry dates.
 //!
-//! Each side accepts only a key of the committee or of a mirror. The caller then checks that it is the key of the
+//! Each side accepts only a key of the committee. The caller then checks that it is the key of the
 //! validator that it meant to talk to. Sessions are never resumed, so every connection proves its
 //! key afresh.
 
@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -49,7 +48,7 @@ impl Tls {
         provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
         let provider = Arc::new(provider);
         let members = Arc::new(Members {
-            by_key: RwLock::new(members.map(|(id, key)| (public_der(&key), id)).collect()),
+            by_key: members.map(|(id, key)| (public_der(&key), id)).collect(),
             algorithms: provider.signature_verification_algorithms,
         });
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, key.as_bytes()].concat());
@@ -77,13 +76,6 @@ impl Tls {
         Ok(Self { connector: Arc::new(client).into(), server: Arc::new(server), members })
     }
 
-    /// Accepts `key` as that of the mirror `id` from now on, and no other.
-    pub fn set_key(&self, id: ValidatorId, key: Option<VerifyingKey>) {
-        let mut by_key = self.members.by_key.write();
-        by_key.retain(|_, owner| *owner != id);
-        by_key.extend(key.map(|key| (public_der(&key), id)));
-    }
-
     /// The validator whose key the other end of a finished handshake proved.
     pub fn peer_of(&self, session: &CommonState) -> Option<ValidatorId> {
         self.members.owner_of(session.peer_certificates()?.first()?).ok()
@@ -94,16 +86,16 @@ fn public_der(key: &VerifyingKey) -> Vec<u8> {
     [PUBLIC_PREFIX, key.as_bytes()].concat()
 }
 
-/// Accepts exactly the keys of the committee and of the mirrors.
+/// Accepts exactly the committee's keys.
 #[derive(Debug)]
 struct Members {
-    by_key: RwLock<BTreeMap<Vec<u8>, ValidatorId>>,
+    by_key: BTreeMap<Vec<u8>, ValidatorId>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Members {
     fn owner_of(&self, key: &CertificateDer<'_>) -> Result<ValidatorId, Error> {
-        self.by_key.read().get(key.as_ref()).copied().ok_or(CertificateError::UnknownIssuer.into())
+        self.by_key.get(key.as_ref()).copied().ok_or(CertificateError::UnknownIssuer.into())
     }
 
     fn verify(

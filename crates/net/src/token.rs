@@ -6,12 +6,10 @@
 //!
 //! A token decides only who is served first. TLS still does all the authentication.
 
-use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use hmac::{Hmac, KeyInit, Mac};
-use parking_lot::RwLock;
 use sha2::Sha256;
 use tidelog_core::ValidatorId;
 
@@ -33,8 +31,7 @@ pub(crate) struct Token {
 /// This validator's end of the key that it shares with each of the others.
 pub(crate) struct TokenKeys {
     me: ValidatorId,
-    key: SigningKey,
-    by_peer: RwLock<BTreeMap<ValidatorId, Hmac<Sha256>>>,
+    by_peer: Vec<Hmac<Sha256>>,
 }
 
 impl TokenKeys {
@@ -44,16 +41,12 @@ impl TokenKeys {
         key: &SigningKey,
         members: impl Iterator<Item = VerifyingKey>,
     ) -> Self {
-        let keys = Self { me, key: key.clone(), by_peer: RwLock::default() };
-        (0..).map(ValidatorId).zip(members).for_each(|(id, member)| keys.set_key(id, member));
-        keys
-    }
-
-    /// Derives the key that it shares with `peer`.
-    pub fn set_key(&self, peer: ValidatorId, public: VerifyingKey) {
-        let secret = public.to_montgomery().mul_clamped(self.key.to_scalar_bytes());
-        let mac = Hmac::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
-        self.by_peer.write().insert(peer, Mac::chain_update(mac, b"tidelog/admission/"));
+        let shared = |member: VerifyingKey| {
+            let secret = member.to_montgomery().mul_clamped(key.to_scalar_bytes());
+            let mac = Hmac::new_from_slice(secret.as_bytes()).expect("HMAC takes any key");
+            Mac::chain_update(mac, b"tidelog/admission/")
+        };
+        Self { me, by_peer: members.map(shared).collect() }
     }
 
     /// The server name with which to open `channel` to `peer`, a member, now.
@@ -61,7 +54,7 @@ impl TokenKeys {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let claim = [&self.me.0.to_be_bytes()[..], &[channel as u8], &(time as u64).to_be_bytes()];
         let claim = claim.concat();
-        let tag = self.by_peer.read()[&peer].clone().chain_update(&claim).finalize().into_bytes();
+        let tag = self.by_peer[peer.index()].clone().chain_update(&claim).finalize().into_bytes();
         format!("{}.{}{SUFFIX}", hex::encode(claim), hex::encode(&tag[..TAG_BYTES]))
     }
 
@@ -72,7 +65,7 @@ impl TokenKeys {
         let tag: [u8; TAG_BYTES] = hex::FromHex::from_hex(tag).ok()?;
         let [high, low, channel, time @ ..] = claim;
         let dialer = ValidatorId(u16::from_be_bytes([high, low]));
-        let mac = self.by_peer.read().get(&dialer)?.clone().chain_update(claim);
+        let mac = self.by_peer.get(dialer.index())?.clone().chain_update(claim);
         mac.verify_truncated_left(&tag).ok()?;
         let channel = *Channel::ALL.get(usize::from(channel))?;
         Some(Token { dialer, channel, time: u64::from_be_bytes(time) })

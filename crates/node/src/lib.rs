@@ -4,7 +4,6 @@
 //! through [`reading`], and leaves at the port again. [`run()`] starts all three from a [`Config`],
 //! whose files were written by [`found`].
 
-mod advice;
 pub mod config;
 mod error;
 pub mod found;
@@ -24,4 +23,4 @@ mod warnings;
 pub use config::Config;
 pub use error::Error;
 pub use hooks::Hooks;
-pub use run::{run, run_mirror, run_until, stop_signal};
+pub use run::{run, run_until, stop_signal};

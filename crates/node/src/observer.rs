@@ -34,7 +34,7 @@ pub(crate) async fn run(board: Arc<StatusBoard>) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let (overview, now) = (board.overview(), Instant::now());
-        let Some(own) = overview.own_status() else { continue };
+        let Some(own) = &overview.members[overview.validator as usize].status else { continue };
         let lacks_quorum = own.is_cut_off() || own.is_stalled();
         had_quorum |= !lacks_quorum;
         let expects_quorum = had_quorum || now - started >= STARTING;
@@ -58,12 +58,6 @@ pub(crate) async fn run(board: Arc<StatusBoard>) {
 impl Trouble {
     fn log_beginning(self, overview: &Overview) {
         match self {
-            Self::NoQuorum if overview.validator as usize >= overview.members.len() => {
-                tracing::warn!(
-                    "it cannot follow the log: the validators dial a mirror, so each must list this one in \
-                 its cluster file, and have had SIGHUP"
-                )
-            }
             Self::NoQuorum => tracing::warn!("{}", no_quorum(overview)),
             Self::KeyUsedTwice(id) if id == overview.validator => tracing::error!(
                 "its peers see a second process with this validator's key: find it and stop it, and \

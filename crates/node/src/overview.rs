@@ -23,7 +23,6 @@ const MOST_LISTED: usize = 32;
 pub(crate) fn member(mesh: &Mesh, peer: ValidatorId, operator: Operator) -> Member {
     let bulletin = mesh.bulletin(peer);
     Member {
-        id: peer.0.into(),
         name: operator.name,
         contact: operator.contact,
         connected: mesh.is_connected(peer, Channel::Control),
@@ -37,18 +36,9 @@ pub(crate) fn bulletin(status: Status) -> Bytes {
     figures(status).encode_to_vec().into()
 }
 
-/// Text, accusations and the figures by channel, by lane or of the whole log are for a validator's own operator.
+/// Text, accusations and the figures by channel or lane are for a validator's own operator.
 fn figures(mut status: Status) -> Status {
     status.keys_used_twice.truncate(MOST_LISTED);
     let (detail, accused, channels, reloads, quota_used_percent) = Default::default();
-    let ordered_transactions = 0;
-    Status {
-        detail,
-        accused,
-        channels,
-        reloads,
-        quota_used_percent,
-        ordered_transactions,
-        ..status
-    }
+    Status { detail, accused, channels, reloads, quota_used_percent, ..status }
 }

@@ -19,9 +19,6 @@ struct Lane {
     /// The shares of its bytes and of its transactions, as of `at`.
     shares: [f64; 2],
     at: Instant,
-    /// How many transactions it has had ordered, and how many bytes.
-    transactions: u64,
-    bytes: u64,
 }
 
 impl Lane {
@@ -34,13 +31,7 @@ impl Lane {
 impl QuotaUse {
     pub fn new(committee: &dyn Verifier) -> Self {
         let at = Instant::now();
-        let lane = |id| Lane {
-            quota: committee.rules().quota(id),
-            shares: [0.0; 2],
-            at,
-            transactions: 0,
-            bytes: 0,
-        };
+        let lane = |id| Lane { quota: committee.rules().quota(id), shares: [0.0; 2], at };
         Self(Mutex::new(committee.thresholds().validators().map(lane).collect()))
     }
 
@@ -56,19 +47,7 @@ impl QuotaUse {
                 transactions + share(header.count, lane.quota.transactions_per_s),
             ];
             lane.at = now;
-            lane.transactions += u64::from(header.count);
-            lane.bytes += u64::from(header.length);
         }
-    }
-
-    /// How many transactions all lanes together have had ordered.
-    pub fn transactions(&self) -> u64 {
-        self.0.lock().iter().map(|lane| lane.transactions).sum()
-    }
-
-    /// The same in bytes.
-    pub fn bytes(&self) -> u64 {
-        self.0.lock().iter().map(|lane| lane.bytes).sum()
     }
 
     /// For each lane, in percent.
@@ -101,7 +80,6 @@ mod tests {
             usage.on_ordered(now, &[batch(1, 9000, 1), batch(2, 200, 50)]);
         }
         assert_eq!(usage.percent(now), [0, 90, 50, 0]);
-        assert_eq!(usage.transactions(), 51_000);
         assert_eq!(usage.percent(now + 10 * MEMORY), [0; 4]);
     }
 }

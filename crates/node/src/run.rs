@@ -1,4 +1,4 @@
-//! A validator from start to stop. A mirror is the same, with a follower in place of the orderer.
+//! A validator from start to stop.
 //!
 //! The mesh, the client port and reading last as long as the process. Ordering lasts as long as the
 //! disk works: after a failed commit its memory may be ahead of its disk, so it is dropped,
@@ -29,7 +29,7 @@ use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
-use crate::{Config, Error, Hooks, advice, observer, peers, warnings};
+use crate::{Config, Error, Hooks, observer, peers, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -46,24 +46,13 @@ const GRACE: Duration = Duration::from_secs(3);
 
 /// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it.
 pub fn run(path: &Path, hooks: Hooks) -> Result<(), Error> {
-    run_as(false, path, hooks)
-}
-
-/// The same for a mirror.
-pub fn run_mirror(path: &Path, hooks: Hooks) -> Result<(), Error> {
-    run_as(true, path, hooks)
-}
-
-fn run_as(is_mirror: bool, path: &Path, hooks: Hooks) -> Result<(), Error> {
     let main = main_runtime()?;
     // These signals kill the process until they have handlers, so install those before the slow
     // check of the configuration.
     let entered = main.enter();
     let (reloads, stop) = (signal(SignalKind::hangup())?, stop_signal()?);
     drop(entered);
-    let config = Config::load(path)?;
-    config.check_role(is_mirror)?;
-    run_on(main, config, hooks, Some(reloads), stop.map(Ok))
+    run_on(main, Config::load(path)?, hooks, Some(reloads), stop.map(Ok))
 }
 
 /// Runs a validator until `stop` completes, which is polled on the validator's own runtime.
@@ -156,7 +145,6 @@ async fn serve(
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
-    tokio::spawn(advice::run(board.clone(), config.is_mirror()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     if let Some(requests) = reloads {
@@ -197,12 +185,11 @@ async fn serve(
         hand_over(mesh.clone(), &setup(config));
     }
 
-    let signer = config.keyring.clone();
-    let long_lived = LongLived { store, board, mesh, reading, port, clients, signer };
+    let long_lived = LongLived { store, board, mesh, reading, port, clients };
     let mut inbox = inboxes.ordering;
     loop {
         let setup = setup(config);
-        let (mut orderer, newest) =
+        let (orderer, newest) =
             match ordering::open(&long_lived.store, found, &setup, Duration::ZERO) {
                 Ok(opened) => opened,
                 Err(unreadable) => {
@@ -212,6 +199,7 @@ async fn serve(
             };
         long_lived.board.resume();
         newest.into_iter().for_each(|newest| long_lived.reading.inlet().block(newest));
+        let mut orderer: Box<dyn Ordering> = Box::new(orderer);
         if let Some(wrap) = &hooks.ordering {
             orderer = wrap(orderer, &setup);
         }
@@ -239,8 +227,7 @@ async fn open_port(
 ) -> Result<Port, Error> {
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
-    let connections =
-        connection_limit(config.cluster.addresses.len() + config.cluster.mirrors.len())?;
+    let connections = connection_limit(config.cluster.addresses.len())?;
     let quota = config.cluster.committee.rules().quota(config.id());
     let watched = board.clone();
     let overview = Arc::new(move || watched.overview());
@@ -259,7 +246,6 @@ struct LongLived<'a> {
     reading: &'a Reading,
     port: Arc<Port>,
     clients: &'a Handle,
-    signer: Arc<dyn tidelog_core::Signer>,
 }
 
 impl LongLived<'_> {
@@ -273,7 +259,6 @@ impl LongLived<'_> {
             events,
             log: self.reading.reader(),
             store: store.clone(),
-            signer: self.signer.clone(),
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

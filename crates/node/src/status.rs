@@ -40,8 +40,7 @@ pub(crate) struct StatusBoard {
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
     stores: OnceLock<(Arc<Store>, Reader)>,
-    /// Who runs each validator, and then each mirror.
-    operators: Mutex<Vec<(ValidatorId, Operator)>>,
+    operators: Mutex<Vec<Operator>>,
     notes: Mutex<Notes>,
 }
 
@@ -87,7 +86,7 @@ impl StatusBoard {
             mesh,
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             stores: OnceLock::new(),
-            operators: Mutex::new(operators(cluster)),
+            operators: Mutex::new(cluster.operators.clone()),
             notes: Mutex::new(notes),
         }
     }
@@ -104,8 +103,8 @@ impl StatusBoard {
         self.notes.lock().disk_was_old = Some(Instant::now());
     }
 
-    pub fn set_cluster(&self, cluster: &Cluster) {
-        *self.operators.lock() = operators(cluster);
+    pub fn set_operators(&self, operators: Vec<Operator>) {
+        *self.operators.lock() = operators;
     }
 
     /// Says that the validator has stopped voting, and logs it the first time.
@@ -164,7 +163,7 @@ impl StatusBoard {
             let reports = self.peers().filter(|peer| self.says_key_is_used_twice(*peer)).count();
             let mut notes = self.notes.lock();
             notes.key_used_twice = reports > self.thresholds.f;
-            notes.quorum_heard = heard[heard.len() - self.needed_peers()].0;
+            notes.quorum_heard = heard[self.thresholds.f].0;
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);
             notes.down_bits_per_s = rate(traffic.bytes_received - before.0.bytes_received);
             before = (traffic, now);
@@ -187,13 +186,12 @@ impl StatusBoard {
 
     pub fn overview(&self) -> Overview {
         let operators = self.operators.lock().clone();
-        let member = |(id, operator)| match overview::member(&self.mesh, id, operator) {
-            own if id == self.me => Member { connected: true, status: Some(self.status()), ..own },
-            peer => peer,
-        };
-        let mut members: Vec<_> = operators.into_iter().map(member).collect();
-        let mirrors = members.split_off(self.thresholds.n);
-        Overview { validator: self.me.0.into(), quorum: self.thresholds.q as u32, members, mirrors }
+        let all = self.thresholds.validators().zip(operators);
+        let mut members: Vec<_> =
+            all.map(|(id, it)| overview::member(&self.mesh, id, it)).collect();
+        let Member { connected, status, .. } = &mut members[self.me.index()];
+        (*connected, *status) = (true, Some(self.status()));
+        Overview { validator: self.me.0.into(), quorum: self.thresholds.q as u32, members }
     }
 
     pub fn status(&self) -> Status {
@@ -202,8 +200,7 @@ impl StatusBoard {
         let peers = self.peers().filter(|peer| self.mesh.is_connected(*peer, Channel::Control));
         let peers = peers.count();
         let silence = notes.quorum_heard.elapsed();
-        let (is_mirror, needed) = (self.thresholds.is_mirror(self.me), self.needed_peers());
-        let lacks_quorum = peers < needed || silence >= SILENCE;
+        let lacks_quorum = peers + 1 < self.thresholds.q || silence >= SILENCE;
         let bandwidth = self.mesh.bandwidth();
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < REMEMBERED);
         let is_used_twice = |id: &ValidatorId| {
@@ -228,21 +225,18 @@ impl StatusBoard {
             downlink_bits_per_s: (8.0 * link.downlink) as u64,
             link_queue_ms: link.queue.as_millis() as u64,
             peers: peers as u32,
-            quorum: needed as u32 + 1,
+            quorum: self.thresholds.q as u32,
             channels: Channel::ALL.map(|channel| self.describe(channel)).into(),
             reloads: notes.reloads.iter().map(|(key, count)| (key.to_string(), *count)).collect(),
             quota_used_percent: self.quota_use.percent(Instant::now()),
-            ordered_transactions: self.quota_use.transactions(),
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
         let mut details = Vec::from_iter(notes.halted.clone());
         if lacks_quorum {
             stalls.push(silence);
-            details.push(match is_mirror {
-                true => format!("it hears fewer than the {needed} validators that a mirror needs"),
-                false => format!("it hears fewer than the {needed} peers that a quorum needs"),
-            });
+            let needed = self.thresholds.q - 1;
+            details.push(format!("it hears fewer than the {needed} peers that a quorum needs"));
         }
         details.extend(notes.warnings.values().cloned());
         // Up to f peers may lie about their quota, so only more than f are a warning.
@@ -285,12 +279,6 @@ impl StatusBoard {
         }
     }
 
-    /// A mirror is no part of a quorum, and learns the order from any f + 1 validators.
-    fn needed_peers(&self) -> usize {
-        let Thresholds { f, q, .. } = self.thresholds;
-        if self.thresholds.is_mirror(self.me) { f + 1 } else { q - 1 }
-    }
-
     fn peers(&self) -> impl Iterator<Item = ValidatorId> {
         self.thresholds.validators().filter(|id| *id != self.me)
     }
@@ -298,11 +286,6 @@ impl StatusBoard {
     fn traffic(&self) -> Traffic {
         Channel::ALL.into_iter().fold(Traffic::default(), |sum, it| sum + self.mesh.traffic(it))
     }
-}
-
-fn operators(cluster: &Cluster) -> Vec<(ValidatorId, Operator)> {
-    let validators = cluster.committee.thresholds().validators().zip(cluster.operators.clone());
-    validators.chain(cluster.mirrors.iter().map(|it| (it.id, it.operator.clone()))).collect()
 }
 
 fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {
@@ -316,7 +299,6 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
         VotingState::Checking => State::Starting,
         VotingState::Recovering { .. } => State::Recovering,
         VotingState::Voting => State::Voting,
-        VotingState::Mirroring => State::Mirroring,
     });
     if let VotingState::Recovering { horizon } = summary.state {
         details.push(
@@ -339,6 +321,7 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.accused.extend(reading.accused.iter().map(|id| u32::from(id.0)));
     status.accused.sort_unstable();
     status.accused.dedup();
+    status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;
     status.archive_bytes = health.archived_bytes;
@@ -350,17 +333,6 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     }
     if let Some(run) = store.log().first_damaged() {
         details.push(format!("it is repairing slots {} to {}", run.start, run.end.minus(1)));
-    }
-    // One that only votes downloads no slot that the archive lacks, and so adopts none after it.
-    if store.log().adopts_from().is_some_and(|next| !status.vote_only || next == store.log().len())
-    {
-        details.push("it is reading its log back from its archive".into());
-    }
-    if health.lost_shares > 0 {
-        details.push(format!("it is restoring its chunks of {} slots", health.lost_shares));
-    }
-    if reading.retrieved < health.lost_up_to {
-        details.push(format!("it is fetching its log again, up to slot {}", health.lost_up_to));
     }
     details.extend(health.damaged_files.first().map(|file| format!("it has met damage in {file}")));
     if !store.has_room_for_chunks() {

@@ -26,7 +26,7 @@ impl Backoff {
         Self { at: now, wait: wait / 2, attempts: 0 }
     }
 
-    pub fn due(&mut self, env: &Env) -> bool {
+    pub fn due(&mut self, env: &mut Env) -> bool {
         let due = env.now >= self.at;
         if due {
             self.wait = (self.wait * 2).min(Self::LONGEST.max(self.wait));

@@ -14,14 +14,8 @@ use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Outgoing, Step, Write};
 use crate::wire::{Key, Message, Record};
 
-/// What peers may make this validator look up, verify, sign or send again. The unit is a request,
-/// which takes about an eighth of a millisecond. Any f peers together get this many a second, and so
-/// a fifth of the thread.
-const LIARS_REQUESTS_PER_S: f64 = 1600.0;
-/// One peer may make this many at once, and never gets more in a second.
-const MOST_REQUESTS: f64 = 200.0;
-/// Verifying one aggregate of votes counts as this many requests.
-pub(crate) const AGGREGATE_REQUESTS: usize = 10;
+/// What each peer may make this validator look up, sign or send again, in requests a second.
+const REQUESTS_PER_S: f64 = 200.0;
 /// An answer counts as this many requests, and as one more for every so many bytes.
 const ANSWER_REQUESTS: usize = 4;
 const REQUEST_BYTES: usize = 2000;
@@ -47,9 +41,7 @@ impl Context {
         seed: u64,
     ) -> Self {
         let env = Env::new(signer.id(), verifier.thresholds(), verifier.rules().clone(), now, seed);
-        let per_second = MOST_REQUESTS.min(LIARS_REQUESTS_PER_S / env.thresholds.f as f64);
-        let budget =
-            RateLimiter::new(per_second, Duration::from_secs_f64(MOST_REQUESTS / per_second));
+        let budget = RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1));
         Self {
             request_budgets: vec![budget; env.thresholds.n],
             env,
@@ -127,12 +119,6 @@ impl Context {
             budget.spend(self.env.now, requests);
         }
         admitted
-    }
-
-    /// The same for what must not be dropped: if `peer` lacks the budget, there is a poll once it has.
-    pub fn admits_or_wakes(&mut self, peer: ValidatorId, requests: usize) -> bool {
-        self.env.reached(self.request_budgets[peer.index()].ready_at())
-            && self.admits(peer, requests)
     }
 
     /// Sends the answer to a request that was [admitted](Self::admits). Its cost is known only now,

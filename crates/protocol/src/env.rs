@@ -1,7 +1,6 @@
-//! What every part of the orderer may know. Nothing here can sign, write or send. The policy is given
-//! a shared reference to it, through which it can do one thing: ask for an earlier poll.
+//! What every part of the orderer may know. Nothing here can sign, write or send, so this is all
+//! that the policy is given.
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use rand::SeedableRng;
@@ -17,9 +16,9 @@ pub(crate) struct Env {
     pub thresholds: Thresholds,
     pub rules: Rules,
     pub now: Duration,
-    pub rng: ChaCha8Rng,
     /// When the orderer must be polled next.
-    deadline: Cell<Duration>,
+    pub deadline: Duration,
+    pub rng: ChaCha8Rng,
     ignored_until: Vec<Duration>,
 }
 
@@ -33,7 +32,7 @@ impl Env {
     ) -> Self {
         let (rng, ignored_until) =
             (ChaCha8Rng::seed_from_u64(seed), vec![Duration::ZERO; thresholds.n]);
-        Self { me, thresholds, rules, now, rng, deadline: Cell::new(now), ignored_until }
+        Self { me, thresholds, rules, now, deadline: now, rng, ignored_until }
     }
 
     /// W, the number of agreement instances that may be open.
@@ -45,21 +44,12 @@ impl Env {
         self.rules.quota(self.me)
     }
 
-    pub fn deadline(&self) -> Duration {
-        self.deadline.get()
-    }
-
-    /// Forgets all earlier wishes for a poll. Whoever still waits says so again.
-    pub fn sleep_until(&mut self, time: Duration) {
-        self.deadline.set(time);
-    }
-
-    pub fn wake_at(&self, time: Duration) {
-        self.deadline.set(self.deadline().min(time));
+    pub fn wake_at(&mut self, time: Duration) {
+        self.deadline = self.deadline.min(time);
     }
 
     /// Whether `time` has come. If not, there will be a poll when it does.
-    pub fn reached(&self, time: Duration) -> bool {
+    pub fn reached(&mut self, time: Duration) -> bool {
         if self.now < time {
             self.wake_at(time);
         }

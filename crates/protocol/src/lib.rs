@@ -4,7 +4,6 @@
 //! | --- | --- | --- |
 //! | [`wire`] | messages and durable records, as plain data | |
 //! | `dispersal`, `agreement`, `ledger`, `recovery`, [`retrieval`] | the rules | a promise breaks |
-//! | `mirroring` | how a mirror follows the order: [`Follower`] and [`Feed`] | a mirror is wrong or slow |
 //! | `policy` | when to send, whom to ask, and how much | the log is slow |
 //! | `orderer`, `retriever` | the machines [`Orderer`] and [`Retriever`], which ask the policy and tell the rules | |
 //!
@@ -22,7 +21,6 @@ mod context;
 mod dispersal;
 mod env;
 mod ledger;
-mod mirroring;
 mod orderer;
 mod policy;
 mod rate_limiter;
@@ -34,11 +32,10 @@ mod tally;
 mod timer;
 pub mod wire;
 
-pub use mirroring::{Feed, Follower};
 pub use orderer::{Orderer, Setup};
 pub use policy::Tuning;
 pub use retriever::{Retriever, Retrieving};
 pub use step::{
-    Event, Input, Ordering, Outgoing, Refusal, Session, Step, Storage, Summary, Ticket, Unreadable,
+    Event, Input, Ordering, Outgoing, Refusal, Step, Storage, Summary, Ticket, Unreadable,
     VotingState, Write,
 };

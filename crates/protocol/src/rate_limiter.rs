@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Digest, Header, Quota, Thresholds};
+use tidelog_core::{Header, Quota};
 
 /// A token bucket that may be overdrawn, so that an amount above the burst passes too, and one that
 /// is known only afterwards can still be charged.
@@ -45,18 +45,13 @@ pub(crate) struct QuotaLimiter {
     batches: RateLimiter,
     transactions: RateLimiter,
     bytes: RateLimiter,
-    /// The Merkle paths that a reader may have to download for one batch, however small that is: one
-    /// with each of k chunks, and two more if the batch turns out unclean.
-    path_bytes: usize,
 }
 
 impl QuotaLimiter {
     /// Allows this `share` of each rate.
-    pub fn new(quota: Quota, thresholds: Thresholds, share: f64, burst: Duration) -> Self {
+    pub fn new(quota: Quota, share: f64, burst: Duration) -> Self {
         let limiter = |per_second: u64| RateLimiter::new(share * per_second as f64, burst);
-        let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
         Self {
-            path_bytes: 3 * thresholds.k * path,
             batches: limiter(quota.batches_per_s.into()),
             transactions: limiter(quota.transactions_per_s),
             bytes: limiter(quota.bytes_per_s),
@@ -71,14 +66,6 @@ impl QuotaLimiter {
     pub fn spend(&mut self, now: Duration, header: &Header) {
         self.batches.spend(now, 1);
         self.transactions.spend(now, header.count as usize);
-        if header.length > 0 {
-            self.bytes.spend(now, self.path_bytes.max(header.length as usize));
-        }
-    }
-
-    /// Charges the rest of what a batch has cost, now that it is known to have been gathered twice.
-    pub fn spend_on_unclean(&mut self, now: Duration, header: &Header) {
-        let length = header.length as usize;
-        self.bytes.spend(now, length + length.min(self.path_bytes));
+        self.bytes.spend(now, header.length as usize);
     }
 }

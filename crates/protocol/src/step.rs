@@ -1,6 +1,5 @@
 //! What goes into the [`Orderer`](crate::Orderer), and what it asks of the world in return.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,7 @@ use tidelog_core::{
     Slot, ValidatorId, ValidatorSet,
 };
 
-use crate::wire::{Message, SharedBarrier};
+use crate::wire::Message;
 
 /// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
 pub trait Ordering: Send {
@@ -38,7 +37,7 @@ pub trait Storage: Send {
     /// Whether the chunk store has the chunk of `header`, as far as it knows without reading.
     fn has_chunk(&self, header: &Header) -> bool;
 
-    /// How often the stores have found chunks of unknown slots lost since they were opened.
+    /// How often the chunk store has found chunks damaged since it was opened.
     fn chunk_losses(&self) -> u64;
 
     /// Whether the chunk store takes more chunks.
@@ -53,25 +52,6 @@ pub struct Unreadable(pub String);
 /// The caller's name for a submission or a barrier, which events hand back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
-
-/// One stream of submissions, and the client whose stream it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Session {
-    /// Names the stream. All that one stream has in a batch is put side by side, so that its proof
-    /// opens few pages (rule P8).
-    pub id: u64,
-    /// Names the client. All its streams share one part of the lane (rule D5).
-    pub client: u64,
-    /// How large that part is, against those of other clients.
-    pub weight: NonZeroU32,
-}
-
-impl Session {
-    /// A stream of a validator's only client.
-    pub const fn lone(id: u64) -> Self {
-        Self { id, client: 0, weight: NonZeroU32::MIN }
-    }
-}
 
 /// Something that happened.
 #[derive(Clone, Debug)]
@@ -97,8 +77,9 @@ pub enum Input {
     Submit {
         /// Comes back in [`Event::Accepted`] or [`Event::Refused`].
         ticket: Ticket,
-        /// Where they came from.
-        session: Session,
+        /// Names the stream that they came on. All that one stream has in a batch is put side by side,
+        /// so that its proof opens few pages (rule P8).
+        session: u64,
         /// Up to 2 MB in all, counting [`Batch::LENGTH_BYTES`] for each.
         transactions: Vec<Bytes>,
     },
@@ -109,8 +90,6 @@ pub enum Input {
         /// Fresh and unforeseeable. It becomes the nonce of a new header.
         nonce: Digest,
     },
-    /// Retrieval has found this ordered batch mended or invalid, which its lane pays for (rule L7).
-    Unclean(Header),
     /// Asks for an [`Event::Saved`] about any ordered slot. Ask again if none comes.
     Prove {
         /// The slot.
@@ -161,9 +140,6 @@ pub enum Write {
         /// Its slot.
         slot: Slot,
     },
-    /// This step's records answer for the first so many [losses of chunks](Storage::chunk_losses).
-    /// Until they are durable, the stores must remember those themselves.
-    TakeOverLosses(u64),
 }
 
 /// A message for some peers.
@@ -223,13 +199,6 @@ pub enum Event {
         /// Every transaction that was saved before the barrier was asked for lies before this.
         slot: Slot,
     },
-    /// The same at a mirror, whose nonce is one leaf of the header's (rule U5).
-    BarrierShared {
-        /// Which one.
-        ticket: Ticket,
-        /// The slot, and the path from the one nonce to the other.
-        barrier: SharedBarrier,
-    },
     /// A block is durable. After a fast-forward, it does not follow the last one announced.
     Block(Arc<FullBlock>),
 }
@@ -246,9 +215,6 @@ pub enum Refusal {
     /// The submission is empty or too large, or holds a transaction that is.
     #[error("a submission holds 1 byte to 2 MB, in transactions of 1 byte to 1 MB")]
     Malformed,
-    /// A mirror has no lane.
-    #[error("this is a mirror, which takes no transactions")]
-    Mirror,
 }
 
 /// Whether a validator votes.
@@ -263,8 +229,6 @@ pub enum VotingState {
     },
     /// It takes a full part.
     Voting,
-    /// It is a mirror, and never votes.
-    Mirroring,
 }
 
 /// How things stand, for operators and tests.
@@ -278,11 +242,9 @@ pub struct Summary {
     pub block: BlockNumber,
     /// The length of the log that ends with that block.
     pub ordered: Slot,
-    /// It may have lost chunks below this slot, which it must restore (rule S7). While it
+    /// It may have lost chunks below this slot, which retrieving gives back (rule S7). While it
     /// does not know how far the loss reaches, this is beyond `ordered`.
     pub restore_to: Slot,
-    /// How many of the [losses of chunks](Storage::chunk_losses) `restore_to` takes into account.
-    pub chunk_losses: u64,
     /// The newest block that f + 1 validators say they have.
     pub cluster_block: BlockNumber,
     /// The generation of its own lane.
@@ -301,4 +263,12 @@ pub struct Summary {
     pub accused: Vec<ValidatorId>,
     /// Validators that it is not listening to, since they sent what no honest one does.
     pub ignored: Vec<ValidatorId>,
+}
+
+impl Summary {
+    /// How many slots are left to restore, if the store has `restored` that many. The store may be
+    /// ahead of this summary, and what it has read since says nothing about how far the loss reaches.
+    pub fn unrestored(&self, restored: Slot) -> u64 {
+        self.restore_to.minus(restored.min(self.ordered).0).0
+    }
 }

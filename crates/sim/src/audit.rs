@@ -12,7 +12,7 @@
 //! Besides, a transaction that was refused is never in the log, and no other is in it more often than it
 //! was handed in.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 
 use bytes::Bytes;
@@ -21,7 +21,6 @@ use tidelog_core::{
     Verifier,
 };
 use tidelog_protocol::retrieval::Entry;
-use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Event, Refusal, Ticket};
 
 use crate::counting::Counting;
@@ -57,7 +56,6 @@ pub(crate) struct Audit {
     blocks: BTreeMap<BlockNumber, Digest>,
     headers: BTreeMap<Slot, Digest>,
     leaves: BTreeMap<Slot, Leaf>,
-    unclean: BTreeSet<Slot>,
     /// The longest log that an honest validator has ordered.
     pub ordered: Slot,
     /// How many transactions of mended batches have page receipts.
@@ -140,8 +138,7 @@ impl Audit {
                 self.outcomes[ticket.0 as usize].accepted = Some((root, first_index));
                 self.by_root.entry((who, root)).or_default().push(ticket.0 as usize);
             }
-            Event::BarrierPassed { ticket, slot }
-            | Event::BarrierShared { ticket, barrier: SharedBarrier { slot, .. } } => {
+            Event::BarrierPassed { ticket, slot } => {
                 let outcome = &mut self.outcomes[ticket.0 as usize];
                 assert!(slot >= outcome.floor, "no stale reads: {outcome:?} passed at slot {slot}");
                 outcome.saved = Some(Position { slot, index: 0 });
@@ -189,26 +186,16 @@ impl Audit {
         }
     }
 
-    /// Whether a reader has been given `slot` as unclean.
-    pub fn is_unclean(&self, slot: Slot) -> bool {
-        self.unclean.contains(&slot)
-    }
-
-    pub fn has_read(&self, slot: Slot) -> bool {
-        self.leaves.contains_key(&slot)
-    }
-
     pub fn on_entry(&mut self, entry: &Entry) {
         let (slot, lane) = (entry.slot(), entry.header.lane);
         let verdict = entry.batch.clone().ok_or(tidelog_core::Invalid::Root);
         let leaf = Leaf::new(slot, &entry.header, &verdict);
         assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
         assert!(
-            verdict.is_ok() && !entry.is_unclean() || self.liars.contains(lane),
+            verdict.is_ok() && entry.recoding.is_none() || self.liars.contains(lane),
             "same bytes: the batch of honest validator {lane} at slot {slot} is called unclean"
         );
         self.on_leaf(leaf);
-        self.unclean.extend(entry.is_unclean().then_some(slot));
         if !agree("same bytes", &mut self.leaves, slot, leaf) {
             return;
         }

@@ -57,12 +57,6 @@ impl Keys {
     }
 
     pub fn signer(&self, id: ValidatorId) -> Arc<dyn Signer> {
-        let thresholds = self.verifier.thresholds();
-        if thresholds.is_mirror(id) {
-            // No verifier knows a mirror's key, so any will do.
-            let model = Model { thresholds, rules: self.verifier.rules().clone(), secret: 0 };
-            return Arc::new(ModelSigner { model, id });
-        }
         self.signers[id.index()].clone()
     }
 

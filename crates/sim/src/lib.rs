@@ -1,7 +1,7 @@
 //! Tidelog's validators on a seeded network, clock and disk, and the lies they must survive.
 //!
-//! The state machines, the pacing, the stores and the glue between them are the ones that `tidelog`
-//! runs. Only what lies outside them is played: sockets, threads, the file system, and usually signatures.
+//! The state machines, the stores and the glue between them are the ones that `tidelog` runs. Only
+//! what lies outside them is played: sockets, threads, the file system, and usually signatures.
 //!
 //! | to | use |
 //! | --- | --- |
@@ -25,7 +25,6 @@ mod counting;
 mod keys;
 pub mod lies;
 mod network;
-mod queue;
 mod rehearsal;
 mod scheduler;
 mod seeds;
@@ -36,7 +35,7 @@ mod world;
 
 pub use audit::{Outcome, Request};
 pub use chaos::{History, play};
-pub use cluster::{Cluster, Cut};
+pub use cluster::Cluster;
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;

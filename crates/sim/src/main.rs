@@ -26,9 +26,6 @@ enum Command {
         /// The first seed.
         #[arg(long, default_value_t = 0)]
         from: u64,
-        /// After this many failures the remaining seeds are not played.
-        #[arg(long, default_value_t = 20)]
-        most_failures: usize,
     },
     /// Plays one history, and tells its faults and the validators' warnings.
     Replay {
@@ -50,9 +47,8 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 fn main() -> ExitCode {
     let Arguments { command, nodes } = Arguments::parse();
     match command {
-        Command::Run { seeds, from, most_failures } => {
-            let tally =
-                tidelog_sim::play_all(from..from.saturating_add(seeds), nodes, most_failures);
+        Command::Run { seeds, from } => {
+            let tally = tidelog_sim::play_all(from..from.saturating_add(seeds), nodes);
             print!("{tally}");
             if !tally.failures.is_empty() {
                 return ExitCode::FAILURE;

@@ -12,6 +12,9 @@ use tidelog_core::View;
 
 use crate::{History, play};
 
+/// After this many failures the remaining seeds are not played.
+const MOST_FAILURES: usize = 20;
+
 /// The results of a range of seeds.
 #[derive(Debug, Default)]
 pub struct Tally {
@@ -37,12 +40,12 @@ pub struct Tally {
     pub troubles: BTreeMap<&'static str, u64>,
 }
 
-/// Plays the history of every seed, on all cores, until `most_failures` have failed.
-pub fn play_all(seeds: Range<u64>, n: Option<usize>, most_failures: usize) -> Tally {
+/// Plays the history of every seed, on all cores.
+pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
     let shared = Mutex::new((seeds, Tally::default()));
     let next_seed = || {
         let (seeds, tally) = &mut *shared.lock();
-        seeds.next().filter(|_| tally.failures.len() < most_failures)
+        seeds.next().filter(|_| tally.failures.len() < MOST_FAILURES)
     };
     let player = || {
         while let Some(seed) = next_seed() {

@@ -27,10 +27,6 @@ pub struct Shape {
     pub twins: Vec<ValidatorId>,
     /// The validators that begin by only voting, and do not download the log.
     pub vote_only: Vec<ValidatorId>,
-    /// How many mirrors there are. They are numbered after the validators.
-    pub mirrors: usize,
-    /// The mirrors that may lie, which do not count against f.
-    pub lying_mirrors: Vec<ValidatorId>,
     /// The longest that a sync takes on a healthy disk.
     pub sync_time: Duration,
     /// The budget of each chunk store.
@@ -51,8 +47,6 @@ impl Shape {
             liars: Vec::new(),
             twins: Vec::new(),
             vote_only: Vec::new(),
-            mirrors: 0,
-            lying_mirrors: Vec::new(),
             sync_time: Duration::from_millis(2),
             chunk_budget: 1_000_000_000,
             log_budget: None,

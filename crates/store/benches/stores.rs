@@ -43,9 +43,8 @@ impl Fixture {
         let bytes = batch.bytes().clone();
         let first = LogEntry {
             leaf: Leaf::new(Slot(0), &header, &Ok(batch)),
-            mended: false,
+            recoding: None,
             chunks: Vec::new(),
-            outline: Default::default(),
             header,
             bytes,
         };

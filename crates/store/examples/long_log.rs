@@ -69,9 +69,8 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
             let leaf = Leaf::new(slot, &header, &Ok(batch.clone()));
             entries.push(LogEntry {
                 leaf,
-                mended: false,
+                recoding: None,
                 chunks: Vec::new(),
-                outline: Default::default(),
                 header,
                 bytes: batch.bytes().clone(),
             });

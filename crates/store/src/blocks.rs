@@ -18,8 +18,7 @@ use tidelog_core::{BlockNumber, FullBlock, Rules, Slot};
 use crate::{
     Result, Settings,
     disk::Files,
-    format::{Draft, Location, Manifest, Series, Table, segment_path},
-    losses::{Loss, Losses},
+    format::{Draft, Location, Series, Table},
     writer::Writer,
 };
 
@@ -32,8 +31,6 @@ const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 const NEEDED_AT_START: u64 = 2 * *Rules::WINDOWS.end() as u64;
 /// Unreadable blocks beyond this many runs are listed when they are met again.
 const UNREADABLE_RUNS: usize = 1024;
-/// Block 0 is never stored. Among the losses it stands for blocks whose numbers are not known yet.
-const UNKNOWN: Range<u64> = 0..1;
 
 /// The numbers of the blocks that are held: a range for each fast-forward that is not yet
 /// backfilled.
@@ -48,7 +45,6 @@ struct Row {
 /// The decided blocks. Block 0, which everybody can derive, need not be among them.
 pub struct Blocks {
     files: Files,
-    losses: Arc<Losses>,
     segment_bytes: u64,
     rows: Table<Row, 28>,
     held: Mutex<RangeSet<u64>>,
@@ -59,10 +55,9 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub(crate) fn new(files: &Files, settings: &Settings, losses: Arc<Losses>) -> Self {
+    pub(crate) fn new(files: &Files, settings: &Settings) -> Self {
         Self {
             files: files.clone(),
-            losses,
             segment_bytes: settings.segment_bytes.into(),
             rows: Table::new(files, "blocks/index"),
             held: Mutex::default(),
@@ -82,21 +77,13 @@ impl Blocks {
     }
 
     fn recover(&self) -> Result<Series<Numbers>> {
-        let mut series = self.replay(false)?;
+        let series = self.replay(false)?;
         // The journal is given up if one of these is lost, and a bad row alone must not cause that.
         let needed = self.first_needed_at_start()..u64::MAX;
         let runs: Vec<_> = self.held.lock().overlapping(&needed).cloned().collect();
         for number in runs.into_iter().flat_map(|run| run.start.max(needed.start)..run.end) {
             if self.row(number)?.is_none() {
-                series = self.replay(true)?;
-                break;
-            }
-        }
-        // The manifest may be older than a loss, or the list older than a repair.
-        let (lost, held) = (self.losses.look(|it| it.blocks.clone()), self.held.lock().clone());
-        for number in lost.intersection(&held).flatten() {
-            if let Ok(Some(_)) = self.read(BlockNumber(number)) {
-                self.losses.strike(|lost| lost.blocks.remove(number..number + 1));
+                return self.replay(true);
             }
         }
         Ok(series)
@@ -104,10 +91,6 @@ impl Blocks {
 
     /// Indexes the last segment, or all of them if it is told to or finds that it must.
     fn replay(&self, everything: bool) -> Result<Series<Numbers>> {
-        let held_before = self.held.lock().clone();
-        if Manifest::<Numbers>::lost_end(&self.files, FOLDER, !held_before.is_empty())?.is_some() {
-            self.losses.record(Loss::Blocks(UNKNOWN))?;
-        }
         let mut series = Series::<Numbers>::open(&self.files, FOLDER, self.segment_bytes)?;
         let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
         let mut held: RangeSet<u64> = runs.cloned().collect();
@@ -126,17 +109,7 @@ impl Blocks {
             let rows: Vec<_> = frames.map(|(location, full)| row(location, &full)).collect();
             self.rows.put(&rows)?;
             held.extend(rows.iter().map(|(number, _)| *number..number + 1));
-            if series.state_was_lost || self.files.has_damage(&segment_path(FOLDER, segment)) {
-                self.losses.add(Loss::Blocks(UNKNOWN));
-            }
         }
-        if self.losses.look(|lost| lost.blocks.contains(&UNKNOWN.start)) {
-            let ends = [held.last(), held_before.last()].map(|run| run.map_or(1, |run| run.end));
-            held.gaps(&(1..ends[0].max(ends[1])))
-                .for_each(|gap| self.losses.add(Loss::Blocks(gap)));
-            self.losses.strike(|lost| lost.blocks.remove(UNKNOWN));
-        }
-        self.losses.save()?;
         *self.held.lock() = held;
         self.cache.lock().clear();
         if from_scratch {
@@ -186,7 +159,6 @@ impl Blocks {
             self.cache.lock().pop(&BlockNumber(number));
             self.held.lock().insert(number..number + 1);
             self.unreadable.lock().remove(number..number + 1);
-            self.losses.strike(|lost| lost.blocks.remove(number..number + 1));
         }
         Ok(())
     }
@@ -318,8 +290,6 @@ impl Blocks {
     }
 
     fn forget(&self, number: u64) {
-        // It is listed before it becomes a gap, so that no repair can come first.
-        self.losses.record(Loss::Blocks(number..number + 1)).ok();
         self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
     }

@@ -1,26 +1,24 @@
-//! Verifying a stopped validator's data and archive, and listing what it has lost.
+//! Verifying a stopped validator's data and archive, without changing either.
 //!
 //! It opens the store on a scratch copy and reads everything by the ways that a validator would, so
 //! the two cannot disagree on what is damage. Beyond checksums it checks meaning: that blocks chain,
 //! that batches pass `check` (a mended one under its new root), that chunks fit their roots, and that
-//! the tree is that of the leaves. All that it writes is the list of losses, if it finds a new one, so
-//! that the validator restores at its next start what only this has read.
+//! the tree is that of the leaves.
 
 use std::{cell::RefCell, collections::BTreeSet, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
-use tidelog_core::{BlockNumber, FullBlock, Slot};
+use tidelog_core::{BlockNumber, Body, Contents, FullBlock, Header, Slot, check};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, Result, Settings, Store,
+    Archive, Disk, Error, Found, Held, LogEntry, Result, Settings, Store,
     archive::packs::Section,
     blocks,
     chunks::{self, Stored},
-    disk::{Files, ScratchDisk},
+    disk::ScratchDisk,
     format::{Location, Manifest, Segment, segment_path},
     log::{self, Archived},
-    losses::{self, Loss, Losses, Lost},
     safety,
 };
 
@@ -30,7 +28,7 @@ const NAMED_ERRORS: usize = 100;
 /// What [`fsck`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Inspection {
-    /// Whether the safety records are there. If not, the validator will start by recovering. A mirror needs none.
+    /// Whether the safety records are there. If not, the validator will start by recovering.
     pub records_intact: bool,
     /// The number of the newest block.
     pub newest_block: BlockNumber,
@@ -47,16 +45,12 @@ pub struct Inspection {
     pub packs: u64,
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
-    /// The slots whose spilled chunks the archive has lost, and that are still owed.
-    pub lost_shares: Vec<Range<Slot>>,
     /// Files that are gone, or do not hold what was written to them.
     pub damaged_files: Vec<String>,
     /// Damaged files whose slots or blocks are all held elsewhere, as they are after a repair.
     pub repaired_files: Vec<String>,
     /// The reads that failed, up to 100. What they were after is unchecked, and may be intact.
     pub read_errors: Vec<String>,
-    /// Why the losses could not be listed for the validator, which must then find them by itself.
-    pub write_error: Option<String>,
 }
 
 impl Inspection {
@@ -65,7 +59,6 @@ impl Inspection {
         !(self.records_intact
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
-            && self.lost_shares.is_empty()
             && self.damaged_files.is_empty())
     }
 
@@ -83,10 +76,10 @@ pub fn fsck(
     settings: Settings,
     mut progress: impl FnMut(Slot, Slot),
 ) -> Result<Inspection> {
-    let (store, found) = Store::open(Arc::new(ScratchDisk::over(disk.clone())), archive, settings)?;
+    let (store, found) = Store::open(Arc::new(ScratchDisk::over(disk)), archive, settings)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
-        records_intact: matches!(found, Found::Intact(_)) || settings.is_mirror(),
+        records_intact: matches!(found, Found::Intact(_)),
         packs: store.packs.verify()?,
         chunks: inspector.chunks()?,
         slots: store.log().len(),
@@ -96,7 +89,6 @@ pub fn fsck(
     inspector.segments::<blocks::Numbers>(blocks::FOLDER)?;
     inspector.segments::<log::Closed>(log::FOLDER)?;
     inspector.blocks(&mut report)?;
-    inspector.try_read(inspector.spills())?;
     inspector.try_read(store.log().verify_tree())?;
     store
         .accused()
@@ -113,38 +105,15 @@ pub fn fsck(
         progress(slot.next(), report.slots);
     }
     report.damaged_slots = damaged.into_iter().collect();
-    report
-        .damaged_slots
-        .iter()
-        .for_each(|run| store.losses.add(Loss::Slots(run.start.0..run.end.0)));
-    let kept = store.log().kept_below();
-    store.losses.strike(|lost| lost.shares.remove(0..kept.0));
-    let lost = store.losses.look(Lost::clone);
-    report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
     let is_repaired = |path: &String| {
         let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
         of_slots && report.damaged_slots.is_empty()
-            || path.starts_with("archive/spilled/") && report.lost_shares.is_empty()
             || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
     };
     (report.repaired_files, report.damaged_files) =
         store.files.damaged().into_iter().partition(is_repaired);
-    if report.has_losses() {
-        report.write_error = record(&Files::new(disk), lost).err().map(|error| error.to_string());
-    }
     Ok(report)
-}
-
-/// Adds `lost` to the validator's own list.
-fn record(files: &Files, lost: Lost) -> Result<()> {
-    // Without a list, its next start either restores everything or has nothing to lose.
-    if lost == (Lost { restore_to: lost.restore_to, ..Lost::default() })
-        || files.size(losses::PATH)? == 0
-    {
-        return Ok(());
-    }
-    Losses::open(files)?.record_all(lost)
 }
 
 struct Inspector<'a> {
@@ -181,24 +150,11 @@ impl Inspector<'_> {
             for (location, stored) in Location::scan::<Stored>(files, chunks::FOLDER, segment)? {
                 match stored.chunk.verify(thresholds, &stored.header, me) {
                     Some(_) => count += 1,
-                    None => {
-                        location.report_damage(files, chunks::FOLDER);
-                        self.store.losses.add(Loss::Chunks(segment_path(chunks::FOLDER, segment)));
-                    }
+                    None => location.report_damage(files, chunks::FOLDER),
                 }
             }
         }
         Ok(count)
-    }
-
-    /// Reads every chunk that the archive must hold, which lists those that it does not.
-    fn spills(&self) -> Result<()> {
-        let (chunks, log, mut end) = (&self.store.chunks, self.store.log(), u64::MAX);
-        while let Some(slot) = chunks.last_spilled(0..end, log)? {
-            chunks.spilled(slot, None, log)?;
-            end = slot.0;
-        }
-        Ok(())
     }
 
     fn blocks(&self, report: &mut Inspection) -> Result<()> {
@@ -227,21 +183,38 @@ impl Inspector<'_> {
         Ok(())
     }
 
+    /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
+    fn is_sound(&self, LogEntry { leaf, recoding, header, bytes, chunks }: LogEntry) -> bool {
+        let Settings { thresholds, me, .. } = self.settings;
+        let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
+        let batch =
+            leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
+        leaf.contents == batch.as_ref().map(Contents::of)
+            && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
+            && (chunks.is_empty()
+                || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
+    }
+
     /// What is held of a slot, if it is what its leaf and its block say.
     fn slot(&self, slot: Slot) -> Result<Option<Held>> {
+        let Settings { thresholds, me, .. } = self.settings;
         let held = self.store.log().read(slot)?;
         let (leaf, header, is_sound) = match held.clone() {
-            Some(Held::Whole(entry)) => (entry.leaf, entry.header, entry.is_sound(&self.settings)),
-            Some(Held::Thinned(_)) => {
-                match self.store.packs.find::<Archived>(Section::Log, slot)? {
-                    Some(it) => (it.leaf(), *it.header(), it.is_sound(&self.settings)),
-                    None => return Ok(None),
+            Some(Held::Whole(entry)) => (entry.leaf, entry.header, self.is_sound(entry)),
+            Some(Held::Thinned(_)) => match self.store.packs.find(Section::Log, slot)? {
+                Some(Archived::Thinned { leaf, header, chunk }) => {
+                    (leaf, header, chunk.verify(thresholds, &header, me).is_some())
                 }
-            }
+                Some(Archived::Recoded { leaf, header, recoding }) => {
+                    (leaf, header, recoding.verify(thresholds, &header, me).is_some())
+                }
+                _ => return Ok(None),
+            },
             _ => return Ok(None),
         };
         let block = self.store.blocks().containing(slot)?;
         let is_in_place = self.store.log().leaf(slot)? == Some(leaf)
+            && leaf.header == header.digest()
             && block.is_none_or(|full| full.header(slot) == Some(&header));
         Ok(held.filter(|_| is_sound && is_in_place))
     }

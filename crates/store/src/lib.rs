@@ -7,8 +7,6 @@
 //! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
 //! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
-//! | `spilled` | which slots have their chunks in the archive | what is not retrieved |
-//! | `losses` | what is lost and not yet restored | a number of runs |
 //! | `set-aside` | damaged files that were given up | four of each kind |
 //! | `archive` | what the budgets pushed out, unless that goes to a bucket | nothing |
 //!
@@ -28,16 +26,13 @@ mod disk;
 mod error;
 mod format;
 mod fsck;
-mod health;
 mod log;
-mod losses;
 mod owner;
 mod rebuild;
 mod record_log;
 mod safety;
 mod scrub;
 mod settings;
-mod share;
 mod store;
 mod writer;
 
@@ -50,12 +45,10 @@ pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
-pub use health::Health;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use owner::Owner;
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
 pub use safety::{Found, OwnBatch};
 pub use settings::{Retention, Settings};
-pub use share::Share;
-pub use store::{Maintenance, Store};
+pub use store::{Health, Maintenance, Store};

@@ -11,11 +11,11 @@ use tidelog_core::{Digest, ValidatorId};
 
 use crate::{
     Error, Result,
-    archive::catalogue,
+    archive::spills,
     blocks, chunks,
     disk::Files,
     format::{Manifest, Scan, note},
-    log, losses,
+    log,
     safety::{self, journal::State},
 };
 
@@ -47,8 +47,7 @@ impl Owner {
             return Err(Error::Foreign { found, expected: self });
         }
         let series = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER];
-        let notes = [catalogue::INDEX, losses::PATH].map(String::from);
-        for path in series.map(Manifest::<()>::path).into_iter().chain(notes) {
+        for path in series.map(Manifest::<()>::path).into_iter().chain([spills::PATH.into()]) {
             match files.read_whole(&path)? {
                 // This refuses an old format even if its journal is gone.
                 Some(file) => drop(Scan::new(&path, &file)?),

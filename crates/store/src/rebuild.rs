@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Archive, Blocks, Disk, Result, Settings, WholeLog, archive::packs::Packs, chunks::Chunks,
-    disk::Files, losses::Losses, safety,
+    disk::Files, safety,
 };
 
 /// Rebuilds a stopped validator's indexes, tree and manifests. It asks no peer, leaves the journal
@@ -12,12 +12,10 @@ use crate::{
 pub fn rebuild(disk: Arc<dyn Disk>, archive: Arc<dyn Archive>, settings: Settings) -> Result<()> {
     let files = Files::new(disk);
     settings.owner().claim(&files)?;
-    let losses = Arc::new(Losses::open(&files)?);
-    let packs = Arc::new(Packs::new(archive, &files, settings.owner()));
+    let packs = Arc::new(Packs::open(archive, &files, settings.owner())?);
     safety::open_own(&files, &settings)?;
-    Chunks::new(&files, &settings, losses.clone(), packs.clone())?.reopen()?;
-    Blocks::new(&files, &settings, losses.clone()).rebuild()?;
-    WholeLog::new(&files, settings, losses.clone(), packs.clone()).rebuild()?;
-    losses.save()?;
+    Chunks::new(&files, &settings).reopen()?;
+    Blocks::new(&files, &settings).rebuild()?;
+    WholeLog::rebuild(&files, settings, packs.clone())?;
     packs.claim()
 }

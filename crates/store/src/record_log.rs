@@ -69,11 +69,6 @@ impl RecordLog {
         self.series.sync()
     }
 
-    /// Makes all that was pushed durable, and starts another segment.
-    pub fn roll(&mut self) -> Result<()> {
-        self.series.roll()
-    }
-
     /// The record at `location`.
     pub fn read<T: DeserializeOwned>(&self, location: Location) -> Result<T> {
         let damaged = || Error::Damaged(segment_path(self.folder, location.segment));

@@ -10,7 +10,7 @@ use crate::Owner;
 pub struct Settings {
     /// The cluster's identity.
     pub cluster: Digest,
-    /// The validator, which also says which chunk is its own, or the mirror.
+    /// The validator, which also says which chunk is its own.
     pub me: ValidatorId,
     /// The cluster's size.
     pub thresholds: Thresholds,
@@ -47,11 +47,6 @@ impl Settings {
             retention: Retention::default(),
             segment_bytes: 16_000_000,
         }
-    }
-
-    /// A mirror has no chunk of its own, so it thins nothing (rule U4).
-    pub(crate) fn is_mirror(&self) -> bool {
-        !self.thresholds.contains(self.me)
     }
 
     pub(crate) fn owner(&self) -> Owner {

@@ -1,24 +1,24 @@
 //! The stores of one validator, together.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
-    Archive, Blocks, Commit, Disk, Error, Found, Health, Held, Judged, LogEntry, OwnBatch, Result,
-    Settings, Share, WholeLog,
-    archive::packs::Packs,
-    chunks::Chunks,
+    Archive, Blocks, Commit, Disk, Error, Found, Judged, OwnBatch, Result, Settings, WholeLog,
+    archive::packs::{Packs, Section},
+    chunks::{Chunks, Stored},
     disk::Files,
     format::note,
-    log::UNKNOWN_LENGTH,
-    losses::{Loss, Losses},
+    log::Archived,
     safety::Safety,
     scrub::Scrub,
 };
 
+/// How many leaves one piece of maintenance reads.
+const LEAVES_AT_ONCE: u64 = 4096;
 const EVIDENCE_FOLDER: &str = "evidence";
 
 /// Everything that a validator keeps. All methods block, and any thread may call them.
@@ -26,14 +26,12 @@ pub struct Store {
     pub(crate) files: Files,
     settings: Settings,
     safety: Safety,
-    pub(crate) losses: Arc<Losses>,
-    pub(crate) chunks: Chunks,
+    chunks: Chunks,
     blocks: Blocks,
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
-    /// How far ordering says that the last loss of chunks reaches.
-    restore_to: Mutex<Slot>,
+    restored: Mutex<Slot>,
     /// The validators against whom evidence is kept. The lock is held while such a file is written.
     accused: Mutex<BTreeSet<ValidatorId>>,
 }
@@ -42,11 +40,44 @@ pub struct Store {
 /// archive does not hold up deleting chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Maintenance {
-    /// Keeps the chunk store within its budget, and the list of lost shares up to date.
+    /// Keeps the chunk store within its budget, and follows how far lost chunks are restored.
     Chunks,
-    /// Keeps the whole log within its budget, and the archive free of chunks that the log has. It also
-    /// reads all the stores, slowly, to find damage, and looks in the archive for what is lost.
+    /// Keeps the whole log within its budget, and the archive free of released chunks. After a
+    /// start it also reads the blocks and the log once, slowly, to find damage.
     Archive,
+}
+
+/// How the stores are doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Health {
+    /// How much of its budget the chunk store has used.
+    pub chunk_bytes: u64,
+    /// How much of its budget the whole log has used.
+    pub log_bytes: u64,
+    /// How much has gone to the archive since the store was opened.
+    pub archived_bytes: u64,
+    /// Roughly where the slots begin that have not moved to the archive.
+    pub thinned_below: Slot,
+    /// Below this slot, the validator owes no chunk that it cannot produce (rule S7).
+    pub restored: Slot,
+    /// If the whole log has lost its end, how long it may have been. Else zero.
+    pub lost_up_to: Slot,
+    /// How many slots of the whole log are known to be damaged.
+    pub damaged_slots: u64,
+    /// What is wrong with the archive, if anything.
+    pub archive_alarm: Option<String>,
+    /// Which read of the disk failed and why, until it has been repeated with success.
+    pub read_alarm: Option<String>,
+    /// The files in which damage was met since the store was opened, up to 100 of them.
+    pub damaged_files: Vec<String>,
+}
+
+impl Health {
+    /// How many slots the whole log has lost, and has not got back by the time that it is `retrieved`
+    /// slots long. Their chunks are owed too, whatever `restored` says (rule S7).
+    pub fn lost_slots(&self, retrieved: Slot) -> u64 {
+        self.lost_up_to.minus(retrieved.0).0 + self.damaged_slots
+    }
 }
 
 impl Store {
@@ -66,39 +97,24 @@ impl Store {
     ) -> Result<(Self, Found)> {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
-        let losses = Arc::new(Losses::open(&files)?);
-        let packs = Arc::new(Packs::new(archive, &files, settings.owner()));
+        let packs = Arc::new(Packs::open(archive, &files, settings.owner())?);
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names.iter().filter_map(|name| name.parse().ok().map(ValidatorId)).collect();
         let store = Self {
             safety: Safety::new(&files, settings),
-            chunks: Chunks::new(&files, &settings, losses.clone(), packs.clone())?,
-            blocks: Blocks::new(&files, &settings, losses.clone()),
-            log: WholeLog::new(&files, settings, losses.clone(), packs.clone()),
-            losses,
+            chunks: Chunks::new(&files, &settings),
+            blocks: Blocks::new(&files, &settings),
+            log: WholeLog::open(&files, settings, packs.clone())?,
             files,
             settings,
             packs,
-            scrub: Mutex::new(Scrub::new()),
-            restore_to: Mutex::default(),
+            scrub: Mutex::default(),
+            restored: Mutex::default(),
             accused: Mutex::new(accused),
         };
-        store.log.open()?;
         let found = store.reopen()?;
-        store.bound_lost_log()?;
+        *store.scrub.lock() = Scrub::new(&store.blocks, &store.log);
         Ok((store, found))
-    }
-
-    /// At a start, a log that is shorter than the journal says has lost its end. It may have grown
-    /// after the last commit, but only as far as the blocks go.
-    fn bound_lost_log(&self) -> Result<()> {
-        let (committed, listed) = (self.safety.log_length(), self.losses.look(|it| it.log_end));
-        if listed == UNKNOWN_LENGTH || self.log.len() < committed && listed < committed {
-            let ordered = self.blocks.newest()?.map(|newest| newest.block.end_slot());
-            self.losses.strike(|lost| lost.log_end = Slot(0));
-            self.losses.add(Loss::LogEnd(committed.max(ordered.unwrap_or_default())));
-        }
-        self.losses.save()
     }
 
     /// After a failed commit, finds out what the disk holds, which may or may not include that
@@ -106,7 +122,7 @@ impl Store {
     pub fn reopen(&self) -> Result<Found> {
         self.chunks.reopen()?;
         self.blocks.reopen()?;
-        self.safety.reopen(&self.blocks)
+        self.safety.reopen(&self.blocks, self.log.len())
     }
 
     /// Makes `commit` durable, with one sync for each kind of thing in it.
@@ -126,11 +142,7 @@ impl Store {
         if !fit {
             return Err(Error::ChunksFull { budget: self.settings.chunk_budget });
         }
-        if commit.chunk_losses > 0 {
-            self.losses.hand_over(commit.chunk_losses);
-            // A loss that stays on the list costs only one more restoration.
-            self.losses.save().ok();
-        }
+        self.chunks.drop_loss_note();
         Ok(())
     }
 
@@ -145,11 +157,10 @@ impl Store {
         self.chunks.has(&header.digest())
     }
 
-    /// How often chunks of unknown slots have been found lost since the opening. The validator must
-    /// then withdraw its lane votes. Until a commit [takes them over](Commit::take_over_chunk_losses),
-    /// the next opening counts them again.
+    /// How often the chunk store has found chunks damaged since it was opened. The validator must
+    /// then withdraw its lane votes.
     pub fn chunk_losses(&self) -> u64 {
-        self.losses.chunk_losses()
+        self.chunks.losses()
     }
 
     /// The own batches that are kept, oldest first: all that are not retired, and about the newest
@@ -191,78 +202,44 @@ impl Store {
         &self.log
     }
 
-    /// The chunks that it keeps of the batch at `slot`: its own, or k of an unclean batch. Of a clean
-    /// batch that [`Self::log`] holds whole it may keep none: encode the batch instead. It fails only if no
-    /// place has any and some place could not be read.
-    pub fn chunks(&self, header: &Header, slot: Slot) -> Result<Vec<(ValidatorId, Chunk)>> {
-        let is_mirror = self.settings.is_mirror();
-        let stored = || {
-            let chunk = self.chunks.get(&header.digest())?;
-            Ok(chunk.map(|chunk| Share::own(*header, self.settings.me, chunk)))
+    /// This validator's chunk of the batch at `slot`, from the chunk store or else the archive.
+    /// That of a clean batch which [`Self::log`] holds whole may be gone: encode the batch instead.
+    /// It fails only if no place has the chunk and some place could not be read.
+    pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
+        let stored = || self.chunks.get(&header.digest());
+        let spilled = || {
+            let stored = self.packs.find::<Stored>(Section::Spilled, slot)?;
+            Ok(stored.filter(|stored| stored.header == *header).map(|stored| stored.chunk))
         };
-        let unclean = || {
-            let is_unclean = self.log.judged(slot)?.is_some_and(|it| it != Judged::Clean);
-            Ok(match is_unclean.then(|| self.log.read(slot)).transpose()?.flatten() {
-                Some(Held::Whole(LogEntry { header, chunks, .. })) => {
-                    Some(Share { header, chunks })
-                }
-                _ => None,
-            })
-        };
-        let spilled = || self.chunks.spilled(slot, Some(header), &self.log);
         let thinned = || {
-            let archived = self.log.archived(slot)?.filter(|_| !is_mirror);
-            Ok(archived.map(|archived| archived.into_share(&self.settings)))
+            let archived = self.packs.find::<Archived>(Section::Log, slot)?;
+            let archived = archived.filter(|archived| archived.header() == header);
+            Ok(archived.and_then(|archived| archived.into_chunk(&self.settings)))
         };
-        let mut outcome = Ok(Vec::new());
-        for look in [&stored as &dyn Fn() -> Result<Option<Share>>, &unclean, &spilled, &thinned] {
+        let mut outcome = Ok(None);
+        for look in [&stored as &dyn Fn() -> Result<Option<Chunk>>, &spilled, &thinned] {
             match look() {
-                Ok(Some(share)) if share.header == *header => return Ok(share.chunks),
-                Ok(_) => {}
-                Err(error) => outcome = Err(error),
+                Ok(Some(chunk)) => return Ok(Some(chunk)),
+                nothing => outcome = outcome.and(nothing),
             }
         }
         outcome
     }
 
-    /// This validator's own among those [chunks](Self::chunks).
-    pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
-        let mut chunks = self.chunks(header, slot)?.into_iter();
-        Ok(chunks.find(|(holder, _)| *holder == self.settings.me).map(|(_, chunk)| chunk))
+    /// Notes that a checkpoint with q signers covers the first `slots`, which releases this
+    /// validator from keeping chunks that it merely voted for.
+    pub fn release(&self, slots: Slot) {
+        self.chunks.release(slots);
     }
 
-    /// Notes that any chunk below `end` may be lost (rule K6). It waits for no disk: maintenance lists
-    /// the slots, and [`Health::restore_to`] then says so.
-    pub fn restore_to(&self, end: Slot) {
-        *self.restore_to.lock() = end;
+    /// The longest prefix that it knows to be released.
+    pub fn released(&self) -> Slot {
+        self.chunks.released()
     }
 
-    /// It waits until the last block is durable. Otherwise, after a crash, that block could fence a
-    /// second loss too, which would then pass for the first.
-    fn take_over_restoration(&self) -> Result<()> {
-        let end = *self.restore_to.lock();
-        let is_new = end > self.losses.look(|lost| lost.restore_to);
-        if is_new && self.blocks.newest()?.is_some_and(|newest| newest.block.end_slot() >= end) {
-            self.losses.owe_all_below(end);
-        }
-        Ok(())
-    }
-
-    /// The first run of slots from `from` on whose shares are lost, and are nowhere in the own stores.
-    /// There is none while the archive could not take them.
-    pub fn to_restore(&self, from: Slot) -> Option<Range<Slot>> {
-        self.losses.to_fetch(from).filter(|_| self.packs.alarm().is_none())
-    }
-
-    /// Keeps those of the `shares` that are lost, durably. They must have been verified.
-    pub fn restore(&self, shares: impl IntoIterator<Item = (Slot, Share)>) -> Result<()> {
-        self.chunks.restore(shares.into_iter().collect())
-    }
-
-    /// The same for the shares of these judged batches.
-    pub fn restore_from(&self, entries: &[LogEntry]) -> Result<()> {
-        let owed = entries.iter().filter(|entry| self.chunks.is_owed(entry.leaf.slot));
-        self.restore(owed.map(|entry| (entry.leaf.slot, entry.share(&self.settings))))
+    /// If the whole log has lost its end, how long it may have been. Else zero.
+    pub fn log_lost_up_to(&self) -> Slot {
+        self.safety.log_lost_up_to()
     }
 
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
@@ -275,25 +252,30 @@ impl Store {
         };
         match kind {
             Maintenance::Chunks => {
-                let evicted = unless_archive(self.chunks.evict(&self.blocks, &self.log));
-                self.take_over_restoration()?;
-                self.chunks.strike_retrieved(&self.log)?;
-                self.losses.save()?;
-                evicted
+                let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
+                Ok(unless_archive(evicted)? | self.advance_restored()?)
             }
             Maintenance::Archive => {
                 self.files.probe();
+                self.scrub.lock().step(&self.blocks, &self.log);
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                let losses =
-                    self.health().lost_slots(self.log.len()).saturating_add(self.chunk_losses());
-                self.scrub.lock().note_losses(losses);
-                self.scrub.lock().step(&self.blocks, &self.log, &self.chunks, &self.packs);
-                Ok(unless_archive(self.chunks.sweep(&self.log))?
-                    | unless_archive(self.log.thin())?
-                    | unless_archive(self.log.adopt(&self.blocks))?
-                    | unless_archive(self.chunks.survey(&self.blocks, &self.log))?)
+                Ok(unless_archive(self.chunks.sweep(&self.packs))?
+                    | unless_archive(self.log.thin())?)
             }
         }
+    }
+
+    /// Retrieving a clean batch gives its chunk back. That of an unclean one cannot be made again,
+    /// so the slot is restored only once it is released. Says whether there is more to look at.
+    fn advance_restored(&self) -> Result<bool> {
+        let retrieved = self.log.len();
+        let mut slot = (*self.restored.lock()).max(self.chunks.released()).min(retrieved);
+        let end = retrieved.min(slot.plus(LEAVES_AT_ONCE));
+        while slot < end && self.log.judged(slot)? == Some(Judged::Clean) {
+            slot = slot.next();
+        }
+        *self.restored.lock() = slot;
+        Ok(slot == end && end < retrieved)
     }
 
     /// Keeps proof that the owner of `lane` has lied, unless there is one already.
@@ -319,21 +301,14 @@ impl Store {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
-        let (lost_up_to, restore_to, [damaged_slots, lost_shares, lost_blocks]) =
-            self.losses.look(|lost| {
-                let counts = [&lost.slots, &lost.shares, &lost.blocks].map(|runs| runs.count());
-                (lost.log_end, lost.restore_to, counts)
-            });
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
-            archived_bytes: self.log.archived_bytes().saturating_add(self.chunks.spilled_bytes()),
+            archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
-            restore_to,
-            lost_up_to,
-            damaged_slots,
-            lost_shares,
-            lost_blocks,
+            restored: *self.restored.lock(),
+            lost_up_to: self.safety.log_lost_up_to(),
+            damaged_slots: self.log.damaged_slots(),
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),
             damaged_files: self.files.some_damaged(),

@@ -3,7 +3,7 @@
 from .client import Client
 from .cluster import Cluster
 from .errors import Expired, Refused, Unproven
-from .gateway import Gateway, Key, Paid, Received
+from .gateway import Gateway, Paid
 from .log import Counted
 from .payments import Payment, Status
 from .proofs import Entry, Saved, verify, verify_payment
@@ -15,10 +15,8 @@ __all__ = [
     "Entry",
     "Expired",
     "Gateway",
-    "Key",
     "Paid",
     "Payment",
-    "Received",
     "Refused",
     "Saved",
     "Status",

@@ -11,15 +11,11 @@ from typing import Any
 from .batch import check_size
 from .cluster import Cluster
 from .errors import Expired
-from .hashing import digest
 from .log import Counted, counted, outcome, scan
-from .look_back import LOOK_BACK_BYTES, Source
-from .memos import Memos
 from .order import barrier_slot
 from .payments import Payment, Status, as_bytes
 from .proofs import Entry, Saved, by_receipt
 from .servers import Servers
-from .signers import Signers
 from .stream import stream
 from .untrusted import require
 
@@ -29,14 +25,6 @@ HEAD_SECONDS = 10
 
 class Client:
     """A client of validator `node`, or of several, which it uses in turn as they fail.
-
-    `signers` are the mirrors or validators, by id or name, whose word it takes that a topic is complete,
-    and so that a payment never counts. All of them must agree, or `agree` of them. With none it takes
-    f + 1 validators, which trusts nobody, but waits until that many have downloaded the slot.
-
-    A reader that starts in the middle looks back for earlier copies of payments. If that would take more
-    than `look_back_bytes`, it reads only the payments that have the same validity. With a folder for
-    `memos`, which nobody else may write to, it keeps up to 1.1 GB of what it found for the next start.
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
@@ -55,25 +43,13 @@ class Client:
         token: str | None = None,
         tls: SSLContext | None = None,
         timeout: float = 60,
-        signers: Sequence[int | str] = (),
-        agree: int | None = None,
-        memos: str | os.PathLike[str] | None = None,
-        look_back_bytes: int = LOOK_BACK_BYTES,
     ):
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
-        addresses = {at: it.address for at, it in cluster.nodes.items()}
-        addresses.update(enumerate(cluster.addresses))
-        if not nodes or not all(it in addresses for it in nodes):
-            raise ValueError(f"name mirrors, or validators from 0 to {cluster.n - 1}, not {node}")
+        if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
+            raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
         self._cluster = cluster
         self._head = -math.inf, 0
-        self._servers = Servers([addresses[it] for it in nodes], token, tls, timeout)
-        named = bool(signers) or agree is not None
-        trusted = Signers(cluster, signers, agree, token, tls, timeout) if named else None
-        self._scan = partial(scan, cluster, self._servers, trusted)
-        word = digest(trusted.agree, *(it.key for it in trusted.nodes)) if trusted else b""
-        kept = None if memos is None else Memos(memos, digest(cluster.id, word))
-        self._source = partial(Source, self._scan, memos=kept, look_back_bytes=look_back_bytes)
+        self._servers = Servers([cluster.addresses[it] for it in nodes], token, tls, timeout)
 
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
@@ -102,10 +78,7 @@ class Client:
         return stream(self._cluster, self._servers, transactions, compact)
 
     def receipt(self, slot: int, index: int) -> Saved:
-        """The transaction at any position, with its receipt. Any node can give that.
-
-        If the batch is a liar's, the receipt may hold all of it, which is up to 8 MB.
-        """
+        """The transaction at any position, with its receipt."""
 
         def check(answer: Any) -> Saved:
             saved = by_receipt(self._cluster, answer)
@@ -122,7 +95,7 @@ class Client:
         Empty and invalid slots are proven too, so a validator can hold the log back but cannot
         leave anything out of it.
         """
-        for page in self._scan(None, slot, None):
+        for page in scan(self._cluster, self._servers, None, slot, None):
             for entries in page:
                 yield from entries
 
@@ -130,10 +103,10 @@ class Client:
         """Like `follow`, but yields each payment once, where it counts. Every reader finds the same.
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
-        out is proven too, which waits for the signers. A `TimeoutError` then says for which.
+        out is proven too, which waits until f + 1 validators have downloaded them.
         """
         wanted = None if topic is None else as_bytes(topic)
-        return counted(self._source(wanted), slot)
+        return counted(partial(scan, self._cluster, self._servers, wanted), slot)
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""
@@ -170,5 +143,5 @@ class Client:
 
         This reads the slots in which the payment is valid, by its first topic.
         """
-        read = partial(self._scan, payment.first_topic)
+        read = partial(scan, self._cluster, self._servers, payment.first_topic)
         return outcome(read, payment, self.head())

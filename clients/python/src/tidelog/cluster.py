@@ -2,21 +2,13 @@
 
 import tomllib
 from base64 import b64decode
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from os import PathLike
-from typing import Any, NamedTuple
+from typing import Any
 
 from .hashing import digest
 
 FILE_VERSION = 2
-
-
-class Node(NamedTuple):
-    """A validator or a mirror, with its Ed25519 key and its client port."""
-
-    name: str
-    key: bytes
-    address: str
 
 
 @dataclass(frozen=True)
@@ -27,8 +19,6 @@ class Cluster:
     epoch: int
     signing_keys: list[bytes]
     addresses: list[str]
-    # Validators and mirrors by id. A mirror's key is not among `signing_keys`, so it can give no ack.
-    nodes: dict[int, Node] = field(default_factory=dict)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
@@ -52,20 +42,7 @@ class Cluster:
         coin_key = b64decode(charter["coin_key"])
         cluster_id = digest(b"tidelog/cluster/", *rules, len(validators), *keys, coin_key)
         addresses = [validator.get("client", "") for validator in validators]
-        mirrors = ((mirror["id"], mirror) for mirror in charter.get("mirror", []))
-        nodes = {
-            at: Node(it.get("name", ""), bytes.fromhex(it["signing_key"]), it.get("client", ""))
-            for at, it in (*mirrors, *enumerate(validators))
-        }
-        return cls(cluster_id, charter["epoch"], signing, addresses, nodes)
-
-    def node(self, name: int | str) -> Node:
-        """The validator or the mirror with this id or this name."""
-        found = [node for number, node in self.nodes.items() if name in (number, node.name)]
-        if len(found) != 1:
-            how_many = "more than one" if found else "no"
-            raise ValueError(f"{how_many} validator or mirror is called {name!r}")
-        return found[0]
+        return cls(cluster_id, charter["epoch"], signing, addresses)
 
     @property
     def n(self) -> int:

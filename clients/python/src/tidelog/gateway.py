@@ -1,6 +1,5 @@
 """Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
 
-import re
 import time
 from base64 import b64decode
 from collections.abc import Iterable, Iterator
@@ -25,25 +24,6 @@ class Paid:
     receipt: Json = field(repr=False)
 
 
-class Received(Entry):
-    """An entry as a gateway reads it. `key` is None unless it is a payment whose key is text."""
-
-    key: str | None
-    topics: list[str]
-
-
-class Key(str):
-    """An idempotency key: text that HTTP headers, URLs and gRPC all carry unchanged."""
-
-    def __new__(cls, text: str) -> "Key":
-        if not re.fullmatch("[ -~]{1,255}", text) or text != text.strip() or text in (".", ".."):
-            raise ValueError(
-                "an idempotency key must be 1 to 255 printable ASCII characters, with no space at "
-                f"either end, and not `.` or `..`; this is {text!r}"
-            )
-        return super().__new__(cls, text)
-
-
 class Gateway:
     """A client of the gateway at `address`, which by default is that of `tidelog dev`.
 
@@ -66,7 +46,7 @@ class Gateway:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
 
         It raises `Expired` if the payment will never count, and `Refused` with the status 422 if the key
-        was used for other data or topics. Text that is no `Key` raises `ValueError`, and is not sent.
+        was used for other data or topics.
         """
         path = "/v1/transactions?" + urlencode([("topic", topic) for topic in as_topics(topics)])
 
@@ -74,7 +54,7 @@ class Gateway:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
         try:
-            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": Key(key)})
+            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key})
         except Refused as refusal:
             if refusal.status == 410:
                 raise Expired(refusal.status, refusal.detail) from None
@@ -87,20 +67,15 @@ class Gateway:
             return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
 
         try:
-            return self._server.ask(f"/v1/transactions/{quote(Key(key), safe='')}", status)
+            return self._server.ask(f"/v1/transactions/{quote(key, safe='')}", status)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
             raise
 
-    def receipt(self, slot: int, index: int, *, compact: bool = False) -> Json:
-        """The receipt of any position, such as that of a payment which was read."""
-        query = "?receipt=compact" if compact else ""
-        return self._server.ask(f"/v1/receipts/{slot}/{index}{query}", dict)
-
     def read(
         self, slot: int = 0, *, topic: str | None = None, current: bool = False
-    ) -> Iterator[Received]:
+    ) -> Iterator[Entry]:
         """Yields each payment once, from `slot` to the end of what the gateway can read now.
 
         A `current` read covers all that was saved before it began.
@@ -113,7 +88,7 @@ class Gateway:
             if not entries and slot < end:
                 time.sleep(PAUSE_SECONDS)
 
-    def follow(self, slot: int = 0, *, topic: str | None = None) -> Iterator[Received]:
+    def follow(self, slot: int = 0, *, topic: str | None = None) -> Iterator[Entry]:
         """Yields each payment once, from `slot` on, and waits for more at the end."""
         while True:
             entries, slot, end = self._page(slot, topic, current=False)
@@ -121,16 +96,14 @@ class Gateway:
             if slot >= end:
                 time.sleep(PAUSE_SECONDS)
 
-    def _page(self, slot: int, topic: str | None, current: bool) -> tuple[list[Received], int, int]:
+    def _page(self, slot: int, topic: str | None, current: bool) -> tuple[list[Entry], int, int]:
         query = {"from": slot, "topic": topic, "current": "true" if current else None}
 
-        def received(found: Any) -> Received:
-            entry = Received(found["slot"], found["index"], b64decode(found["data"]))
-            entry.key, entry.topics = found.get("key"), found["topics"]
-            return entry
-
-        def page(answer: Any) -> tuple[list[Received], int, int]:
-            return [*map(received, answer["entries"])], answer["next"], answer["retrieved"]
+        def page(answer: Any) -> tuple[list[Entry], int, int]:
+            entries = [
+                Entry(it["slot"], it["index"], b64decode(it["data"])) for it in answer["entries"]
+            ]
+            return entries, answer["next"], answer["retrieved"]
 
         return self._server.ask(
             f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}", page

@@ -9,13 +9,11 @@ from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from .cluster import Cluster
-from .look_back import Past, Source
 from .payments import LONGEST_LIFETIME, Deduplicator, Payment, Status
 from .proofs import Entry
 from .reads import Slots
 from .servers import PAUSE_SECONDS, Servers
-from .signers import Poll, Signers
-from .topics import attested_pages, topic_page
+from .topics import topic_page
 from .untrusted import as_list
 
 # An idle log looks the same as a validator that withholds it, so after this a reader asks the next.
@@ -23,7 +21,8 @@ IDLE_SECONDS = 5
 # The most payments that a reader remembers, but for one page. That is about a gigabyte.
 MOST_REMEMBERED = 8_000_000
 
-# `Source.scan` for one topic.
+# The entries of each slot from the first up to before the second, or for ever, some slots at a time.
+# While a scan that goes on for ever waits at the end of the log, it yields no slots.
 Scan = Callable[[int, int | None], Iterator[list[list[Entry]]]]
 Parsed = Iterable[tuple[Entry, Payment | None]]
 
@@ -38,24 +37,14 @@ class Counted(NamedTuple):
 
 
 def scan(
-    cluster: Cluster,
-    servers: Servers,
-    signers: Signers | None,
-    topic: bytes | None,
-    slot: int,
-    until: int | None,
+    cluster: Cluster, servers: Servers, topic: bytes | None, slot: int, until: int | None
 ) -> Iterator[list[list[Entry]]]:
     """A `Scan` of verified slots, of one `topic` or of everything."""
-    poll = Poll(signers) if signers and topic is not None else None
 
     def verified(first: int, answer: Any) -> list[list[Entry]]:
         if topic is None:
             slots = Slots(cluster)
             return [slots.entries(*it) for it in enumerate(as_list(answer["proofs"]), first)]
-        if poll:
-            attested, blocks = attested_pages(cluster, first, topic, answer["attested_pages"])
-            poll.confirm(blocks)
-            return attested
         found: list[list[Entry]] = []
         for page in as_list(answer["topic_pages"]):
             found += topic_page(cluster, first + len(found), topic, page)
@@ -66,7 +55,6 @@ def scan(
     moved = changed = time.monotonic()
     while until is None or slot < until:
         query = {"from": slot, "proofs": "true"} | ({} if topic is None else {"topic": topic})
-        query |= {"attested": "true"} if poll else {}
         if page := servers.ask(f"/v1/log?{urlencode(query)}", partial(verified, slot)):
             yield page if until is None else page[: until - slot]
             slot += len(page)
@@ -82,25 +70,28 @@ def scan(
         time.sleep(PAUSE_SECONDS)
 
 
-def counted(source: Source, start: int, most: int = MOST_REMEMBERED) -> Iterator[Counted]:
+def counted(read: Scan, start: int, most: int = MOST_REMEMBERED) -> Iterator[Counted]:
     """What counts from slot `start` on (rule E3), remembering about `most` payments at the most."""
-    while (full_at := (yield from _remembering(source, start, most))) is not None:
-        start = yield from _stretch(source.read, full_at, most)
+    while (full_at := (yield from _remembering(read, start, most))) is not None:
+        start = yield from _stretch(read, full_at, most)
 
 
-def _remembering(source: Source, start: int, most: int) -> Generator[Counted, None, int | None]:
+def _remembering(read: Scan, start: int, most: int) -> Generator[Counted, None, int | None]:
     """What counts up to the slot at which more than `most` payments are valid, which it returns.
 
-    An earlier copy may lie before `start`. So before it judges a page, it looks back to where the
+    An earlier copy may lie before `start`. So before it judges a page, it reads back to where the
     validity of that page's payments begins.
     """
-    seen, past, end = Deduplicator(), Past(source, start), start
-    for page in source.read(start, None):
+    seen, known_from, end = Deduplicator(), start, start
+    for page in read(start, None):
         parsed = list(_parsed(page))
-        for memo in past.look((it for at, it in parsed if it and at.slot in it.valid_slots), end):
-            for name, expiry in memo.payments:
-                if expiry >= end and seen.note(name, expiry) and len(seen) > most:
+        if (needed := _begins(parsed, known_from)) < known_from:
+            # Going at least twice as far each time keeps a liar from causing thousands of short reads.
+            first = min(needed, max(0, 2 * known_from - start, end - LONGEST_LIFETIME))
+            for slot, payment in _copies(read(first, known_from)):
+                if payment.expiry >= end and seen.counts(slot, payment) and len(seen) > most:
                     return end
+            known_from = first
         yield from _judged(parsed, seen.counts)
         end += len(page)
         seen.forget_before(end)

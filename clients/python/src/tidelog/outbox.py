@@ -30,8 +30,7 @@ class Outbox:
         self._sent: set[int] = set()
         self._unaccepted: dict[int, int] = {}
         self._unaccepted_bytes = self._window = 0
-        self.added = 0
-        """How many transactions it has been given."""
+        self._added = 0
         self.oldest = 0
         """The lowest number that is not saved, whether or not it has been added."""
 
@@ -39,9 +38,9 @@ class Outbox:
         return len(self._unsaved)
 
     def add(self, transaction: bytes) -> None:
-        self._unsaved[self.added] = transaction
-        heappush(self._unsent, self.added)
-        self.added += 1
+        self._unsaved[self._added] = transaction
+        heappush(self._unsent, self._added)
+        self._added += 1
 
     def requests(self) -> Iterator[Any]:
         """What the window allows to be sent now, oldest first."""
@@ -95,12 +94,12 @@ class Outbox:
         self._sent.difference_update(numbers)
         for number in numbers:
             del self._unsaved[number]
-        while self.oldest < self.added and self.oldest not in self._unsaved:
+        while self.oldest < self._added and self.oldest not in self._unsaved:
             self.oldest += 1
         return dict(zip(numbers, saved, strict=True))
 
     def _range(self, numbers: Any) -> range:
-        require(numbers.first + numbers.count <= self.added, "it answers what was never sent")
+        require(numbers.first + numbers.count <= self._added, "it answers what was never sent")
         return range(max(numbers.first, self.oldest), numbers.first + numbers.count)
 
     def _owed(self, ranges: list[Any]) -> list[int]:

@@ -14,7 +14,6 @@ from .untrusted import Json
 MAGIC = b"\xfftidepay"
 # The magic, the expiry, the lifetime, and the length of the key.
 START = struct.Struct(">8sQHH")
-COHORT_BYTES = START.size - 2
 LONGEST_LIFETIME = 32_768
 MAX_KEY_BYTES, MAX_TOPICS, MAX_TOPIC_BYTES = 1024, 8, 64
 
@@ -85,11 +84,6 @@ class Payment:
         return self.topics[0] if self.topics else b""
 
     @property
-    def cohort(self) -> bytes:
-        """One more topic that lists it, with all payments of the same validity (rule E5)."""
-        return self.envelope[:COHORT_BYTES]
-
-    @property
     def valid_slots(self) -> range:
         """The slots in which a copy is valid."""
         if self.lifetime > LONGEST_LIFETIME:
@@ -120,16 +114,13 @@ class Deduplicator:
 
     def counts(self, slot: int, payment: Payment) -> bool:
         """Whether this copy is valid, and the first such that is shown."""
-        is_valid = slot in payment.valid_slots
-        return is_valid and self.note(sha256(payment.envelope).digest(), payment.expiry)
-
-    def note(self, name: bytes, expiry: int) -> bool:
-        """Remembers a payment by the hash of its envelope, and says whether it is new."""
-        if (seen := self._seen.get(expiry)) is None:
-            seen = self._seen[expiry] = set()
-            heappush(self._expiries, expiry)
+        if slot not in payment.valid_slots:
+            return False
+        if (seen := self._seen.get(payment.expiry)) is None:
+            seen = self._seen[payment.expiry] = set()
+            heappush(self._expiries, payment.expiry)
         before = len(seen)
-        seen.add(name)
+        seen.add(sha256(payment.envelope).digest())
         self._count += len(seen) - before
         return len(seen) > before
 

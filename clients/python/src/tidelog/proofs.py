@@ -9,7 +9,6 @@ from copy import deepcopy
 from functools import partial
 from typing import Any, NamedTuple
 
-from .batch import transactions
 from .cluster import Cluster
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
@@ -27,10 +26,9 @@ from .untrusted import (
     require,
     untrusted,
 )
-from .verdict import batch_in
 
 CHECKPOINT_ACK = 2
-PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"], "whole": ["order", "body"]}
+PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"]}
 
 
 class Entry(NamedTuple):
@@ -106,8 +104,6 @@ def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
     run = Run(as_number(receipt["index"]), [as_base64(receipt["transaction"])])
     if kind == "pages":
         [saved] = by_pages(cluster, proof["order"], proof["pages"], [run])
-    elif kind == "whole":
-        saved = by_whole_batch(cluster, proof, run.first_index, *run.transactions)
     else:
         [saved] = by_checkpoint(cluster, proof["log"], [run._replace(path=as_path(proof["path"]))])
     require(as_number(receipt["slot"]) == saved.slot, "the proof is about another slot")
@@ -127,15 +123,6 @@ def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) ->
         return {"pages": {"order": order, "pages": pages.proof(index)}}
 
     return [Saved(slot, index, data, prove) for index, data in claims]
-
-
-def by_whole_batch(cluster: Cluster, proof: Json, index: int, data: bytes) -> Saved:
-    """`data` at `index`, if it is there once the whole batch in `proof` is judged."""
-    slot, header = ordered_header(cluster, proof["order"])
-    batch = batch_in(cluster, header, proof["body"]) or b""
-    found = (index, data) in transactions(batch, header["count"])
-    require(found, "the transaction is not at that index of its batch")
-    return Saved(slot, index, data, lambda _: {"whole": proof})
 
 
 def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Saved]:

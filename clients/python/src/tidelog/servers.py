@@ -74,9 +74,7 @@ class Servers:
                 # One of several must not make us wait for the others too.
                 pause = busy.seconds if len(self.addresses) == 1 else pause
             except (OSError, HTTPException) as error:
-                # An attempt that the deadline cuts short says less than the one before it.
-                if not trouble or time.monotonic() < deadline:
-                    trouble = f"{address}: {error}"
+                trouble = f"{address}: {error}"
             except (Refused, Unproven) as error:
                 excluded[address], pause = error, 0
                 self.choose(excluded)

@@ -127,8 +127,6 @@ class Driver:
         self._notified = False
         self._loop = asyncio.new_event_loop()
         self._moved = self._loop.time()
-        # For each group that is not wholly saved: the number that follows it, and when it was given.
-        self._groups: deque[tuple[int, float]] = deque()
         self._task = self._loop.create_task(self._run())
         self._thread = threading.Thread(target=self._serve, daemon=True)
         self._thread.start()
@@ -174,44 +172,28 @@ class Driver:
                     self._end = item
                 else:
                     self._outbox.add(item)
-            self._groups.append((self._outbox.added, self._loop.time()))
-            self._forget_saved_groups()
             self._sendable.set()
 
     async def _watch(self) -> None:
-        timeout = self._servers.timeout
-        while not self._outbox or self._loop.time() < self._moved + timeout:
-            await asyncio.sleep(PAUSE_SECONDS)
+        await self._stalled(self._servers.timeout, self._loop.time())
         raise TimeoutError(
             f"transaction {self._outbox.oldest} of the stream has no receipt after "
             f"{self._servers.timeout} s, so the outcome is unknown from there on; "
             f"the last trouble was {self._trouble}"
         )
 
-    async def _overdue(self) -> None:
-        """Returns when the present validator has had its time for some transaction.
-
-        If there is another to turn to, progress earns it no more time: a liar could give one receipt
-        now and then, and so hold all the rest.
-        """
-        start, patience = self._loop.time(), self._servers.attempt_seconds()
-        while True:
+    async def _stalled(self, seconds: float, start: float) -> None:
+        """Returns when one transaction has been the oldest unsaved one for `seconds` after `start`."""
+        while not self._outbox or self._loop.time() < max(self._moved, start) + seconds:
             await asyncio.sleep(PAUSE_SECONDS)
-            if self._groups:
-                since = self._groups[0][1] if len(self._servers.addresses) > 1 else self._moved
-                if self._loop.time() >= max(since, start) + patience:
-                    return
-
-    def _forget_saved_groups(self) -> None:
-        while self._groups and self._groups[0][0] <= self._outbox.oldest:
-            self._groups.popleft()
 
     async def _connect(self) -> None:
         excluded: dict[str, Exception] = {}
         while True:
             address = self._servers.choose(excluded)
             try:
-                await _first(self._session(address), self._overdue())
+                patience = self._servers.attempt_seconds()
+                await _first(self._session(address), self._stalled(patience, self._loop.time()))
             except GRPCError as error:
                 self._trouble = f"{address}: {error.message}"
                 if status := FINAL_STATUSES.get(error.status):
@@ -257,7 +239,6 @@ class Driver:
                 self._trouble = f"a refusal: {answer.refused.reason}"
             if self._outbox.oldest > oldest:
                 self._moved = self._loop.time()
-                self._forget_saved_groups()
             if not self._outbox:
                 self._arrived.set()
             self._sendable.set()

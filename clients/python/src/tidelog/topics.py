@@ -1,53 +1,16 @@
-"""Verifying that a page has all payments of a topic (rules E5 to E7, and E9)."""
-
-from typing import Any
+"""Verifying that a page has all payments of a topic (rules E5 to E7)."""
 
 from .cluster import Cluster
-from .hashing import Branch, digest, join, tree_root, whole_branch
-from .order import block_hash
+from .hashing import digest, join, tree_root, whole_branch
 from .proofs import Entry, acked_checkpoint, slot_leaf
-from .reads import ordered_headers
-from .signers import BlockLeaves
 from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
 
 
 def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[list[Entry]]:
     """For each slot of a page that begins at `first`, every copy that it lists under `topic`."""
     as_object(page, ["slots", "path", "checkpoint", "acks"])
-    leaves, found = _leaves(first, topic, page["slots"])
-    slots, root = acked_checkpoint(cluster, page)
-    holds = whole_branch(leaves, slots, as_path(page["path"])).root == root
-    require(holds, f"the checkpoint has something else for that topic from slot {first} on")
-    return found
-
-
-def attested_pages(
-    cluster: Cluster, first: int, topic: bytes, pages: list[Json]
-) -> tuple[list[list[Entry]], list[BlockLeaves]]:
-    """The same for the pages of one answer. They are true only if signers attest to the blocks."""
-    found, roots, blocks, ordered = list[list[Entry]](), [], [], dict[int, bytes]()
-    for page in as_list(pages):
-        as_object(page, {"slots", "path"} | {"chain"}.intersection(page))
-        if "chain" in page:
-            ordered = ordered_headers(cluster, page["chain"])
-            blocks = [link["block"] for link in page["chain"]["links"]]
-        leaves, entries = _leaves(first + len(found), topic, page["slots"])
-        require(bool(leaves), "a page has no slot")
-        for slot, given in zip(leaves, page["slots"], strict=True):
-            require(ordered.get(slot) == as_digest(given["header"]), f"that is not slot {slot}")
-        path = iter(as_path(page["path"]))
-        for block in blocks:
-            start, count = block["first_slot"], block["slot_count"]
-            if here := {at: leaves[start + at] for at in range(count) if start + at in leaves}:
-                roots.append(BlockLeaves(start, block_hash(block), Branch(here, count, path).root))
-        require(next(path, None) is None, "the path is too long")
-        found += entries
-    return found, roots
-
-
-def _leaves(first: int, topic: bytes, slots: Any) -> tuple[dict[int, bytes], list[list[Entry]]]:
     leaves, found = {}, []
-    for slot, given in enumerate(as_list(slots), first):
+    for slot, given in enumerate(as_list(page["slots"]), first):
         contents, entries = None, list[Entry]()
         if (fields := as_object(given, ["header", "contents"])["contents"]) is not None:
             as_object(fields, ["count", "root", "topic"])
@@ -55,12 +18,15 @@ def _leaves(first: int, topic: bytes, slots: Any) -> tuple[dict[int, bytes], lis
             contents = as_number(fields["count"]), as_digest(fields["root"]), topics
         leaves[slot] = slot_leaf(slot, as_digest(given["header"]), contents)
         found.append(entries)
-    return leaves, found
+    slots, root = acked_checkpoint(cluster, page)
+    holds = whole_branch(leaves, slots, as_path(page["path"])).root == root
+    require(holds, f"the checkpoint has something else for that topic from slot {first} on")
+    return found
 
 
 def _topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entry]]:
     as_object(proof, ["payments", "neighbours", "size", "first", "path"])
-    size, first, path = as_number(proof["size"]), as_number(proof["first"]), as_path(proof["path"])
+    size, first = as_number(proof["size"]), as_number(proof["first"])
     listed = [as_object(it, ["index", "transaction"]) for it in as_list(proof["payments"])]
     entries = [Entry(slot, as_number(it["index"]), as_base64(it["transaction"])) for it in listed]
     others = [as_object(it, ["topic", "list"]) for it in as_list(proof["neighbours"])]
@@ -81,5 +47,7 @@ def _topics_root(slot: int, topic: bytes, proof: Json) -> tuple[bytes, list[Entr
         require(absent, "the neighbours leave room for the topic")
     else:
         return digest(b"tidelog/topics/", 0, tree_root([])), []
-    branch = whole_branch({at: join(*it) for at, it in enumerate(leaves, first)}, size, path)
+    branch = whole_branch(
+        {at: join(*it) for at, it in enumerate(leaves, first)}, size, as_path(proof["path"])
+    )
     return digest(b"tidelog/topics/", size, branch.root), entries

@@ -37,13 +37,7 @@ def parse(text: str | bytes) -> Any:
         require(len(fields := dict(pairs)) == len(pairs), "an object has a field twice")
         return fields
 
-    def integer(digits: str) -> int:
-        require(digits != "-0", "a number has a sign")
-        return int(digits)
-
-    # Given bytes, `json` would also accept UTF-16 and a byte order mark.
-    text = text.decode() if isinstance(text, bytes) else text
-    return json.loads(text, object_pairs_hook=unique, parse_int=integer)
+    return json.loads(text, object_pairs_hook=unique)
 
 
 def as_number(value: Any) -> int:
@@ -71,8 +65,7 @@ def as_base64(text: str) -> bytes:
 
 def as_hex(text: str, size: int) -> bytes:
     value = bytes.fromhex(text)
-    holds = len(value) == size and value.hex() == text
-    require(holds, f"{text!r} is not {size} bytes in lower-case hex")
+    require(len(text) == 2 * len(value) == 2 * size, f"{text!r} is not {size} bytes in hex")
     return value
 
 

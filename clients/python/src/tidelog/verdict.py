@@ -1,4 +1,4 @@
-"""Judging a batch from its bytes, or from k of its chunks with both paths (rule F6)."""
+"""Judging a batch from k of its chunks with both paths (rule F6)."""
 
 from typing import Any
 
@@ -7,26 +7,14 @@ from .cluster import Cluster
 from .erasure import decode
 from .fingerprints import Fingerprinter, prints_of
 from .hashing import path_root
-from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
-
-
-def batch_in(cluster: Cluster, header: Json, body: Json) -> bytes | None:
-    """What the `body` of a read or a receipt shows an ordered `header` to hold. None is invalid."""
-    require(4 * header["count"] <= header["length"], "the header is not well formed")
-    if "chunks" in body:
-        return judge(cluster, header, as_object(body, ["chunks"])["chunks"])
-    batch = as_base64(as_object(body, ["batch"])["batch"])
-    clean = len(batch) == header["length"] and root_of(cluster, batch) == as_digest(header["root"])
-    require(clean, "that is not the batch of its header")
-    return batch
+from .untrusted import Json, as_base64, as_digest, as_number, as_path, require
 
 
 def judge(cluster: Cluster, header: Json, chunks: list[Any]) -> bytes | None:
     """The batch of an ordered `header` if it is clean or mended, and None if it is invalid."""
     length, root, prints = header["length"], as_digest(header["root"]), as_digest(header["prints"])
     row, size, held = Fingerprinter(cluster, length, root).row, chunk_size(cluster, length), {}
-    for holder, chunk in map(as_list, as_list(chunks)):
-        as_object(chunk, ["data", "path", "row_path"])
+    for holder, chunk in chunks:
         data, place = as_base64(chunk["data"]), (as_number(holder), cluster.n)
         fits = (
             0 < len(data) == size

@@ -1,7 +1,7 @@
 //! `tidelog dev`: a whole cluster on this machine, a process for each validator, and a gateway.
 //!
 //! Validator I serves clients on port base + I and peers on port base + n + I, and the gateway is on
-//! base + 2n. A mirror takes the two ports after that. A process that dies is left dead, so that the user can watch the others carry on. SIGHUP
+//! base + 2n. A process that dies is left dead, so that the user can watch the others carry on. SIGHUP
 //! is passed on to them all.
 
 mod children;
@@ -11,17 +11,16 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
-use tidelog_core::{Addresses, Cluster, Operator, Rules, ValidatorId, Verifier};
+use tidelog_core::{Addresses, Cluster, Rules, ValidatorId, Verifier};
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, write_file};
+use tidelog_node::found::Dealt;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 
 use self::children::{Child, Children};
 use crate::access::DEFAULT_CLUSTER_FILE;
-use crate::mirror;
 
 const DEFAULT_NODES: u16 = 4;
 const DEFAULT_BASE_PORT: u16 = 7400;
@@ -37,9 +36,6 @@ pub struct Args {
     /// The first of the ports, of which each validator takes two and the gateway one [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
-    /// Add a mirror, unless the cluster has one. The gateway then reads from it
-    #[arg(long)]
-    mirror: bool,
     /// Only write the files
     #[arg(long)]
     no_run: bool,
@@ -63,46 +59,23 @@ impl Args {
         }
     }
 
-    /// The mirrors of `cluster` whose folders are here.
-    fn mirrors(&self, cluster: &Cluster) -> Vec<ValidatorId> {
-        let ids = cluster.mirrors.iter().map(|mirror| mirror.id);
-        ids.filter(|id| self.folder(*id).exists()).collect()
-    }
-
-    fn mirror(&self, id: ValidatorId) -> Child {
-        let mut child = Child { name: format!("mirror {id}"), ..self.validator(id) };
-        child.arguments[0] = "mirror".into();
-        child
-    }
-
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
-        let listen = format!("127.0.0.1:{}", gateway_port(cluster)?);
-        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway"));
-        let new = (!folder.exists()).then(|| "--new".into());
-        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder.into())];
-        let mirrors =
-            self.mirrors(cluster).into_iter().map(|id| ("--mirror", id.to_string().into()));
-        let flags = flags.into_iter().chain(mirrors).flat_map(|(flag, value)| [flag.into(), value]);
+        let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
+        let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
+        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway").into());
+        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder)];
+        let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).chain(new).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }
 }
 
-fn gateway_port(cluster: &Cluster) -> Option<u16> {
-    let base: u16 = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
-    base.checked_add(2 * cluster.addresses.len() as u16)
-}
-
 pub async fn run(args: Args) -> Result<()> {
     let hangups = signal(SignalKind::hangup())?;
-    let mut cluster =
-        if args.cluster_file().try_exists()? { reopen(&args)? } else { create(&args)? };
-    if args.mirror && cluster.mirrors.is_empty() {
-        add_mirror(&args, &mut cluster)?;
-    }
+    let cluster = if args.cluster_file().try_exists()? { reopen(&args)? } else { create(&args)? };
     if args.no_run {
         println!("{}", args.cluster_file().display());
         eprintln!("Run validator I with: {}", args.validator("I").command(&program()));
@@ -141,20 +114,6 @@ fn create(args: &Args) -> Result<Cluster> {
     Ok(dealt.cluster)
 }
 
-fn add_mirror(args: &Args, cluster: &mut Cluster) -> Result<()> {
-    let last = gateway_port(cluster).and_then(|port| port.checked_add(2));
-    let last = last.context("a mirror needs two more ports\nremedy: choose a lower --base-port")?;
-    let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
-    let listen = Listen { clients: at(last - 1), peers: at(last) };
-    let addresses =
-        Addresses { peer: listen.peers.to_string(), client: format!("http://{}", listen.clients) };
-    let id = ValidatorId(cluster.addresses.len() as u16);
-    let operator = Operator { name: format!("mirror-{id}"), contact: String::new() };
-    let file = NodeFile::new(listen);
-    cluster.mirrors.push(mirror::create(cluster, &args.folder(id), &file, addresses, operator)?);
-    Ok(write_file(&args.cluster_file(), cluster.to_toml())?)
-}
-
 fn reopen(args: &Args) -> Result<Cluster> {
     let cluster = Cluster::load(&args.cluster_file())?;
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
@@ -179,12 +138,8 @@ async fn supervise(
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
     }
-    let mirrors = args.mirrors(cluster);
-    for id in &mirrors {
-        children.start(args.mirror(*id))?;
-    }
     tokio::select! {
-        ready = until_ready(cluster, &mirrors) => ready?,
+        ready = until_voting(cluster) => ready?,
         Some((Child { name, .. }, status)) = children.next_exit() => {
             bail!("{name} could not start ({status}), for the reason above")
         }
@@ -213,21 +168,15 @@ async fn supervise(
     }
 }
 
-async fn until_ready(cluster: &Cluster, mirrors: &[ValidatorId]) -> Result<()> {
+async fn until_voting(cluster: &Cluster) -> Result<()> {
     let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect();
-    let listed = cluster.mirrors.iter().map(|mirror| (mirror.id, mirror.addresses.client.clone()));
-    let options = Options { mirrors: listed.collect(), ..Options::default() };
-    let client = Client::new(cluster.committee.clone(), addresses, options)?;
-    for id in cluster.committee.thresholds().validators().chain(mirrors.iter().copied()) {
+    let client = Client::new(cluster.committee.clone(), addresses, Options::default())?;
+    for id in cluster.committee.thresholds().validators() {
         // Asking only after a pause lets a validator whose port is taken fail first.
         let mut pause = Duration::from_millis(if id.0 == 0 { 300 } else { 0 });
         loop {
             tokio::time::sleep(pause).await;
-            if client
-                .status(id)
-                .await
-                .is_ok_and(|status| matches!(status.state(), State::Voting | State::Mirroring))
-            {
+            if client.status(id).await.is_ok_and(|status| status.state() == State::Voting) {
                 break;
             }
             pause = Duration::from_millis(50);
@@ -240,9 +189,6 @@ fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     let (tidelog, file) = (program(), args.cluster_file());
     println!("{n} validators are running. The first serves clients at {first}");
-    for mirror in args.mirrors(cluster).into_iter().filter_map(|id| cluster.mirror(id)) {
-        println!("Mirror {} serves reads at {}", mirror.id, mirror.addresses.client);
-    }
     if let Some(said) = gateway_said {
         println!("{said}, for applications; docs/tutorial.md starts there");
     }

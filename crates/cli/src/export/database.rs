@@ -1,16 +1,30 @@
-//! The flags that name the export's database, and the remedies for its errors.
+//! Connecting to PostgreSQL, and telling a passing failure from one that needs a person.
+//!
+//! A server on another machine is reached only over TLS, with its certificate and its name verified,
+//! unless the address says `sslmode=disable`. There is no mode that encrypts without verifying.
 
-use std::env;
-use std::path::PathBuf;
+use std::error::Error as _;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{env, fs, io};
 
-use anyhow::anyhow;
-use tidelog_database::{Database, is_passing};
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, Config};
+use tokio_postgres_rustls::MakeRustlsConnect;
 
 const ADDRESS_VARIABLE: &str = "TIDELOG_DATABASE";
+/// After this long, each side gives up on a machine that does not answer.
+const SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
-pub struct Flags {
+pub struct Database {
     /// The database, as postgresql://USER@HOST/NAME or as "host=… dbname=…"
     #[arg(long, env = ADDRESS_VARIABLE, hide_env_values = true, value_name = "ADDRESS")]
     database: String,
@@ -25,18 +39,130 @@ pub struct Flags {
     database_identity: Option<PathBuf>,
 }
 
-impl From<Flags> for Database {
-    fn from(flags: Flags) -> Self {
-        Self {
-            is_private: env::var(ADDRESS_VARIABLE).is_ok_and(|it| it == flags.database),
-            address: flags.database,
-            password_file: flags.database_password_file,
-            ca: flags.database_ca,
-            identity: flags.database_identity,
-            flag: "--database",
-            application: "tidelog export",
-        }
+impl Database {
+    /// Reads the files anew each time, so that a password or a certificate can change in between.
+    pub async fn connect(&self) -> Result<Client> {
+        let config = self.config()?;
+        let tls = self.tls(config.get_ssl_mode())?;
+        let connected = tokio::time::timeout(SILENCE, config.connect(tls)).await;
+        let (client, connection) = connected.map_err(io::Error::from)??;
+        // If it fails, so does the client's next call.
+        tokio::spawn(connection);
+        // An exporter that is cut off in a transaction would otherwise block its successor for hours.
+        let (seconds, third) = (SILENCE.as_secs(), SILENCE.as_secs() / 3);
+        let settings = format!(
+            "SET idle_in_transaction_session_timeout = '{seconds}s'; SET tcp_user_timeout = '{seconds}s';
+             SET tcp_keepalives_idle = {third}; SET tcp_keepalives_interval = {third};
+             SET default_transaction_isolation = 'read committed'"
+        );
+        client.batch_execute(&settings).await?;
+        Ok(client)
     }
+
+    fn config(&self) -> Result<Config> {
+        // The library has no name for what we always do.
+        let address = self.database.replace("sslmode=verify-full", "sslmode=require");
+        let mut config: Config = address.parse().map_err(|error| {
+            anyhow!(
+                "cannot understand the database's address: {:#}\n\
+                 remedy: write postgresql://USER@HOST/NAME, and name certificates with --database-ca",
+                anyhow::Error::from(error)
+            )
+        })?;
+        ensure!(
+            config.get_password().is_none()
+                || env::var(ADDRESS_VARIABLE).is_ok_and(|it| it == self.database),
+            "the database's password is on the command line, where every user can see it\n\
+             remedy: put it in a file, and name that with --database-password-file"
+        );
+        if let Some(path) = &self.database_password_file {
+            config.password(read(path)?.trim_end_matches(['\r', '\n']));
+        } else if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        if config.get_ssl_mode() == SslMode::Prefer {
+            let wanted = self.database_ca.is_some() || self.database_identity.is_some();
+            config.ssl_mode(if needs_tls(&config, wanted) {
+                SslMode::Require
+            } else {
+                SslMode::Disable
+            });
+        }
+        if config.get_application_name().is_none() {
+            config.application_name("tidelog export");
+        }
+        // Of several hosts, that finds the primary.
+        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
+        config
+            .tcp_user_timeout(SILENCE)
+            .keepalives_idle(SILENCE / 3)
+            .keepalives_interval(SILENCE / 3);
+        Ok(config)
+    }
+
+    fn tls(&self, mode: SslMode) -> Result<MakeRustlsConnect> {
+        let mut roots = RootCertStore::empty();
+        if let Some(path) = &self.database_ca {
+            roots.add_parsable_certificates(certificates(path, &read(path)?)?);
+        } else if mode != SslMode::Disable {
+            roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        }
+        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        let Some(path) = &self.database_identity else {
+            return Ok(MakeRustlsConnect::new(builder.with_no_client_auth()));
+        };
+        let pem = read(path)?;
+        let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
+            .with_context(|| format!("{} holds no key in PEM", path.display()))?;
+        Ok(MakeRustlsConnect::new(builder.with_client_auth_cert(certificates(path, &pem)?, key)?))
+    }
+}
+
+/// A Unix socket never has TLS, and loopback only if it is `wanted`.
+fn needs_tls(config: &Config, wanted: bool) -> bool {
+    let remote = |host: &Host| match host {
+        Host::Tcp(name) => {
+            wanted || name != "localhost" && !name.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+        }
+        Host::Unix(_) => false,
+    };
+    config.get_hosts().iter().any(remote)
+        || config.get_hostaddrs().iter().any(|it| wanted || !it.is_loopback())
+}
+
+fn read(path: &Path) -> Result<String> {
+    // As text, so that `is_passing` does not take it for a failure of the network.
+    fs::read_to_string(path).map_err(|error| anyhow!("cannot read {}: {error}", path.display()))
+}
+
+fn certificates(path: &Path, pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let found: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).flatten().collect();
+    ensure!(!found.is_empty(), "{} holds no certificate in PEM", path.display());
+    Ok(found)
+}
+
+/// Whether `error` is of a database that is unreachable, restarting, overloaded, full or no longer primary.
+pub fn is_passing(error: &anyhow::Error) -> bool {
+    // TLS reports a bad certificate as invalid data.
+    let of_network = |error: &io::Error| error.kind() != io::ErrorKind::InvalidData;
+    let Some(error) = error.downcast_ref::<tokio_postgres::Error>() else {
+        return error.downcast_ref().is_some_and(of_network);
+    };
+    let Some(state) = error.code() else {
+        return error.is_closed()
+            || error.source().and_then(|it| it.downcast_ref()).is_some_and(of_network);
+    };
+    let others = [
+        SqlState::READ_ONLY_SQL_TRANSACTION,
+        SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+        SqlState::LOCK_NOT_AVAILABLE,
+    ];
+    // The classes of connections, rollbacks, resources, operators' interventions and system errors.
+    ["08", "40", "53", "57", "58"].iter().any(|class| state.code().starts_with(class))
+        || others.contains(state)
 }
 
 /// Adds what a user can do about an error of the database.

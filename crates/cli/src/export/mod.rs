@@ -1,6 +1,6 @@
 //! `tidelog export`: copies the verified log into PostgreSQL, with each payment once.
 //!
-//! The exporter keeps nothing of its own. It takes its position and its memos from the database each time that it
+//! The exporter keeps nothing of its own. It takes its position from the database each time that it
 //! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
 //! write is under way it gathers the next. `docs/export.md` is the user's guide.
 
@@ -16,10 +16,10 @@ use futures::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::json;
 use tidelog_client::{Client, Entries, Error, Options, Select};
 use tidelog_core::{Slot, Validity};
-use tidelog_database::{Database, is_passing};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
+use database::{Database, is_passing};
 use table::{Names, Rows, Source, Table};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
@@ -33,8 +33,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    database: database::Flags,
-    /// The table for the rows. It is created, and so are NAME_position and NAME_memos
+    database: Database,
+    /// The table for the rows. It is created, and so is NAME_position
     #[arg(long, default_value = "tidelog", value_name = "[SCHEMA.]NAME")]
     table: Names,
     /// Export only the payments with this topic
@@ -52,7 +52,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { database, table: names, topic, from, follow, access } = args;
-    let database = Database::from(database);
     let cluster = access.load()?;
     let options = Options { failover: access.node.is_none(), ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
@@ -109,26 +108,24 @@ impl Export<'_> {
         if self.follow {
             say(&format!("exporting to {} from slot {from}", self.table.names.rows));
         }
-        let mut feed = self.feed(connection, from).await?;
+        let mut feed = self.feed(from);
         loop {
             let start = Instant::now();
             let (rows, last) = feed.take();
-            let written = {
-                let mut write = pin!(self.table.append(connection, &rows));
-                loop {
-                    tokio::select! {
-                        written = &mut write => break written?,
-                        gathered = feed.gather(), if feed.wants_more() => gathered?,
-                    }
+            let mut write = pin!(self.table.append(connection, &rows));
+            let written = loop {
+                tokio::select! {
+                    written = &mut write => break written?,
+                    gathered = feed.gather(), if feed.wants_more() => gathered?,
                 }
             };
             self.rows += written.rows;
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
-            // which has to load the memos.
+            // which has to look back for earlier copies of payments.
             let near = rows.next..rows.next.plus(Validity::LONGEST.into());
             if !near.contains(&written.next) {
                 say(&format!("the table's position has moved to slot {}", written.next));
-                feed = self.feed(connection, written.next).await?;
+                feed = self.feed(written.next);
             } else if last {
                 return Ok(written.next);
             }
@@ -142,15 +139,15 @@ impl Export<'_> {
         }
     }
 
-    async fn feed(&self, connection: &tokio_postgres::Client, from: Slot) -> Result<Feed> {
+    fn feed(&self, from: Slot) -> Feed {
         let topic = self.table.source.topic.clone().map(Into::into);
         let select =
             Select { from, topic, follow: self.follow, current: !self.follow, verify: true };
         let rows = Rows { from, next: from, entries: Vec::new() };
-        let mut reader = self.client.entries(select);
-        self.table.recall(connection, from, &mut reader).await?;
-        let pages = stream::unfold(reader, async |mut reader| Some((reader.next().await?, reader)));
-        Ok(Feed { pages: pages.boxed_local(), rows, bytes: 0, ended: false })
+        let pages = stream::unfold(self.client.entries(select), async |mut reader| {
+            Some((reader.next().await?, reader))
+        });
+        Feed { pages: pages.boxed_local(), rows, bytes: 0, ended: false }
     }
 }
 

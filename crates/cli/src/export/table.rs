@@ -1,19 +1,15 @@
-//! The tables: NAME has a row for each entry, and NAME_position one row that says how far those go. NAME_memos
-//! saves the next exporter from looking back, and may lose any of its rows.
+//! The two tables: NAME has a row for each entry, and NAME_position one row that says how far those go.
 //!
 //! **NAME holds exactly the entries of the slots from `first_slot` to before `next_slot`**, but for those that
 //! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::str::FromStr;
 
 use anyhow::{Result, bail, ensure};
-use futures::TryStreamExt;
-use tidelog_client::{Entry, EntryReader, Memo};
-use tidelog_core::{Digest, Slot, Validity};
-use tidelog_gateway::outbox::OWN_TOPIC;
+use tidelog_client::Entry;
+use tidelog_core::{Digest, Slot};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
@@ -28,12 +24,11 @@ const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
 const COLUMNS: [Type; 6] =
     [Type::INT8, Type::INT4, Type::BYTEA, Type::BYTEA_ARRAY, Type::INT8, Type::BYTEA];
 
-/// The names of the tables, quoted for SQL.
+/// The names of the two tables, quoted for SQL.
 #[derive(Clone)]
 pub struct Names {
     pub rows: String,
     position: String,
-    memos: String,
 }
 
 impl FromStr for Names {
@@ -51,8 +46,7 @@ impl FromStr for Names {
             ));
         }
         let name = name.replace('.', "\".\"");
-        let [rows, position, memos] = ["", SUFFIX, "_memos"].map(|it| format!("\"{name}{it}\""));
-        Ok(Self { rows, position, memos })
+        Ok(Self { rows: format!("\"{name}\""), position: format!("\"{name}{SUFFIX}\"") })
     }
 }
 
@@ -84,13 +78,13 @@ pub struct Table<'a> {
 }
 
 impl Table<'_> {
-    /// Creates the tables that do not exist, and returns the position.
+    /// Creates the tables if neither exists, and returns the position.
     pub async fn open(&self, client: &mut Client) -> Result<Slot> {
-        let Names { rows, position, memos } = self.names;
+        let Names { rows, position } = self.names;
         let transaction = client.transaction().await?;
         transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
-        let exist = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL, to_regclass($3) IS NOT NULL";
-        let exist = transaction.query_one(exist, &[rows, position, memos]).await?;
+        let exist = "SELECT to_regclass($1) IS NOT NULL, to_regclass($2) IS NOT NULL";
+        let exist = transaction.query_one(exist, &[rows, position]).await?;
         match (exist.try_get(0)?, exist.try_get(1)?) {
             (true, true) => {}
             (false, false) => self.create(&transaction).await?,
@@ -103,18 +97,13 @@ impl Table<'_> {
                  remedy: restore it, or drop that too to export everything again"
             ),
         }
-        if !exist.try_get(2)? {
-            let table =
-                format!("CREATE TABLE {memos} (next_slot bigint PRIMARY KEY, memo bytea NOT NULL)");
-            transaction.batch_execute(&table).await?;
-        }
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
         self.lock_position(&client.transaction().await?).await
     }
 
     async fn create(&self, transaction: &Transaction<'_>) -> Result<()> {
-        let (Names { rows, position, .. }, Source { cluster, topic, first }) =
+        let (Names { rows, position }, Source { cluster, topic, first }) =
             (self.names, self.source);
         let tables = format!(
             "CREATE TABLE {rows} (
@@ -140,50 +129,10 @@ impl Table<'_> {
         }
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new).await? };
-        self.keep_memo(&transaction, next..rows.next, new).await?;
         let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);
         transaction.execute_typed(&update, &[(&i64::try_from(rows.next.0)?, Type::INT8)]).await?;
         transaction.commit().await?;
         Ok(Written { next: rows.next, rows: copied })
-    }
-
-    /// Stores the memo of the `entries` of `slots`, and deletes those that are of no more use.
-    async fn keep_memo(
-        &self,
-        transaction: &Transaction<'_>,
-        slots: Range<Slot>,
-        entries: &[Entry],
-    ) -> Result<()> {
-        let (memos, Source { cluster, topic, .. }) = (&self.names.memos, self.source);
-        let [oldest, from, next] =
-            [slots.end.minus(Validity::LONGEST.into()), slots.start, slots.end]
-                .map(|slot| i64::try_from(slot.0));
-        let payments = entries.iter().filter_map(|it| it.payment.as_ref());
-        let memo = Memo::new(cluster, topic.as_deref().map(str::as_bytes), slots, payments);
-        // There are later ones only if the position has been moved back.
-        let delete = format!("DELETE FROM {memos} WHERE next_slot <= $1 OR next_slot > $2");
-        transaction.execute_typed(&delete, &[(&oldest?, Type::INT8), (&from?, Type::INT8)]).await?;
-        let insert = format!("INSERT INTO {memos} VALUES ($1, $2)");
-        let memo = &memo.to_bytes()[..];
-        transaction.execute_typed(&insert, &[(&next?, Type::INT8), (&memo, Type::BYTEA)]).await?;
-        Ok(())
-    }
-
-    /// Tells `reader`, which starts at `from`, what has counted before that.
-    pub async fn recall(
-        &self,
-        client: &Client,
-        from: Slot,
-        reader: &mut EntryReader,
-    ) -> Result<()> {
-        let memos = &self.names.memos;
-        let select =
-            format!("SELECT memo FROM {memos} WHERE next_slot <= $1 ORDER BY next_slot DESC");
-        let mut rows = pin!(client.query_raw(&select, [i64::try_from(from.0)?]).await?);
-        while let Some(row) = rows.try_next().await? {
-            Memo::from_bytes(row.try_get(0)?).iter().for_each(|memo| reader.recall(memo));
-        }
-        Ok(())
     }
 
     async fn copy(&self, transaction: &Transaction<'_>, entries: &[Entry]) -> Result<u64> {
@@ -196,9 +145,7 @@ impl Table<'_> {
                 (i64::try_from(entry.position.slot.0)?, i32::try_from(entry.position.index)?);
             let payment = entry.payment.as_ref();
             let key = payment.map(|it| it.key());
-            // Gateways add topics for themselves, which mean nothing to a payee.
-            let is_public = |topic: &&[u8]| !topic.starts_with(&[OWN_TOPIC]);
-            let topics = payment.map(|it| Vec::from_iter(it.topics().filter(is_public)));
+            let topics = payment.map(|it| Vec::from_iter(it.topics()));
             // That of a payment which counts is near its slot.
             let expiry = payment.map(|it| i64::try_from(it.validity().expiry.0)).transpose()?;
             writer
@@ -211,7 +158,7 @@ impl Table<'_> {
 
     /// The next slot. The source is checked each time, since the table may have been replaced meanwhile.
     async fn lock_position(&self, transaction: &Transaction<'_>) -> Result<Slot> {
-        let (Names { rows, position, .. }, source) = (self.names, self.source);
+        let (Names { rows, position }, source) = (self.names, self.source);
         let select =
             format!("SELECT cluster, topic, first_slot, next_slot FROM {position} FOR UPDATE");
         let [row] = &transaction.query_typed(&select, &[]).await?[..] else {

@@ -1,4 +1,4 @@
-//! `tidelog status`: a row for each validator and mirror, with what it reports, which cannot be verified.
+//! `tidelog status`: a row for each validator, with what it reports, which cannot be verified.
 //!
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
 //! that it last sent to one that does answer. The command fails if the rows show no quorum.
@@ -30,24 +30,21 @@ pub type Answer = (ValidatorId, Result<Status, Error>);
 pub async fn run(Args { access }: Args) -> Result<()> {
     let cluster = access.load()?;
     let thresholds = cluster.committee.thresholds();
-    let all = thresholds.validators().chain(cluster.mirrors.iter().map(|mirror| mirror.id));
-    let shown: Vec<_> = all.filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
+    let shown: Vec<_> =
+        thresholds.validators().filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
     let (client, asked) = match access.via(&cluster, Options::default()).await? {
         Some((via, client)) => (client, vec![via]),
         None => {
-            let mirrors = cluster.mirrors.iter().map(|it| (it.id, it.addresses.client.clone()));
-            let (home, mirrors) = (ValidatorId(access.node.unwrap_or(0)), mirrors.collect());
-            let options = Options { home, mirrors, ..Options::default() };
+            let options =
+                Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
             (access.client_of_all(&cluster, options)?, shown.clone())
         }
     };
     let answers = ask(&client, asked.into_iter()).await;
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
-    // Any number of mirrors may lie, so one speaks for the others only if no validator answers.
-    let witness = witness
-        .min_by_key(|(id, status)| (thresholds.is_mirror(*id), std::cmp::Reverse(status.peers)))
-        .map(|(id, _)| id);
+    let witness =
+        witness.min_by_key(|(_, status)| std::cmp::Reverse(status.peers)).map(|(id, _)| id);
     if let Some(witness) = witness.filter(|_| rows.iter().any(|row| row.status.is_err())) {
         fill_in(&mut rows, &client, witness).await;
     }
@@ -87,15 +84,14 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     // A liar can understate its own lane and overstate another's, but cannot move the median far.
     let is_alone = statuses.clone().all(|(from, _)| from == id);
-    let views =
-        statuses.filter(|(from, _)| (*from != id || is_alone) && cluster.mirror(*from).is_none());
+    let views = statuses.filter(|(from, _)| *from != id || is_alone);
     let mut views: Vec<_> =
         views.filter_map(|(_, it)| it.quota_used_percent.get(id.index()).copied()).collect();
     views.sort_unstable();
     let quota_percent = views.get(views.len() / 2).copied();
     Row {
         id,
-        operator: cluster.operator_of(id).cloned().unwrap_or_default(),
+        operator: cluster.operators[id.index()].clone(),
         status,
         heard_by: None,
         quota_percent,
@@ -106,7 +102,7 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
 async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
     let Ok(overview) = client.overview(witness).await else { return };
     for row in rows.iter_mut().filter(|row| row.status.is_err()) {
-        let Some(member) = overview.member(row.id.0.into()) else { continue };
+        let Some(member) = overview.members.get(row.id.index()) else { continue };
         row.heard_by = member.fresh_status().map(|_| witness);
         row.status = member.fresh_status().cloned().ok_or_else(|| {
             let what = if member.connected { "hears nothing from" } else { "has no connection to" };
@@ -115,20 +111,8 @@ async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
     }
 }
 
-fn require_quorum(rows: &[Row], thresholds @ Thresholds { n, q, .. }: Thresholds) -> Result<()> {
+fn require_quorum(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<()> {
     let has_quorum = |status: &&Status| !status.is_cut_off() && !status.is_stalled();
-    if let [Row { id, status, .. }] = rows
-        && thresholds.is_mirror(*id)
-    {
-        ensure!(
-            status.as_ref().is_ok_and(|status| has_quorum(&status)),
-            "mirror {id} does not follow the log\n\
-             remedy: the validators dial it, so each must list it in its cluster file and have had SIGHUP"
-        );
-        return Ok(());
-    }
-    // What a mirror says of itself makes no quorum.
-    let rows = &rows[..rows.len().min(n)];
     let working = rows.iter().filter_map(|row| row.status.as_ref().ok()).filter(has_quorum);
     if let [Row { id, .. }] = rows {
         ensure!(

@@ -94,10 +94,8 @@ fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
     };
     let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
     notes.extend(is_at_quota.then(|| "its lane is at its quota".into()));
-    let is_troubled = |it: &Status| {
-        !matches!(it.state(), State::Voting | State::Mirroring)
-            || it.keys_used_twice.contains(&row.id.0.into())
-    };
+    let is_troubled =
+        |it: &Status| it.state() != State::Voting || it.keys_used_twice.contains(&row.id.0.into());
     if !row.operator.contact.is_empty()
         && (is_at_quota || row.status.as_ref().map_or(true, is_troubled))
     {

@@ -29,7 +29,7 @@ const FIRST_DOUBT: Duration = Duration::from_secs(3);
 pub struct Args {
     #[command(flatten)]
     source: Source,
-    /// Write the receipt to this file; with --lines, one on each line, of up to 10 KB unless --compact
+    /// Write the receipt to this file; with --lines, one on each line
     #[arg(long, value_name = "F")]
     receipt: Option<PathBuf>,
     /// Wait for a compact receipt, which is smaller and shows no other transaction, but waits for
@@ -95,10 +95,12 @@ impl Job {
 
 pub async fn run(args: Args) -> Result<()> {
     let Source { text, file, lines } = args.source;
+    // A file of page receipts would repeat some 10 KB of its batch for every transaction in it.
+    let compact = args.compact || (lines.is_some() && args.receipt.is_some());
     let timeout = Duration::from_secs(args.timeout.into());
     let options = Options {
         failover: !args.no_failover,
-        receipts: if args.compact { Receipts::Compact } else { Receipts::Pages },
+        receipts: if compact { Receipts::Compact } else { Receipts::Pages },
         timeout,
         ..Options::default()
     };

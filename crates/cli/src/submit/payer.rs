@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tidelog_client::{Client, Key};
+use tidelog_client::Client;
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 
 use crate::access::with_remedy;
@@ -26,7 +26,7 @@ pub struct Terms {
     /// Make it a payment. The same command can then be run again safely. With --lines, each line is a
     /// payment under K/NUMBER
     #[arg(long, value_name = "K")]
-    key: Option<Key>,
+    key: Option<String>,
     /// Make it a payment that `read --topic T` finds; up to 8 times. Without --key, each run is a new one
     #[arg(long = "topic", value_name = "T")]
     topics: Vec<String>,
@@ -60,23 +60,14 @@ impl Terms {
         client: Client,
         data: Option<&[u8]>,
     ) -> Result<Payer> {
-        let random = || format!("{:032x}", rand::random::<u128>());
-        let key = self.key.as_ref().map_or_else(random, Key::to_string);
+        let key = self.key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
         let mut payer = Payer { client, terms: self, key, validity: None, sent_lines: None };
         // Made with no expiry, this stands for all else that must be the same in each run.
         let timeless = Validity::after(Slot(0), payer.terms.lifetime);
         let draft = payer.make(timeless, data.is_none().then_some(0), data.unwrap_or_default())?;
         if payer.terms.key.is_some() {
             let name = Hasher::new(&cluster.committee.id().0).bytes(payer.key.as_bytes()).finish();
-            let folder = payer.terms.folder()?;
-            if !folder.exists() {
-                eprintln!(
-                    "note: {} is new, so it knows no key that was used from another folder or \
-                     machine, and such a key pays again",
-                    folder.display()
-                );
-            }
-            let path = folder.join(name.to_string());
+            let path = payer.terms.folder()?.join(name.to_string());
             let expiry = payer.expiry(&path, Digest::of(draft.bytes())).await?;
             payer.validity = Some(Validity { expiry, ..timeless });
             if data.is_none() {

@@ -80,11 +80,6 @@ fn a_receipt_proves_its_own_bytes_and_position_in_its_own_cluster_offline() {
     cluster.ok(&["dev", "--no-run", "--dir", "other"]);
     let elsewhere = cluster.refusal(&["verify", "r.json", "--cluster", "other/cluster.toml"]);
     assert!(elsewhere.contains("does not prove"));
-    let receipt: Value =
-        serde_json::from_slice(&fs::read(cluster.path("r.json")).unwrap()).unwrap();
-    let array = ["slot", "index", "transaction", "proof"].map(|field| &receipt[field]);
-    fs::write(cluster.path("array.json"), serde_json::to_string(&array).unwrap()).unwrap();
-    assert!(cluster.refusal(&["verify", "array.json"]).contains("an array in place of an object"));
     assert!(cluster.refusal(&["verify", "-"]).contains("it is empty"));
 }
 
@@ -100,17 +95,10 @@ fn every_validator_of_five_reads_the_same_log_and_has_nothing_to_complain_of() {
     assert_eq!(two.lines().collect::<Vec<_>>(), saved[1..3]);
     assert_eq!(cluster.ok(&["status"]).matches("voting").count(), 5);
 
-    let complaints = |logged: String| {
-        let lines = logged.lines().filter(|it| it.contains("WARN") || it.contains("ERROR"));
-        Vec::from_iter(lines.map(String::from))
-    };
-    (0..5).for_each(|node| assert_eq!(complaints(cluster.logged(node)), [""; 0]));
     for node in 0..5 {
         assert!(cluster.terminate(node).success());
-        // The last three outlive the quorum of four, and rightly say so if they have the time.
-        let is_true = |it: &String| node >= 2 && it.contains("it does not hear node-0, node-1");
-        let complaints = complaints(cluster.logged(node));
-        assert!(complaints.iter().all(is_true), "{complaints:?}");
+        let logged = cluster.logged(node);
+        assert!(!logged.contains("WARN") && !logged.contains("ERROR"), "{logged}");
     }
 }
 

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -82,9 +81,6 @@ impl Cluster {
     pub fn start_from(&mut self, node: usize, config: &str) {
         let log = File::options().create(true).append(true).open(self.log_path(node)).unwrap();
         let mut command = self.command(&["node", "--config", config, "--stop-with-input"]);
-        // Tests freeze validators. When a process group is orphaned, as ours is if the shell that started
-        // the tests exits, the kernel wakes its frozen members. A group of its own has us as its parent.
-        command.process_group(0);
         let child = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         self.processes[node] = Some(Process(child));
     }
@@ -208,20 +204,11 @@ impl Cluster {
     }
 
     pub fn has_metric(&self, node: usize, sample: &str) -> bool {
-        self.metrics(node).lines().any(|line| line.trim_end_matches(".0") == sample)
-    }
-
-    pub fn metric(&self, node: usize, name: &str) -> f64 {
-        let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
-        self.metrics(node).lines().find_map(value).unwrap()
-    }
-
-    fn metrics(&self, node: usize) -> String {
         let mut port = TcpStream::connect(("127.0.0.1", self.client_port(node))).unwrap();
         port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
         let mut page = String::new();
         port.read_to_string(&mut page).unwrap();
-        page
+        page.lines().any(|line| line.trim_end_matches(".0") == sample)
     }
 
     pub fn until_voting(&self, node: usize) {

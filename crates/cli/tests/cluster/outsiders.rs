@@ -36,10 +36,7 @@ fn a_stock_grpc_client_needs_nothing_but_reflection() {
 #[test]
 #[ignore = "needs Python packages and promtool: run checks/all"]
 fn the_alerts_pass_their_tests_and_use_only_metrics_that_exist() {
-    let mut cluster = Cluster::created(4);
-    cluster.ok(&["dev", "--no-run", "--mirror"]);
-    cluster.start_all();
-    run(&mut pytest(&cluster, "crates/cli/tests/outsiders/test_monitoring.py"));
+    run(&mut pytest(&Cluster::running(4), "crates/cli/tests/outsiders/test_monitoring.py"));
 }
 
 #[test]
@@ -60,18 +57,7 @@ fn the_gateway_serves_a_stock_grpc_client_and_the_metrics_of_its_alerts() {
     run(pytest(&cluster, "crates/cli/tests/outsiders/test_gateway.py").env("GATEWAY", app.address));
 }
 
-#[test]
-#[ignore = "needs Python packages: run checks/all"]
-fn a_stock_generator_makes_a_working_client_from_the_gateways_openapi_description() {
-    let cluster = Cluster::running(4);
-    std::fs::write(cluster.path("token"), "secret").unwrap();
-    let (_gateway, app) =
-        crate::gateway::harness::start(&cluster, &["--listen-token-file", "token"]);
-    let mut pytest = pytest(&cluster, "crates/cli/tests/outsiders/test_openapi.py");
-    run(pytest.env("GATEWAY", app.address).env("GATEWAY_TOKEN", "secret"));
-}
-
-pub fn pytest(cluster: &Cluster, tests: &str) -> Command {
+fn pytest(cluster: &Cluster, tests: &str) -> Command {
     let mut command = python(&PYTEST);
     command.arg(tests).env("TIDELOG_CLUSTER", cluster.path(".tidelog/cluster.toml"));
     command
@@ -86,7 +72,7 @@ fn python(args: &[&str]) -> Command {
     command
 }
 
-pub fn run(command: &mut Command) {
+fn run(command: &mut Command) {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");

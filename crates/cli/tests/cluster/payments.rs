@@ -71,16 +71,6 @@ fn the_same_command_pays_once_and_a_key_serves_one_payment() {
 }
 
 #[test]
-fn a_run_that_finds_no_folder_of_keys_says_so() {
-    let cluster = Cluster::running(4);
-    let notes = ["1", "2"].map(|key| cluster.run(&["submit", "10", "--key", key], b"").stderr);
-    assert_eq!(
-        notes.map(|it| String::from_utf8_lossy(&it).contains("knows no key")),
-        [true, false]
-    );
-}
-
-#[test]
 fn after_the_expiry_a_run_tells_what_counts_and_a_late_receipt_is_refused() {
     let cluster = Cluster::running(4);
     let submit =

@@ -7,7 +7,6 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use tidelog_core::Digest;
 
-use crate::gateway::harness::insist;
 use crate::harness::{Cluster, Process, until};
 
 const NODE_0: &str = ".tidelog/node-0/node.toml";
@@ -87,24 +86,6 @@ fn a_validator_whose_certificate_has_expired_still_votes_and_says_so_until_it_is
     reload(&cluster, 0, "reloaded the clients");
     lock(&cluster, &unlocked, "new");
     reload(&cluster, 0, "can accept `port.certificate` again");
-}
-
-#[tokio::test]
-async fn the_metrics_show_the_version_and_when_the_certificate_expires() {
-    let mut cluster = Cluster::created(4);
-    lock(&cluster, &fs::read_to_string(cluster.path(NODE_0)).unwrap(), "firm");
-    cluster.start(0);
-    let trusted = reqwest::Certificate::from_pem(&fs::read(cluster.path("firm.pem")).unwrap());
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([trusted.unwrap()]).build();
-    let address = format!("https://127.0.0.1:{}/metrics", cluster.client_port(0));
-    let metrics = insist(http.unwrap().get(address).bearer_auth("firm")).await.1;
-    let expiry = rcgen::CertificateParams::default().not_after.unix_timestamp();
-    for sample in [
-        format!("tidelog_certificate_expiry_timestamp_seconds {expiry}\n"),
-        format!("tidelog_build_info{{version=\"{}\"}} 1\n", env!("CARGO_PKG_VERSION")),
-    ] {
-        assert!(metrics.as_str().unwrap().contains(&sample), "{sample} is not in {metrics}");
-    }
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! Budgets, thinning, a full disk and a dead archive: each costs time, and none a saved transaction.
 
 use std::fs;
-use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
@@ -206,70 +205,4 @@ fn a_validator_that_has_lost_only_its_log_says_that_it_has_chunks_to_restore() {
     until("it has restored all", || unrestored(&cluster) == Some(0));
     assert!(cluster.status(3)["retrieved"].as_u64() >= Some(held));
     assert_eq!(cluster.log(3), log);
-}
-
-fn spilled_objects(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
-    let files = fs::read_dir(cluster.data(node).join("archive/spilled/000000/000"));
-    let paths = files.into_iter().flatten().map(|file| file.unwrap().path());
-    paths.filter(|path| !path.ends_with("draft")).collect()
-}
-
-/// Nobody downloads, so the spilled chunks are all that there is of the oldest transactions.
-#[test]
-fn validators_that_only_vote_restore_spilled_chunks_that_they_lose_in_turn() {
-    let mut cluster = cramped();
-    (0..4).for_each(|node| cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = "));
-    cluster.start_all();
-    load(&cluster, 30);
-    let unrestored = |cluster: &Cluster, node| cluster.status(node)["unrestored_slots"].as_u64();
-    for node in 0..3 {
-        until("it has spilled chunks", || spilled_objects(&cluster, node).len() > 2);
-        (0..4).for_each(|node| cluster.kill(node));
-        for object in spilled_objects(&cluster, node) {
-            match node {
-                0 => fs::remove_file(object).unwrap(),
-                _ => fs::write(object, "what a bad disk made of it").unwrap(),
-            }
-        }
-        // With no peer to ask for a chunk or to fetch from, only the scrub can find it.
-        cluster.start(node);
-        until_detail(&cluster, node, "restoring its chunks", true);
-        assert!(unrestored(&cluster, node) > Some(0));
-        (0..4).filter(|other| *other != node).for_each(|other| cluster.start(other));
-        until("it has restored them", || unrestored(&cluster, node) == Some(0));
-    }
-
-    cluster.kill(3);
-    fs::remove_dir_all(cluster.data(3)).unwrap();
-    cluster.edit(&config(3), "vote_only = true", "vote_only = false");
-    cluster.start(3);
-    cluster.until_voting(3);
-    assert_eq!(caught_up_log(&cluster, 3).len(), 300);
-}
-
-#[test]
-fn a_validator_that_loses_its_disk_but_not_its_archive_downloads_only_the_rest() {
-    let mut cluster = cramped();
-    cluster.start_all();
-    load(&cluster, 60);
-    let log = caught_up_log(&cluster, 3);
-    let figure = |cluster: &Cluster, name: &str| cluster.status(3)[name].as_u64().unwrap();
-    until("it has thinned most", || figure(&cluster, "whole_log_bytes") <= 12_000_000);
-    let archived = figure(&cluster, "archive_bytes");
-    cluster.kill(3);
-    for entry in fs::read_dir(cluster.data(3)).unwrap().map(|entry| entry.unwrap().path()) {
-        if !entry.ends_with("archive") {
-            fs::remove_dir_all(&entry).or_else(|_| fs::remove_file(&entry)).unwrap();
-        }
-    }
-
-    cluster.start(3);
-    cluster.until_voting(3);
-    until("it has restored all", || figure(&cluster, "unrestored_slots") == 0);
-    let downloaded = figure(&cluster, "useful_download_bytes");
-    assert!(downloaded < 20_000_000, "it has downloaded {downloaded} bytes of a log of 60 MB");
-    assert!(figure(&cluster, "archive_bytes") > archived / 2);
-    // Each old batch now needs its chunk.
-    (1..3).for_each(|node| cluster.kill(node));
-    assert_eq!(first_entry(&cluster, 3), log[0]);
 }

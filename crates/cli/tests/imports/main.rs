@@ -9,8 +9,7 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-const WITHOUT_CIRCLES: [&str; 7] =
-    ["protocol", "node", "listener", "client", "ceremony", "gateway", "lab"];
+const WITHOUT_CIRCLES: [&str; 5] = ["protocol", "node", "client", "ceremony", "gateway"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 5] = ["dispersal", "agreement", "ledger", "recovery", "retrieval"];
 /// What would let the policy sign something, or change the disk.

@@ -46,8 +46,8 @@ def test_what_is_submitted_is_saved_and_can_be_read_and_proven(channel):
     payments = [b"pay alice 10", b"pay bob 20"]
     answers = call(channel, "Submit", transactions=payments)
     answers = [answer for answer in answers if not answer.HasField("window")]
-    assert [answer.WhichOneof("outcome") for answer in answers] == ["accepted", "pages"]
-    slot = answers[-1].pages.order.slot
+    assert [answer.WhichOneof("outcome") for answer in answers] == ["accepted", "compact"]
+    slot = answers[-1].compact.log.slot
 
     pages = call(channel, "Read", follow=True, **{"from": slot})
     assert next(page.slots[0] for page in pages if page.slots).transactions == payments

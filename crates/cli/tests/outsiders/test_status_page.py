@@ -79,11 +79,9 @@ def test_the_page_shows_lanes_grow_and_validators_go(cluster, page):
     expect(states).to_have_text(["voting"] * 4)
     expect(health).to_have_text("healthy")
 
-    expect(page.locator("#throughput")).to_have_text("0.00")
     client = Client(cluster, node=2)
     for number in range(10):
         client.submit(b"payment %d" % number)
-    expect(page.locator("#throughput")).to_have_text(re.compile("[1-9]"))
     expect(page.locator("#validator-2 .height")).to_have_text(re.compile(r"^1\d$"))
     expect(page.locator("#validator-2 .disk")).to_have_text(re.compile(r"[1-9].* [kM]B"))
 

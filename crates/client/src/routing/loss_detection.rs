@@ -1,98 +1,123 @@
-//! Which validators are too slow, and when what they owe is sent elsewhere.
+//! When to send elsewhere what a validator may have taken. This is the only source of repeats.
 //!
-//! Age alone is no reason: if the whole cluster is slow, or the client's own link, sending everything
-//! again only doubles the load. So, like TCP's RACK, this waits until something younger is saved.
+//! Age alone is no reason: if the whole cluster is slow, sending everything again only doubles the
+//! load. So, like TCP's RACK, this waits for evidence. A validator is *overtaken* while it owes a
+//! transaction that was sent well before one that has been saved. It is *lost* as well if it
+//! is silent, accepts nothing, has a broken stream, or its grace runs out. That runs from when it was overtaken,
+//! and starts again whenever it delivers the oldest that it owes. What a lost validator owes is
+//! *abandoned*, and so sent elsewhere.
 //!
-//! A validator is *overtaken*, and banned, while it owes a transaction that is older than a saved one
-//! by [`MARGIN`] and by as much as that one took. It is *given up*, and all that it owes is sent elsewhere,
-//!
-//! 1. if it is silent, and anything younger than what it owes has been saved,
-//! 2. if it is overtaken, has since given no receipt for its grace, and others take all that is new, or
-//! 3. if it is [`PATIENCE`] times as far behind as makes it overtaken.
-//!
-//! One that is not silent may take [`HANDFUL_WAIT`] over a [`HANDFUL`] that it is still delivering, or over
-//! the transaction with which it is to prove itself.
-//!
-//! The first two are quick, and so can be wrong. They are used only while all earlier copies are
-//! paid for by what has been saved. The third is the longest that a liar can hold a transaction.
+//! Retries have a budget, which saved transactions fill. So even if all this evidence misleads,
+//! they add little to the load. Only what has waited for [`LONGEST_WAIT`] goes without it.
 
 use std::time::Instant;
 
+use super::choice::needs_probe;
 use super::parameters::*;
-use super::route::Stream;
+use super::route::{Attempt, Stream};
+use super::run::Run;
 use super::state::{HOME, State};
 
-#[derive(Default)]
 pub(super) struct LossDetection {
-    /// When the youngest saved transaction was sent.
-    youngest_saved: Option<Instant>,
     /// Whoever owes a transaction that was sent before this is overtaken.
     horizon: Option<Instant>,
-    /// Whoever owes one from before this is far behind.
-    far_horizon: Option<Instant>,
-    /// What has been saved, less the price of the copies.
-    balance_bytes: i64,
+    budget_bytes: usize,
 }
 
 impl LossDetection {
-    /// So many `bytes` that were `sent` then are saved `now`. Returns whether that is in good time.
-    pub fn saved(&mut self, now: Instant, sent: Instant, bytes: usize) -> bool {
-        self.balance_bytes = (self.balance_bytes + bytes as i64).min(SAVINGS_BYTES as i64);
-        self.youngest_saved = self.youngest_saved.max(Some(sent));
+    pub fn new() -> Self {
+        Self { horizon: None, budget_bytes: RETRY_BUDGET_BYTES.0 }
+    }
+
+    pub fn saved(&mut self, now: Instant, run: &Run, attempt: Attempt) {
+        if attempt.abandoned {
+            return;
+        }
         // The slower the cluster is, the more its validators differ.
-        let margin = MARGIN.max(now - sent);
-        self.horizon = self.horizon.max(sent.checked_sub(margin));
-        self.far_horizon = self.far_horizon.max(sent.checked_sub(PATIENCE * margin));
-        Some(sent) >= self.horizon
+        let delay = now - attempt.sent;
+        self.horizon = self.horizon.max(attempt.sent.checked_sub(LATE.max(delay)));
+        let earned = run.bytes() / SAVED_PER_RETRY;
+        self.budget_bytes = (self.budget_bytes + earned).min(RETRY_BUDGET_BYTES.1);
     }
 
     pub fn review(&mut self, state: &mut State, now: Instant) {
-        let is_paid_up = self.balance_bytes >= 0;
-        // If others cannot even take what is new, they have no use for copies.
-        let is_keeping_up = state.waiting.iter().next().is_none_or(|it| now - it.1 < PAUSE);
+        if state.is_pinned() {
+            return;
+        }
         for rank in 0..state.routes.len() {
             let (validator, route) = (state.validators[rank], &mut state.routes[rank]);
-            let (oldest, bytes, is_silent) =
-                (route.oldest(), route.owed_bytes, route.is_silent(now));
-            let owes_from_before = |time| oldest.is_some() && oldest < time;
-            let vanished = is_silent && owes_from_before(self.youngest_saved);
-            if !vanished && !owes_from_before(self.horizon) {
-                route.overtaken = None;
-                continue;
+            let before = route.overtaken.is_some();
+            route.review(now, self.horizon);
+            match (before, route.overtaken.is_some()) {
+                (false, true) => tracing::info!(%validator, "a validator has been overtaken"),
+                (true, false) => tracing::info!(%validator, "a validator has caught up"),
+                _ => {}
             }
-            if !route.is_banned(now) {
-                tracing::info!(%validator, "a validator has been overtaken");
-            }
-            let is_excused =
-                !is_silent && route.owes_a_handful() && oldest > now.checked_sub(HANDFUL_WAIT);
-            let stopped = now - *route.overtaken.get_or_insert(now) >= route.grace()
-                && is_keeping_up
-                && !(is_excused && route.is_on_probation);
-            let far_behind = owes_from_before(self.far_horizon) && !is_excused;
-            // One that has talked its way through all that time would do well on a probe, too.
-            let until = route.ban(now, far_behind && !is_silent);
-            // A first flight ends with a whole transaction, and so can be a little over.
-            let is_affordable = is_paid_up || bytes <= 2 * FIRST_FLIGHT_BYTES;
-            if far_behind || (is_affordable && (vanished || stopped)) {
-                tracing::info!(%validator, bytes, "sending elsewhere what a validator owes");
-                self.balance_bytes -= (SAVED_PER_COPY * bytes) as i64;
-                state.give_up(rank, until);
+            self.abandon_overdue(state, now, rank);
+        }
+        if state.waiting.is_empty() && needs_probe(state, now) {
+            repeat_as_probe(state, now);
+        }
+    }
+
+    fn abandon_overdue(&mut self, state: &mut State, now: Instant, rank: usize) {
+        let route = &mut state.routes[rank];
+        if !route.lost {
+            return;
+        }
+        let mut overdue = Vec::new();
+        for (run, attempt) in route.owed.iter_mut().filter(|(_, attempt)| !attempt.abandoned) {
+            if run.bytes() <= self.budget_bytes || now - attempt.sent >= LONGEST_WAIT {
+                self.budget_bytes = self.budget_bytes.saturating_sub(run.bytes());
+                attempt.abandoned = true;
+                overdue.push(run.numbers());
             }
         }
+        if !overdue.is_empty() {
+            let transactions: u64 = overdue.iter().map(|it| it.end - it.start).sum();
+            let validator = state.validators[rank];
+            tracing::info!(%validator, transactions, "sending elsewhere what a validator owes");
+        }
+        overdue.into_iter().for_each(|numbers| state.requeue(numbers));
     }
 }
 
-/// Keeps streams open to home and to whoever owes something, and closes those that are stuck or unused.
+/// Where no new transaction comes to serve as a probe, abandons one old one for the purpose.
+fn repeat_as_probe(state: &mut State, now: Instant) {
+    let mut used = state.routes.iter().filter_map(|route| route.used);
+    if used.any(|used| now - used < 2 * LATE) {
+        return;
+    }
+    let probe = state.routes.iter_mut().find_map(|route| {
+        let (run, attempt) = route.owed.iter().find(|(_, attempt)| !attempt.abandoned)?;
+        let (probe, attempt) = (run.head(0), Attempt { abandoned: true, ..*attempt });
+        route.owed.insert(probe.clone(), attempt);
+        Some(probe)
+    });
+    probe.into_iter().for_each(|probe| state.requeue(probe.numbers()));
+}
+
+/// Keeps streams open to home and to whoever is awaited, and closes those that are stuck or unused.
 pub(super) fn tend_streams(state: &mut State, now: Instant) {
     for rank in 0..state.routes.len() {
         let route = &state.routes[rank];
-        let needed = rank == HOME || !route.owed.is_empty();
-        // An honest validator accepts or refuses far sooner. On a new stream it is asked again.
-        let stuck = route.unaccepted_bytes > 0;
-        if route.stream == Stream::Open && now - route.moved > IDLE && (stuck || !needed) {
-            state.close(rank, now);
-        } else if needed && route.may_open(now) {
-            state.open(rank);
+        let needed = rank == HOME || route.is_awaited();
+        match route.stream {
+            Stream::Open { since } => {
+                // An honest validator accepts or refuses far sooner, and is asked again. This also
+                // bounds what is kept for one that never answers what others have saved long since.
+                let stuck = now - since > LONGEST_WAIT
+                    && route.owed.iter().any(|(_, attempt)| {
+                        now - attempt.sent > LONGEST_WAIT
+                            && (attempt.abandoned || !attempt.accepted)
+                    });
+                let idle = now - since.max(route.used.unwrap_or(since)) > IDLE;
+                if stuck || (idle && !needed) {
+                    state.close(rank, now);
+                }
+            }
+            _ if needed && route.may_open(now) => state.open(now, rank),
+            _ => {}
         }
     }
 }

@@ -1,15 +1,14 @@
 //! Which validator gets which transaction, and when one is sent again.
 //!
-//! **The rule.** Transactions go to the home validator, within the window that it sets. What home
-//! has no room for goes to another validator that has room to spare, or else it waits (`choice`).
-//! A validator that owes a transaction much older than one that has been saved is *overtaken*. It
-//! is banned for a while, and must then save one transaction in good time before it gets more. If
-//! it is also silent, has stopped delivering or is far behind, what it owes is sent elsewhere
-//! (`loss_detection`).
+//! **The rule.** Each validator tells a client how many bytes it may send, and transactions go to
+//! the home validator within that window. What home has no room for goes to another validator that
+//! has room to spare and is not on a thin link, or else it waits (`choice`). New transactions also
+//! avoid a validator that is unreachable, silent, caught lying or *overtaken*, which means that it
+//! owes a transaction much older than one that has been saved. What an overtaken validator owes is
+//! sent elsewhere only once it has stopped delivering, and within a budget (`loss_detection`).
 //!
-//! So validators are judged by verified receipts and the client's own clock. What one says of
-//! itself can lose it load, and cannot win it any trust or time. In a slow cluster, or behind a
-//! link that has collapsed, nobody is overtaken, and so nothing is sent twice.
+//! So a validator's word decides only where there is room. Whether it is to be trusted with more
+//! is decided by verified receipts, and a slow cluster, in which nobody is overtaken, moves nothing.
 //!
 //! [`Router`] is a pure state machine: it is told what validators answered and what time it is,
 //! and says what to send. [`Client::pipeline`](crate::Client::pipeline) drives it over gRPC. It
@@ -19,7 +18,6 @@
 mod choice;
 mod loss_detection;
 mod parameters;
-mod recent;
 mod route;
 mod router;
 mod run;

@@ -2,34 +2,35 @@
 
 use std::time::Duration;
 
-/// How long a transaction waits for room at home before a spare is looked for, and a broken stream
-/// before it is opened again.
-pub const PAUSE: Duration = Duration::from_millis(250);
-/// More than saving takes on a good day. A validator that has owed a transaction for this long is
-/// compared with others.
-pub const LATE: Duration = Duration::from_millis(1500);
-/// More than two honest validators usually differ by, and four of their windows. It is the least that makes
-/// a validator silent, overtaken, or one that has stopped delivering. It is also the first ban.
-pub const MARGIN: Duration = Duration::from_secs(1);
-/// How many margins an overtaken validator may fall behind while it still delivers. A larger number
-/// spares an overloaded one some copies, and lets a liar that delivers a trickle hold the rest longer.
-pub const PATIENCE: u32 = 6;
-/// One that owes no more transactions than this holds up little, and sparing the log their copies costs little.
-pub const HANDFUL: usize = 8;
-/// How long it may take over those: about twice the usual patience.
-pub const HANDFUL_WAIT: Duration = Duration::from_secs(13);
-/// So many bytes must be saved to pay for one that is copied.
-pub const SAVED_PER_COPY: usize = 10;
-/// How many saved bytes are kept in hand to pay for later copies, as when a spare fails just after home.
-pub const SAVINGS_BYTES: usize = 64 << 20;
+/// A transaction waits this long for room at home before a spare is looked for. It is also the
+/// least time between two new streams.
+pub const HOME_WAIT: Duration = Duration::from_millis(250);
+/// More than saving usually takes, and than two validators usually differ by. A validator that has
+/// said nothing for this long is silent, and one is overtaken only by a transaction this much younger.
+pub const LATE: Duration = Duration::from_secs(2);
+/// No validator is waited for any longer, whatever it delivers and whatever is left of the budget.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// A validator that was overtaken is avoided for [`LATE`], and for twice as long each further time,
+/// up to this. One that was caught lying is avoided for this long at once.
+pub const LONGEST_BAN: Duration = Duration::from_secs(60);
 
-/// How many spares are tried at once. With a third of them lying, one of three is honest 96 times in 100.
-pub const SPARES: usize = 3;
-/// What is risked on a spare that has yet to give a receipt.
+/// A validator's link is thin if it carries this many times less than the usual one. Estimates
+/// of equal links differ by less.
+pub const THIN: u64 = 2;
+/// The fewest validators whose claims say what is usual, whatever one of them claims.
+pub const SAMPLE: usize = 4;
+/// What may be on its way to another validator than home, beside what that has accepted in about
+/// the last second. The path there may be far slower than its lane.
 pub const FIRST_FLIGHT_BYTES: usize = 128 << 10;
 
-/// A stream on which nothing has moved for this long is closed. It is also the longest time between
-/// two probes or two searches.
+/// The retry budget earns one byte for this many that are saved.
+pub const SAVED_PER_RETRY: usize = 10;
+/// What the retry budget starts with, and the most that it holds.
+pub const RETRY_BUDGET_BYTES: (usize, usize) = (2 << 20, 32 << 20);
+
+/// The first and the longest pause before a broken stream is opened again.
+pub const RECONNECT: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(1));
+/// A stream to another validator than home is closed when it has not been used for this long.
 pub const IDLE: Duration = Duration::from_secs(10);
 /// How often overdue transactions are looked for.
 pub const REVIEW_EVERY: Duration = Duration::from_millis(50);

@@ -4,10 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tidelog_api::Window;
-use tidelog_core::Ban;
 
-use super::parameters::{HANDFUL, MARGIN};
-use super::recent::Recent;
+use super::parameters::{FIRST_FLIGHT_BYTES, LATE, LONGEST_BAN, LONGEST_WAIT, RECONNECT};
 use super::run::{Run, Runs};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -17,7 +15,9 @@ pub(super) enum Stream {
         until: Instant,
     },
     Opening,
-    Open,
+    Open {
+        since: Instant,
+    },
 }
 
 /// One sending of a run to one validator.
@@ -25,6 +25,9 @@ pub(super) enum Stream {
 pub(super) struct Attempt {
     pub sent: Instant,
     pub accepted: bool,
+    /// The run is no longer expected from here, and is to be sent elsewhere. The validator still
+    /// owes it, and stays overtaken until it has answered.
+    pub abandoned: bool,
 }
 
 pub(super) struct Route {
@@ -33,29 +36,26 @@ pub(super) struct Route {
     pub window: Option<Window>,
     /// It has refused something since then.
     pub refusing: bool,
-    /// Its latest stream has failed, and no other has brought a window since.
-    pub broken: bool,
-    /// When it last said anything.
-    pub heard: Instant,
-    /// When its stream was last opened, or it last accepted something or began to owe an acceptance.
-    pub moved: Instant,
-    /// How long the latest transaction that it saved on this stream took.
-    pub delay: Option<Duration>,
-    /// What it has accepted lately, and saved.
-    pub carried: Recent,
-    pub delivered: Recent,
-    /// Whether it has given a receipt in good time since it was last banned.
-    pub proven: bool,
-    /// Whether all that it owes is a transaction to prove itself with, after a ban.
-    pub is_on_probation: bool,
+    /// When it last sent one, unless its stream has failed since.
+    pub heard: Option<Instant>,
+    /// When it was last sent a transaction.
+    pub used: Option<Instant>,
+    /// How long the latest transaction that it saved took.
+    delay: Duration,
     pub owed: Runs<Attempt>,
-    /// The bytes of `owed`, and those of them that are not accepted.
-    pub owed_bytes: usize,
-    pub unaccepted_bytes: usize,
-    /// While it is overtaken: since when it has been so without giving a receipt.
+    /// When the oldest of `owed` was sent. `review` refreshes it, because that takes a scan.
+    pub oldest: Option<Instant>,
+    /// While it is overtaken: since when it has been, without answering for the oldest of `owed`.
     pub overtaken: Option<Instant>,
-    /// Bans double up to about a minute, so a liar can do its worst about once in that time.
-    ban: Ban<Instant, 2>,
+    /// It has used up its grace, and the ban that followed is not over.
+    pub lost: bool,
+    /// The bytes of `owed` that are not accepted.
+    unaccepted: usize,
+    /// The bytes that it had accepted by then, each fading over about a second.
+    accepted: (f64, Instant),
+    /// When its latest ban ends, and how long that is.
+    ban: (Instant, Duration),
+    pause: Duration,
 }
 
 impl Route {
@@ -64,19 +64,17 @@ impl Route {
             stream: Stream::Closed { until: now },
             window: None,
             refusing: false,
-            broken: false,
-            heard: now,
-            moved: now,
-            delay: None,
-            carried: Recent::new(now),
-            delivered: Recent::new(now),
-            proven: false,
-            is_on_probation: false,
+            heard: None,
+            used: None,
+            delay: LATE / 2,
             owed: Runs::default(),
-            owed_bytes: 0,
-            unaccepted_bytes: 0,
+            oldest: None,
             overtaken: None,
-            ban: Ban::default(),
+            lost: false,
+            unaccepted: 0,
+            accepted: (0.0, now),
+            ban: (now, Duration::ZERO),
+            pause: RECONNECT.0,
         }
     }
 
@@ -84,95 +82,138 @@ impl Route {
         matches!(self.stream, Stream::Closed { until } if until <= now)
     }
 
-    /// It still owes what it did, so that it cannot clear its record by hanging up.
+    pub fn open(&mut self, now: Instant) {
+        self.stream = Stream::Opening;
+        // It gets time to answer, unless it has failed before.
+        self.heard = (self.pause == RECONNECT.0).then_some(now);
+    }
+
     pub fn close(&mut self, until: Instant) {
-        (self.stream, self.window, self.delay) = (Stream::Closed { until }, None, None);
+        (self.stream, self.window, self.heard) = (Stream::Closed { until }, None, None);
+        // No late receipt can come now. One abandoned transaction is kept for the next stream, or
+        // a validator could clear its record by hanging up.
+        let abandoned = self.owed.iter().filter(|(_, attempt)| attempt.abandoned);
+        let mut abandoned: Vec<_> = abandoned.map(|(run, _)| run.numbers()).collect();
+        if let Some(kept) = abandoned.first_mut() {
+            kept.start += 1;
+        }
+        abandoned.into_iter().for_each(|numbers| _ = self.settle(numbers));
     }
 
-    /// For how long it may pause before that means anything: as long as its latest receipt took. On
-    /// processors that are full, both are long.
+    /// Closes a stream that has failed, for a pause that doubles until something is saved here.
+    pub fn fail(&mut self, now: Instant) {
+        self.close(now + self.pause);
+        self.pause = (2 * self.pause).min(RECONNECT.1);
+    }
+
+    /// Whether it can be expected to save what it is sent, sooner or later.
+    pub fn is_working(&self, now: Instant) -> bool {
+        !self.lost && self.heard.is_some_and(|heard| now - heard <= LATE)
+    }
+
+    /// Whether it has owed something for a suspiciously long time.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.oldest.is_some_and(|sent| now - sent > LATE)
+    }
+
+    /// For how long it may fail to deliver before that means anything.
     pub fn grace(&self) -> Duration {
-        self.delay.map_or(MARGIN, |delay| delay.max(MARGIN))
-    }
-
-    pub fn is_silent(&self, now: Instant) -> bool {
-        now - self.heard > self.grace()
-    }
-
-    /// Whether it gives receipts, but has none in good time to its name.
-    pub fn is_slow(&self) -> bool {
-        !self.proven && self.delay.is_some()
-    }
-
-    /// Whether it may be sent all that it has room for. For a transaction that `is_overdue`, a slow
-    /// validator is better than none, even a banned one.
-    pub fn is_usable(&self, is_overdue: bool) -> bool {
-        self.proven || (self.is_slow() && is_overdue)
-    }
-
-    /// When it was sent the oldest transaction that it owes.
-    pub fn oldest(&self) -> Option<Instant> {
-        self.owed.iter().map(|(_, attempt)| attempt.sent).min()
-    }
-
-    pub fn owes_a_handful(&self) -> bool {
-        self.owed.iter().flat_map(|(run, _)| run.numbers()).nth(HANDFUL).is_none()
+        self.delay + LATE
     }
 
     pub fn is_banned(&self, now: Instant) -> bool {
-        self.ban.holds(now)
+        now < self.ban.0
     }
 
-    /// Keeps new transactions away from it for a while, and returns until when. A ban that is not
-    /// over starts again. One that `has_lied` gets the longest at once.
-    pub fn ban(&mut self, now: Instant, has_lied: bool) -> Instant {
-        if has_lied {
-            self.ban = Ban::longest(now, MARGIN);
-        }
-        self.proven = false;
-        self.ban.impose(now, MARGIN);
-        self.ban.restart(now)
+    /// Whether any transaction is still expected from it.
+    pub fn is_awaited(&self) -> bool {
+        self.owed.iter().any(|(_, attempt)| !attempt.abandoned)
+    }
+
+    pub fn owes_part_of(&self, run: &Run) -> bool {
+        self.owed.get(run.numbers()).next().is_some()
     }
 
     /// How many more bytes fit the `part` of its window.
-    pub fn room(&self, now: Instant, part: impl FnOnce(Window) -> u64) -> usize {
-        let window = self.window.filter(|_| !self.refusing && !self.is_silent(now)).map_or(0, part);
-        usize::try_from(window).unwrap_or(usize::MAX).saturating_sub(self.unaccepted_bytes)
+    pub fn room(&self, part: impl FnOnce(Window) -> u64) -> usize {
+        let window = self.window.filter(|_| !self.refusing).map_or(0, part);
+        usize::try_from(window).unwrap_or(usize::MAX).saturating_sub(self.unaccepted)
+    }
+
+    /// How many more bytes the path to it should carry within a second.
+    pub fn room_on_path(&self, now: Instant) -> usize {
+        (FIRST_FLIGHT_BYTES + self.recently_accepted(now) as usize).saturating_sub(self.unaccepted)
+    }
+
+    fn recently_accepted(&self, now: Instant) -> f64 {
+        let (bytes, at) = self.accepted;
+        bytes * (-(now - at).as_secs_f64()).exp()
+    }
+
+    /// Finds out whether it is overtaken, which it is if it owes anything from before `horizon`,
+    /// and whether it is lost.
+    pub fn review(&mut self, now: Instant, horizon: Option<Instant>) {
+        let oldest = self.owed.iter().map(|(_, attempt)| attempt.sent).min();
+        let advanced = std::mem::replace(&mut self.oldest, oldest) != oldest;
+        if oldest.is_none() || oldest >= horizon {
+            self.overtaken = None;
+            self.lost &= self.is_banned(now);
+            return;
+        }
+        let (end, mut length) = self.ban;
+        if self.overtaken.is_none() {
+            length = if now > end + LONGEST_BAN { LATE } else { 2 * length };
+        }
+        // The ban runs from when it has caught up.
+        self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
+        let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
+        self.overtaken = Some(since);
+        self.lost |= !self.is_working(now) || self.ignores(now) || now - since >= self.grace();
+        if !self.lost && oldest.is_some_and(|sent| now - sent >= LONGEST_WAIT) {
+            // It has been delivering just enough to keep its grace.
+            self.lost = true;
+            self.ban_for(now, LONGEST_BAN);
+        }
+    }
+
+    /// Whether it has for a whole grace accepted nothing of what it was sent, which is as good as silence.
+    fn ignores(&self, now: Instant) -> bool {
+        let oldest =
+            self.owed.iter().map(|(_, attempt)| attempt).min_by_key(|attempt| attempt.sent);
+        oldest.is_some_and(|it| !it.accepted && now - it.sent.max(self.accepted.1) >= self.grace())
+    }
+
+    pub fn ban_for(&mut self, now: Instant, length: Duration) {
+        self.ban = (now + length, length);
     }
 
     pub fn sent(&mut self, now: Instant, run: Run) {
-        if self.unaccepted_bytes == 0 {
-            self.moved = now;
-        }
-        self.is_on_probation = false;
-        self.settle(run.numbers());
-        self.owed_bytes += run.bytes();
-        self.unaccepted_bytes += run.bytes();
-        self.owed.insert(run, Attempt { sent: now, accepted: false });
+        self.used = Some(now);
+        self.unaccepted += run.bytes();
+        self.owed.insert(run, Attempt { sent: now, accepted: false, abandoned: false });
     }
 
     pub fn accepted(&mut self, now: Instant, numbers: Range<u64>) {
-        let mut news = 0;
-        for (run, attempt) in self.owed.take(numbers) {
-            news += if attempt.accepted { 0 } else { run.bytes() };
+        let before = self.unaccepted;
+        for (run, attempt) in self.settle(numbers) {
             self.owed.insert(run, Attempt { accepted: true, ..attempt });
         }
-        self.unaccepted_bytes -= news;
-        self.carried.add(now, news);
-        self.heard = now;
-        if news > 0 {
-            self.moved = now;
-        }
+        self.accepted = (self.recently_accepted(now) + (before - self.unaccepted) as f64, now);
+    }
+
+    /// Removes and returns what is owed of `numbers`.
+    pub fn saved(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
+        let attempts = self.settle(numbers);
+        self.delay = attempts.first().map_or(self.delay, |(_, attempt)| now - attempt.sent);
+        self.pause = RECONNECT.0;
+        attempts
     }
 
     /// Removes and returns what is owed of `numbers`.
     pub fn settle(&mut self, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
         let attempts = self.owed.take(numbers);
-        for (run, attempt) in &attempts {
-            let bytes = run.bytes();
-            self.owed_bytes -= bytes;
-            self.unaccepted_bytes -= if attempt.accepted { 0 } else { bytes };
-        }
+        let unaccepted = attempts.iter().filter(|(_, attempt)| !attempt.accepted);
+        self.unaccepted -= unaccepted.map(|(run, _)| run.bytes()).sum::<usize>();
         attempts
     }
 }

@@ -10,10 +10,10 @@ use tidelog_core::ValidatorId;
 
 use super::choice::Choice;
 use super::loss_detection::{LossDetection, tend_streams};
-use super::parameters::{PAUSE, REVIEW_EVERY};
+use super::parameters::{LONGEST_BAN, REVIEW_EVERY};
 use super::route::Stream;
 use super::run::Run;
-use super::state::{Command, HOME, State};
+use super::state::{Command, State};
 
 /// The submission policy of one client.
 pub struct Router {
@@ -40,7 +40,7 @@ impl Router {
 
     fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
         let (state, choice) = (State::new(now, validators), Choice::new(now));
-        Self { state, choice, loss_detection: LossDetection::default(), next_review: now }
+        Self { state, choice, loss_detection: LossDetection::new(), next_review: now }
     }
 
     /// Takes on transactions whose numbers are new. They are sent in no larger runs than this.
@@ -56,52 +56,55 @@ impl Router {
 
     /// The stream to `validator` is open. It is sent again what it owes, which it will recognise.
     pub fn opened(&mut self, now: Instant, validator: ValidatorId) {
-        let Some(rank) = self.state.rank(validator) else { return };
-        let route = &mut self.state.routes[rank];
-        (route.stream, route.moved) = (Stream::Open, now);
-        let again = route.owed.iter().map(|(run, _)| Command::Send(validator, run.clone()));
-        self.state.commands.extend(again);
+        let Some(route) = self.state.route(validator) else { return };
+        route.stream = Stream::Open { since: now };
+        let again: Vec<_> = route.owed.iter().map(|(run, _)| run.clone()).collect();
+        self.state.commands.extend(again.into_iter().map(|run| Command::Send(validator, run)));
     }
 
     /// The stream to `validator` ended, or could not be opened.
     pub fn broken(&mut self, now: Instant, validator: ValidatorId) {
-        let Some(rank) = self.state.rank(validator) else { return };
-        self.state.routes[rank].close(now + PAUSE);
-        self.state.routes[rank].broken = true;
+        if let Some(route) = self.state.route(validator) {
+            route.fail(now);
+        }
     }
 
-    /// `validator` sent something that no honest validator sends.
+    /// `validator` sent something that no honest validator sends. Such proof needs no budget.
     pub fn lied(&mut self, now: Instant, validator: ValidatorId) {
         let Some(rank) = self.state.rank(validator) else { return };
         if self.state.is_pinned() {
-            return self.state.close(rank, now + PAUSE);
+            self.state.routes[rank].fail(now);
+            return self.state.commands.push(Command::Close(validator));
         }
-        let until = self.state.routes[rank].ban(now, true);
-        self.state.give_up(rank, until);
+        let route = &mut self.state.routes[rank];
+        route.ban_for(now, LONGEST_BAN);
+        for (run, _) in route.settle(0..u64::MAX).iter().filter(|it| !it.1.abandoned) {
+            self.state.requeue(run.numbers());
+        }
+        self.state.close(rank, now + LONGEST_BAN);
     }
 
     /// `validator` says how much it may be sent, and so that it is alive.
     pub fn window(&mut self, now: Instant, validator: ValidatorId, window: Window) {
-        let Some(rank) = self.state.rank(validator) else { return };
-        let route = &mut self.state.routes[rank];
-        (route.window, route.heard, route.refusing, route.broken) =
-            (Some(window), now, false, false);
+        if let Some(route) = self.state.route(validator) {
+            (route.window, route.heard, route.refusing) = (Some(window), Some(now), false);
+        }
     }
 
     /// `validator` says that it has these transactions on disk.
     pub fn accepted(&mut self, now: Instant, validator: ValidatorId, numbers: Range<u64>) {
-        let Some(rank) = self.state.rank(validator) else { return };
-        self.state.routes[rank].accepted(now, numbers);
+        if let Some(route) = self.state.route(validator) {
+            route.accepted(now, numbers);
+        }
     }
 
     /// `validator` will not put these transactions in the log. It is sent nothing more until its
-    /// next window. A spare is also banned, or liars could pass a transaction to and fro for ever.
-    pub fn refused(&mut self, now: Instant, validator: ValidatorId, numbers: Range<u64>) {
-        let Some(rank) = self.state.rank(validator) else { return };
-        self.state.take_back(rank, numbers);
-        self.state.routes[rank].refusing = true;
-        if rank != HOME {
-            self.state.routes[rank].ban(now, false);
+    /// next window.
+    pub fn refused(&mut self, validator: ValidatorId, numbers: Range<u64>) {
+        let Some(route) = self.state.route(validator) else { return };
+        route.refusing = true;
+        for (run, _) in route.settle(numbers).iter().filter(|it| !it.1.abandoned) {
+            self.state.requeue(run.numbers());
         }
     }
 
@@ -124,14 +127,9 @@ impl Router {
         let Some(rank) = self.state.rank(validator) else { return Vec::new() };
         let mut news = Vec::new();
         for numbers in numbers {
-            let route = &mut self.state.routes[rank];
-            for (run, attempt) in route.settle(numbers.clone()) {
-                route.proven |= self.loss_detection.saved(now, attempt.sent, run.bytes())
-                    && !route.is_banned(now);
-                route.delivered.add(now, run.bytes());
-                (route.heard, route.delay, route.overtaken) = (now, Some(now - attempt.sent), None);
+            for (run, attempt) in self.state.routes[rank].saved(now, numbers.clone()) {
+                self.loss_detection.saved(now, &run, attempt);
             }
-            self.state.last_saved = now;
             self.state.waiting.take(numbers.clone());
             news.extend(self.state.unsaved.take(numbers).into_iter().map(|(run, _)| run));
         }
@@ -142,10 +140,7 @@ impl Router {
     pub fn poll(&mut self, now: Instant) -> Vec<Command> {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
-            if !self.state.is_pinned() {
-                self.loss_detection.review(&mut self.state, now);
-                self.choice.review(&mut self.state, now);
-            }
+            self.loss_detection.review(&mut self.state, now);
             tend_streams(&mut self.state, now);
         }
         self.choice.dispatch(&mut self.state, now);

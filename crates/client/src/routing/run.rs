@@ -81,8 +81,12 @@ impl<T: Copy> Runs<T> {
         self.0.is_empty()
     }
 
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(Run, T)> {
+    pub fn iter(&self) -> impl Iterator<Item = &(Run, T)> {
         self.0.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (&Run, &mut T)> {
+        self.0.values_mut().map(|(run, note)| (&*run, note))
     }
 
     /// Adds `run`, in place of whatever had its numbers.

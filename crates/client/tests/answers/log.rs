@@ -11,7 +11,7 @@ use tidelog_core::*;
 
 /// Slot 2 is invalid.
 pub const SLOTS: [&[&str]; 6] =
-    [&[], &["a", "b", "c", "d", "e"], &["void"], &["f", "a", "g"], &[], &["h"]];
+    [&[], &["a", "b", "c", "d", "e"], &[], &["f", "a", "g"], &[], &["h"]];
 pub const INVALID: usize = 2;
 pub const BARRIER: usize = 4;
 
@@ -46,26 +46,6 @@ pub fn batch(slot: usize) -> Batch {
     Batch::of(SLOTS[slot]).unwrap()
 }
 
-/// The roots and k chunks of the invalid batch. Its last chunk is garbage under both roots.
-fn spoiled() -> (Commitment, api::Chunks) {
-    let (thresholds, batch) = (COMMITTEE.thresholds(), batch(INVALID));
-    let layout = Layout::new(thresholds, batch.bytes().len() as u32);
-    let encoding = Encoding::of(thresholds, batch.bytes());
-    let mut data = Vec::from_iter(thresholds.validators().map(|id| encoding.chunk(id).data));
-    data[3] = vec![7; layout.chunk_bytes].into();
-    let tree = chunk_tree(&layout, &Vec::from_iter(data.iter().map(|it| &it[..])));
-    let fingerprinter = Fingerprinter::new(&layout, &tree.root());
-    let rows = row_tree(&Vec::from_iter(data.iter().map(|it| fingerprinter.row(it))));
-    let chunk = |at: usize| api::Chunk {
-        holder: at as u32,
-        data: data[at].clone(),
-        path: api::path(&tree.path(at)),
-        row_path: api::path(&rows.path(at)),
-    };
-    let commitment = Commitment { root: tree.root(), prints: rows.root() };
-    (commitment, api::Chunks { chunks: (0..thresholds.k).map(chunk).collect() })
-}
-
 pub struct Log {
     pub headers: Vec<Header>,
 }
@@ -75,10 +55,7 @@ impl Log {
     pub fn new(challenge: &[u8]) -> Self {
         let header = |slot| {
             let (batch, parent) = (batch(slot), Tip::none(ValidatorId(slot as u16 % 4)));
-            let commitment = match slot {
-                INVALID => spoiled().0,
-                _ => Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment(),
-            };
+            let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
             let nonce = if slot == BARRIER { merkle::leaf(challenge) } else { Digest::ZERO };
             Header::after(&parent, &batch, commitment, nonce)
         };
@@ -119,13 +96,19 @@ impl Log {
         (&CheckpointProof { checkpoint, acks, leaf: leaf(slot), path: tree.path(slot) }).into()
     }
 
+    /// The body that shows only the leaf of `slot`.
+    pub fn checkpointed(&self, slot: usize) -> api::slot_proof::Body {
+        let log = Some(self.checkpoint_proof(slot, SLOTS.len()));
+        api::slot_proof::Body::Checkpoint(api::Checkpointed { log, batch: Bytes::new() })
+    }
+
     /// The rest of the log from slot `from` on.
     pub fn page(&self, from: u64) -> api::Page {
         let proof = |slot: usize| api::SlotProof {
             chain: (slot as u64 == from).then(|| self.chain(0..BLOCKS.len())),
             header: Some((&self.headers[slot]).into()),
             body: Some(match slot {
-                INVALID => api::slot_proof::Body::Chunks(spoiled().1),
+                INVALID => self.checkpointed(slot),
                 _ => api::slot_proof::Body::Batch(batch(slot).bytes().clone()),
             }),
         };

@@ -1,7 +1,6 @@
 //! A read returns the log with no gap, repeat or change, and a current one is never stale.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tidelog_api::slot_proof::Body;
@@ -102,7 +101,7 @@ async fn a_batch_must_pass_the_check_for_its_header() {
         |page| proof(page, 1).body = body(&["b", "a", "c", "d", "e"]),
         |page| proof(page, 1).body = body(&["a", "b", "c", "d"]),
         |page| proof(page, 1).body = body(&[]),
-        |page| proof(page, INVALID).body = body(SLOTS[INVALID]),
+        |page| proof(page, INVALID).body = body(&["x"]),
     ];
     for change in changes {
         assert_false(read_changed(Read::default(), change).await, "its header's");
@@ -124,9 +123,17 @@ async fn a_header_must_be_the_one_that_a_chain_lists_at_its_slot() {
 
 #[tokio::test]
 async fn a_valid_batch_cannot_be_called_invalid() {
+    fn leaf(page: &mut api::Page) -> &mut api::CheckpointProof {
+        proof(page, 1).body = Some(Log::new(&[]).checkpointed(1));
+        let Some(Body::Checkpoint(it)) = &mut proof(page, 1).body else { unreachable!() };
+        it.log.as_mut().unwrap()
+    }
     type Change = fn(&mut api::Page);
-    let changes: [(Change, _); 2] = [
-        (|page| proof(page, 1).body = proof(page, INVALID).body.clone(), "path of the chunk"),
+    let changes: [(Change, _); 5] = [
+        (|page| proof(page, 1).body = proof(page, INVALID).body.clone(), "other bytes"),
+        (|page| _ = leaf(page), "header's length"),
+        (|page| leaf(page).contents = None, "path of the slot"),
+        (|page| leaf(page).checkpoint_root = vec![7; 32].into(), "not its signature"),
         (|page| proof(page, 1).body = Some(Body::Chunks(Default::default())), "its chunks"),
     ];
     for (change, why) in changes {
@@ -260,17 +267,4 @@ async fn a_follower_outlasts_the_end_of_a_stream_but_not_lies_from_everybody() {
     let (client, requests) = serving(true, |_| vec![Ok(Log::new(&[]).page(1))]);
     assert_false(pages(&client, follow).await, "skips");
     assert_eq!(requests.lock().len(), 4);
-}
-
-#[tokio::test]
-async fn one_liar_cannot_end_a_follower_while_the_others_are_away() {
-    // It comes round to the liar five times, and then the next validator is back.
-    let asked = AtomicUsize::new(0);
-    let (client, _) = serving(true, move |page| match asked.fetch_add(1, Relaxed) {
-        17.. => vec![Ok(page)],
-        turn if turn % 4 == 0 => vec![Ok(Log::new(&[]).page(1))],
-        _ => vec![Err(Status::unavailable("it restarts"))],
-    });
-    let follow = Read { follow: true, limit: Some(9), ..Read::default() };
-    assert_eq!(text(&pages(&client, follow).await.unwrap()), ALL);
 }

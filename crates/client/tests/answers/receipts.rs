@@ -19,8 +19,8 @@ async fn submit(sent: &[&'static str], answers: Vec<Outcome>) -> Result<Vec<Save
     for transaction in bytes(sent) {
         sender.send(vec![transaction]).await?;
     }
-    let mut saved = Vec::<Saved>::new();
-    while saved.iter().map(|it| it.transactions().len()).sum::<usize>() < sent.len() {
+    let mut saved = Vec::new();
+    while saved.len() < sent.len() {
         match tokio::time::timeout(Duration::from_millis(1), saves.next()).await {
             Ok(next) => saved.push(next.expect("the pipeline is open")?),
             Err(_) => saves.trouble().map_or(Ok(()), Err)?,
@@ -71,24 +71,14 @@ fn true_placements() -> Vec<Placement> {
 async fn a_true_answer_gives_each_transaction_its_position_and_a_receipt_that_verifies() {
     for (kind, answer) in both_kinds(true_placements()) {
         let saved = submit(&SENT, vec![answer]).await.unwrap();
-        let each = saved.iter().flat_map(|it| (0..it.transactions().len()).map(move |at| (it, at)));
-        for (((saved, offset), sent), index) in each.zip(SENT).zip([0, 3, 4]) {
-            let position = Position { slot: Slot(1), index };
-            assert_eq!(Position { index: index - offset as u32, ..position }, saved.position);
+        for ((saved, sent), index) in saved.iter().zip(SENT).zip([0, 3, 4]) {
+            assert_eq!(saved.position, Position { slot: Slot(1), index });
             assert_eq!((saved.kind(), saved.acks()), (kind, 2));
-            let receipt = saved.receipt(offset);
-            assert_eq!((receipt.position(), &receipt.transaction), (position, &sent.into()));
+            let receipt = saved.receipt(0);
+            assert_eq!((receipt.position(), &receipt.transaction), (saved.position, &sent.into()));
             assert_eq!(receipt.verify(&**COMMITTEE), Ok(()));
         }
     }
-}
-
-#[tokio::test]
-async fn transactions_that_were_sent_apart_and_lie_side_by_side_come_out_together() {
-    let placements = vec![placed(0..1, 0), placed(1..2, 3), placed(2..3, 4)];
-    let saved = submit(&SENT, vec![Outcome::Pages(pages(placements, &[0, 3, 4]))]).await.unwrap();
-    let parts = Vec::from_iter(saved.iter().map(|it| (it.numbers.clone(), it.position.index)));
-    assert_eq!(parts, [(0..1, 0), (1..3, 3)]);
 }
 
 #[tokio::test]
@@ -187,10 +177,7 @@ async fn a_receipt_that_is_asked_for_must_be_of_that_position() {
     let by_pages = ByPages { order: Some(log.order_proof(3)), pages: pages.map(Into::into) };
     let path = api::path(&batch(3).tree().path(1));
     let compact = ByCheckpoint { log: Some(log.checkpoint_proof(3, SLOTS.len())), path };
-    let body = Some(receipt::by_whole_batch::Body::Batch(batch(3).bytes().clone()));
-    let whole = receipt::ByWholeBatch { order: Some(log.order_proof(3)), body };
     let kinds = [
-        (receipt::Proof::Whole(whole), "another position"),
         (receipt::Proof::Pages(by_pages), "path of the pages"),
         (receipt::Proof::Compact(compact), "path of the transaction"),
     ];

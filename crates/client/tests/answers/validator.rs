@@ -1,7 +1,5 @@
 //! A client port that says what it is told to.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
@@ -25,12 +23,6 @@ pub enum Script {
     /// The same, for pages that take time.
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
     Receipt(Box<Receipt>),
-    /// Counts the requests for receipts, and knows none. Unless it is up, it is unavailable, and its
-    /// streams fall silent.
-    Counting {
-        asked: Arc<AtomicUsize>,
-        is_up: Arc<AtomicBool>,
-    },
 }
 
 impl Script {
@@ -40,24 +32,12 @@ impl Script {
     }
 
     pub fn client_with(self, options: Options) -> Client {
-        let options = Options { timeout: Duration::from_secs(600), ..options };
-        Client::new(COMMITTEE.clone(), vec![self.serve(); 4], options).unwrap()
-    }
-
-    /// Returns its address.
-    pub fn serve(self) -> String {
         let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = incoming.local_addr().unwrap().to_string();
+        let addresses = vec![incoming.local_addr().unwrap().to_string(); 4];
         let incoming = incoming.with_nodelay(Some(true));
         tokio::spawn(Server::builder().serve_with_incoming(TidelogServer::new(self), incoming));
-        address
-    }
-
-    fn require_up(&self) -> Result<()> {
-        match self {
-            Self::Counting { is_up, .. } if is_up.load(Relaxed) => Ok(()),
-            _ => Err(unscripted()),
-        }
+        let options = Options { timeout: Duration::from_secs(600), ..options };
+        Client::new(COMMITTEE.clone(), addresses, options).unwrap()
     }
 }
 
@@ -70,16 +50,6 @@ impl Tidelog for Script {
         &self,
         requests: Request<Streaming<SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>> {
-        if let Self::Counting { .. } = self {
-            let window = Outcome::Window(Window { bytes: 1 << 20, ..Window::default() });
-            let window = SubmitResponse { outcome: Some(window) };
-            let count = if self.require_up().is_ok() { usize::MAX } else { 1 };
-            let windows = stream::repeat(window).take(count).then(async |window| {
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                Ok(window)
-            });
-            return Ok(Response::new(windows.chain(stream::pending()).boxed()));
-        }
         let Self::Submit(expected, outcomes) = self else { return Err(unscripted()) };
         let (mut missing, outcomes) = (*expected, outcomes.clone());
         let answers = requests.into_inner().flat_map(move |request| {
@@ -103,19 +73,7 @@ impl Tidelog for Script {
         Ok(Response::new(pages.boxed()))
     }
 
-    async fn attest(
-        &self,
-        _: Request<tidelog_api::AttestRequest>,
-    ) -> Result<Response<tidelog_api::Attestations>> {
-        Err(unscripted())
-    }
-
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {
-        if let Self::Counting { asked, .. } = self {
-            asked.fetch_add(1, Relaxed);
-            self.require_up()?;
-            return Err(tonic::Status::not_found("it knows no receipt"));
-        }
         let Self::Receipt(receipt) = self else { return Err(unscripted()) };
         Ok(Response::new(Receipt::clone(receipt)))
     }
@@ -132,7 +90,7 @@ impl Tidelog for Script {
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
-        self.require_up().map(|()| Response::new(Status::default()))
+        Err(unscripted())
     }
 }
 

@@ -1,10 +1,7 @@
 //! Validators die or freeze, and come back.
 
-use tidelog_api::Window;
-
-use crate::link::Link;
 use crate::validator::Manner;
-use crate::world::{HOME, World};
+use crate::world::World;
 
 #[test]
 fn a_home_that_is_down_is_passed_over_without_waiting() {
@@ -43,17 +40,6 @@ fn a_gateway_with_no_home_gets_its_share_of_an_overloaded_cluster() {
     let first = world.submit(1).start;
     world.offer(2000, 20);
     assert_eq!(world.share_within(&(first..first + 1), 10_000), 1.0);
-}
-
-#[test]
-fn a_gateway_with_no_home_gets_its_share_although_everybody_refuses_some() {
-    let mut world = World::with_gateways(4, 4);
-    let too_large = Window { bytes: 300_000, spare_bytes: 0 };
-    world.change_all(|it| (it.per_second, it.claim) = (1000, Some(too_large)));
-    world.home().manner = Manner::Dead;
-    world.offer(2000, 60);
-    assert!(world.refused() > 0);
-    assert!(world.saved_for(HOME) >= world.saved() / 4, "{}", world.saved_for(HOME));
 }
 
 #[test]
@@ -134,79 +120,4 @@ fn a_validator_that_refuses_everything_is_asked_only_as_often_as_it_sends_a_wind
     world.submit(1);
     world.offer(0, 10);
     assert!(world.refused() <= 41, "{}", world.refused());
-}
-
-#[test]
-fn a_busy_gateway_has_left_a_lost_home_after_two_seconds() {
-    for manner in [Manner::Dead, Manner::Frozen] {
-        let mut world = World::roaming(16);
-        let before = world.offer(50_000, 3);
-        world.home().manner = manner;
-        let at_first = world.offer(50_000, 2);
-        let later = world.offer(50_000, 3);
-        world.settle();
-        assert!(world.longest_wait_ms(&(before.start..at_first.end)) <= 3600);
-        assert!(world.longest_wait_ms(&later) <= 1500);
-    }
-}
-
-#[test]
-fn a_spare_that_is_lost_just_after_home_costs_no_more_than_home_did() {
-    let mut world = World::roaming(16);
-    world.offer(3000, 20);
-    world.home().manner = Manner::Frozen;
-    world.offer(3000, 3);
-    let before = world.offer(3000, 1);
-    let busiest = world.validators[1..].iter_mut().max_by_key(|it| it.received);
-    busiest.unwrap().manner = Manner::Swallows;
-    let all = before.start..world.offer(3000, 10).end;
-    world.settle();
-    assert!(world.longest_wait_ms(&all) <= 4500, "{}", world.longest_wait_ms(&all));
-}
-
-#[test]
-fn a_stranger_that_keeps_its_first_flight_is_given_up_whatever_has_been_copied_before() {
-    let mut world = World::roaming(4);
-    let before = world.offer(10_000, 1);
-    (world.home().manner, world.validators[1].manner) = (Manner::Dead, Manner::Swallows);
-    let all = before.start..world.offer(10_000, 10).end;
-    world.settle();
-    assert!(world.longest_wait_ms(&all) <= 4500, "{}", world.longest_wait_ms(&all));
-}
-
-#[test]
-fn a_home_that_hangs_and_stalls_the_log_costs_one_more_saving_than_the_stall() {
-    let mut world = World::roaming(16);
-    let before = world.offer(1200, 10);
-    (world.home().manner, world.stalled) = (Manner::Frozen, true);
-    world.offer(1200, 3);
-    world.stalled = false;
-    let all = before.start..world.offer(1200, 10).end;
-    world.settle();
-    assert!(world.longest_wait_ms(&all) <= 800 + 3000 + 900);
-}
-
-#[test]
-fn a_gateway_whose_own_link_collapses_does_not_fill_it_with_copies() {
-    let mut world = World::roaming(128);
-    world.offer(4000, 10);
-    world.link = Some(Link::outside(1000));
-    world.offer(4000, 40);
-    assert!(world.saved() >= 4000 * 10 + 1000 * 38, "{}", world.saved());
-    assert!(world.repeats() <= 400, "{}", world.repeats());
-}
-
-#[test]
-fn a_member_whose_link_collapses_queues_only_a_few_seconds_on_it_for_spares() {
-    let mut world = World::roaming(128);
-    world.offer(4000, 10);
-    world.link = Some(Link::beside_home(1000));
-    (world.home().per_second, world.home().delay_ms) = (400, 2700);
-    let mut most = 0;
-    for _ in 0..40 {
-        world.offer(4000, 1);
-        most = most.max(world.link.as_ref().unwrap().queued());
-    }
-    assert!(most <= 3000, "{most}");
-    assert!(world.repeats() <= world.link.as_ref().unwrap().carried / 50, "{}", world.repeats());
 }

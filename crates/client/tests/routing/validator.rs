@@ -45,8 +45,6 @@ pub struct Validator {
     /// From acceptance to the receipt.
     pub delay_ms: u64,
     pub per_second: u64,
-    /// A limit on its receipts, which does not show in its window.
-    pub ordered_per_second: Option<u64>,
     /// Told in place of its true window.
     pub claim: Option<Window>,
     /// The gateways that have a stream to it.
@@ -81,12 +79,12 @@ impl Validator {
     }
 
     /// What it says in this step, and to whom. While the log is `stalled`, it saves nothing.
-    pub fn step(&mut self, ms: u64, stalled: bool, usual_per_second: u64) -> Vec<(usize, Answer)> {
+    pub fn step(&mut self, ms: u64, stalled: bool) -> Vec<(usize, Answer)> {
         let mut answers = Vec::new();
         if self.manner == Manner::Frozen {
             return answers;
         }
-        let window = self.claim.unwrap_or_else(|| self.window(usual_per_second));
+        let window = self.claim.unwrap_or_else(|| self.window());
         for gateway in &self.streams {
             if self.greeted.insert(*gateway) || ms.is_multiple_of(WINDOW_EVERY_MS) {
                 answers.push((*gateway, Answer::Window(window)));
@@ -108,7 +106,7 @@ impl Validator {
         let most = match self.manner {
             _ if stalled => 0,
             Manner::Trickles => ms.is_multiple_of(1000).into(),
-            _ => self.ordered_per_second.map_or(u64::MAX, |rate| rate * STEP_MS / 1000),
+            _ => u64::MAX,
         };
         let saved = take(&mut self.ordering, most, ms.saturating_sub(self.delay_ms));
         answers.extend(saved.into_iter().map(|(_, to, numbers)| (to, Answer::Saved(numbers))));
@@ -126,16 +124,15 @@ impl Validator {
         stale.or_else(|| self.queue.pop_back_if(|_| all || overflows))
     }
 
-    /// Like a real one, it has no room to spare if it carries less than half of what is usual.
-    fn window(&self, usual_per_second: u64) -> Window {
+    fn window(&self) -> Window {
         let limit = self.per_second * TRANSACTION_BYTES / 2;
         let busy: BTreeSet<_> = self.queue.iter().map(|entry| entry.1).collect();
         let shares = busy.len().max(1) as u64;
         let unused = (limit / 2).saturating_sub(self.queued() * TRANSACTION_BYTES);
-        let is_thin = self.per_second < usual_per_second / 2;
         Window {
             bytes: limit * 3 / 4 / shares,
-            spare_bytes: if is_thin { 0 } else { unused / shares },
+            spare_bytes: unused / shares,
+            link_bytes_per_s: 5 * limit,
         }
     }
 }

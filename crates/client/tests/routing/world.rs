@@ -9,7 +9,6 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_client::routing::{Command, Router, Run};
 use tidelog_core::ValidatorId;
 
-use crate::link::Link;
 use crate::validator::{Answer, Manner, STEP_MS, TRANSACTION_BYTES, Validator};
 
 /// The home of the first gateway. Gateway `i` is at home at validator `i`.
@@ -31,8 +30,6 @@ pub struct World {
     /// Nothing is saved anywhere.
     pub stalled: bool,
     pub gateways: Vec<Router>,
-    /// The uplink of the first gateway, once it has collapsed.
-    pub link: Option<Link>,
     fates: Vec<Fate>,
     start: Instant,
     ms: u64,
@@ -57,7 +54,7 @@ impl World {
 
     fn new(start: Instant, n: u16, gateways: Vec<Router>) -> Self {
         let validators = vec![Validator::new(); n.into()];
-        Self { validators, stalled: false, gateways, link: None, fates: Vec::new(), start, ms: 0 }
+        Self { validators, stalled: false, gateways, fates: Vec::new(), start, ms: 0 }
     }
 
     pub fn now(&self) -> Instant {
@@ -106,11 +103,6 @@ impl World {
     pub fn step(&mut self) {
         self.ms += STEP_MS;
         let now = self.now();
-        for (index, number) in self.link.as_mut().map(Link::step).unwrap_or_default() {
-            self.validators[index].receive(self.ms, 0, number..number + 1);
-        }
-        let mut rates = Vec::from_iter(self.validators.iter().map(|it| it.per_second));
-        let usual = *rates.select_nth_unstable(self.validators.len() / 2).1;
         for index in 0..self.validators.len() {
             let validator = &mut self.validators[index];
             if validator.manner == Manner::Dead {
@@ -119,7 +111,7 @@ impl World {
                     self.gateways[gateway].broken(now, ValidatorId(index as u16));
                 }
             }
-            for (gateway, answer) in validator.step(self.ms, self.stalled, usual) {
+            for (gateway, answer) in validator.step(self.ms, self.stalled) {
                 self.hear(gateway, index, answer);
             }
         }
@@ -135,7 +127,7 @@ impl World {
         let router = &mut self.gateways[gateway];
         match answer {
             Answer::Window(window) => router.window(now, id, window),
-            Answer::Refused(numbers) => router.refused(now, id, numbers),
+            Answer::Refused(numbers) => router.refused(id, numbers),
             Answer::Accepted(numbers) => {
                 router.accepted(now, id, numbers.clone());
                 for number in numbers {
@@ -166,16 +158,10 @@ impl World {
                 self.validators[id.index()].streams_opened += 1;
                 self.gateways[gateway].opened(now, id);
             }
-            Command::Close(id) => {
-                self.validators[id.index()].hang_up(gateway);
-                self.link.iter_mut().for_each(|link| link.hang_up(id.index()));
+            Command::Close(id) => self.validators[id.index()].hang_up(gateway),
+            Command::Send(id, run) => {
+                self.validators[id.index()].receive(self.ms, gateway, run.numbers());
             }
-            Command::Send(id, run) => match &mut self.link {
-                Some(link) if !link.is_beside_home || id.index() != HOME => {
-                    link.send(id.index(), run.numbers());
-                }
-                _ => self.validators[id.index()].receive(self.ms, gateway, run.numbers()),
-            },
         }
     }
 
@@ -192,17 +178,8 @@ impl World {
         self.share(numbers, |fate| fate.saved.is_some_and(|(at, _)| at - fate.due_ms <= ms))
     }
 
-    pub fn longest_wait_ms(&self, numbers: &Range<u64>) -> u64 {
-        let fates = &self.fates[numbers.start as usize..numbers.end as usize];
-        fates.iter().map(|fate| fate.saved.unwrap().0 - fate.due_ms).max().unwrap()
-    }
-
     pub fn saved(&self) -> u64 {
         self.fates.iter().filter(|fate| fate.saved.is_some()).count() as u64
-    }
-
-    pub fn saved_for(&self, gateway: usize) -> u64 {
-        self.fates.iter().filter(|it| it.gateway == gateway && it.saved.is_some()).count() as u64
     }
 
     /// How many more copies have been accepted than there are transactions.

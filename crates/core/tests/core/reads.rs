@@ -40,7 +40,7 @@ pub fn disperse(n: usize, batch: &Batch, flaws: Flaws) -> (Header, Vec<(Validato
 }
 
 fn judge(header: &Header, body: Body) -> Result<Option<Batch>, ProofError> {
-    body.judge(Thresholds::of(7), header)
+    body.judge(Thresholds::of(7), Slot(0), header)
 }
 
 #[test]
@@ -68,29 +68,22 @@ fn fewer_than_k_different_chunks_prove_nothing() {
     assert_eq!(judge(&header, Body::Chunks(twice)), Err(ProofError::Size("chunks")));
 }
 
-/// A server may send any chunks of any of these batches, with or without their second paths. Or it may send the
-/// bytes that were coded, or those that were dispersed.
 #[test]
-fn no_choice_of_chunks_or_bytes_changes_a_verdict() {
-    let (thresholds, batch) = (Thresholds::of(7), fixture::log().batch);
-    let (valid, honest) = (Some(batch.clone()), Flaws { garbage_leaf: false, false_row: false });
-    let kinds = [(honest, &valid), (FALSE_PRINTS, &valid), (MENDED, &valid), (INVALID, &None)];
-    let dispersed = kinds.map(|(flaws, _)| disperse(7, &batch, flaws));
-    for ((flaws, verdict), (header, own)) in kinds.into_iter().zip(&dispersed) {
-        let (mut bodies, data) = (Vec::new(), own[..thresholds.k].iter());
-        for ((_, chunks), set) in dispersed.iter().flat_map(|it| (0..128).map(move |set| (it, set)))
-        {
-            let some = || chunks.iter().filter(|(id, _)| set >> id.0 & 1 == 1).cloned();
-            bodies.push(Body::Chunks(some().collect()));
-            bodies.push(Body::Chunks(some().map(|(id, it)| (id, it.without_row_path())).collect()));
-        }
-        let as_dispersed = data.flat_map(|(_, it)| it.data.clone()).take(batch.bytes().len());
-        bodies.push(Body::Batch(as_dispersed.collect()));
-        let found = Vec::from_iter(bodies.into_iter().filter_map(|it| judge(header, it).ok()));
-        assert!(!found.is_empty() && found.iter().all(|found| found == verdict));
-        let passes_for_clean = judge(header, Body::Batch(batch.bytes().clone())).is_ok();
-        assert_eq!(passes_for_clean, !flaws.garbage_leaf);
-    }
+fn a_leaf_vouches_for_exactly_its_slot_and_its_transactions() {
+    let batch = Batch::of(["pay alice 10", "pay bob 20"]).unwrap();
+    let (header, _) = disperse(7, &batch, MENDED);
+    let with = |slot, verdict: Verdict, bytes: &Bytes| {
+        let leaf = Leaf::new(Slot(slot), &header, &verdict);
+        let tree = merkle::Tree::new(vec![leaf.hash(); 2]);
+        let checkpoint = Checkpoint { slots: Slot(2), root: tree.root() };
+        let log = CheckpointProof { checkpoint, acks: vec![], leaf, path: tree.path(0) };
+        judge(&header, Body::Checkpoint { log, batch: bytes.clone() })
+    };
+    let other = Batch::of(["pay alice 20", "pay bob 10"]).unwrap();
+    assert_eq!(with(0, Ok(batch.clone()), batch.bytes()), Ok(Some(batch.clone())));
+    assert_eq!(with(0, Ok(batch.clone()), other.bytes()), Err(ProofError::Elsewhere));
+    assert_eq!(with(0, Err(Invalid::Prints), &Bytes::new()), Ok(None));
+    assert_eq!(with(1, Err(Invalid::Prints), &Bytes::new()), Err(ProofError::Elsewhere));
 }
 
 #[test]

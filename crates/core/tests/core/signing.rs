@@ -101,7 +101,6 @@ fn no_two_statements_are_signed_as_the_same_bytes() {
             Statement::Commit(ballot),
             Statement::ViewChange { instance, view, lock: (c == 1).then_some(View(d.into())) },
             Statement::Coin { instance, view },
-            Statement::Leaves { block: digest, root: Digest([e; 32]) },
         ]);
     }
     let places = [(Digest::ZERO, 0), (Digest::ZERO, 1), (Digest([1; 32]), 0)];

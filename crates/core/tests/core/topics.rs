@@ -60,18 +60,6 @@ fn a_page_proves_all_that_a_topic_has_even_if_that_is_nothing() {
 }
 
 #[test]
-fn a_cohort_lists_each_payment_of_one_validity_once_even_if_it_names_that_topic_itself() {
-    let one = payment(20, 20, "1", &["bob"], "");
-    let naming = Payment::new(one.validity(), b"2", [one.cohort()], b"").unwrap();
-    let (later, shorter) = (payment(21, 20, "1", &["bob"], ""), payment(20, 19, "1", &[], ""));
-    let payments = [&one, &later, &naming, &shorter, &one];
-    let index = TopicIndex::of(&Batch::of(payments.map(|it| it.bytes().clone())).unwrap());
-    let listed =
-        |it: &Payment| Vec::from_iter(index.prove(it.cohort()).payments.iter().map(|it| it.index));
-    assert_eq!([&one, &later, &shorter].map(listed), [vec![0, 2, 4], vec![1], vec![3]]);
-}
-
-#[test]
 fn nothing_can_be_left_out_added_or_moved() {
     fn proof(page: &mut TopicPage) -> &mut TopicProof {
         &mut page.slots[0].contents.as_mut().unwrap().topic
@@ -101,12 +89,10 @@ fn no_true_leaves_prove_a_topic_absent_that_is_there() {
     let pay = |topic| payment(20, 20, "k", &[topic], "").bytes().clone();
     let index = TopicIndex::of(&Batch::of(topics.map(pay)).unwrap());
     let leaf = |topic: &str| index.prove(format!("{topic}!").as_bytes()).neighbours[0].clone();
-    let cohort = payment(20, 20, "k", &[], "").cohort().to_vec();
-    let mut leaves = Vec::from(topics.map(leaf));
-    leaves.extend(index.prove(b"\xff\xff").neighbours);
+    let leaves = topics.map(leaf);
     let hash = |leaf: &TopicLeaf| merkle::leaf(&[&leaf.list.0[..], &leaf.topic].concat());
     let tree = Tree::new(leaves.iter().map(hash).collect());
-    let ranges = (0..6).flat_map(|first| (first + 1..=6).map(move |end| first..end));
+    let ranges = (0..5).flat_map(|first| (first + 1..=5).map(move |end| first..end));
     let mut true_proofs = 0;
     for (range, size) in ranges.flat_map(|range| (0..8).map(move |size| (range.clone(), size))) {
         let proof = TopicProof {
@@ -116,13 +102,9 @@ fn no_true_leaves_prove_a_topic_absent_that_is_there() {
             first: range.start as u32,
             path: tree.range_path(range),
         };
-        let proves_absent = |topic: &[u8]| proof.root(topic) == Ok(index.root());
-        assert!(
-            !topics.map(str::as_bytes).into_iter().chain([&*cohort]).any(proves_absent),
-            "{proof:?}"
-        );
-        true_proofs +=
-            [&b"a"[..], b"b", b"\xff\xff"].into_iter().filter(|it| proves_absent(it)).count();
+        let proves_absent = |topic: &str| proof.root(topic.as_bytes()) == Ok(index.root());
+        assert!(!topics.into_iter().any(proves_absent), "{proof:?}");
+        true_proofs += ["a", "b", "z"].into_iter().filter(|it| proves_absent(it)).count();
     }
     assert_eq!(true_proofs, 3);
 }

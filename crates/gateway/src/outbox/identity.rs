@@ -1,123 +1,106 @@
-//! Which outbox this is, and the envelopes that it makes.
+//! Whose outbox a folder is, and the envelopes that this gateway makes.
 //!
-//! Each outbox draws a random name, which every payment carries as one more topic. It keeps two
+//! Each folder draws a random name, which every payment carries as one more topic. It keeps two
 //! firms' payments apart when their keys and data are the same, and it lets the gateway find its own
 //! payments in the log without downloading the others.
 
-use hmac::{Hmac, KeyInit, Mac};
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
-use tidelog_client::Key;
-use tidelog_core::{Payment, PaymentError, Slot, Validity, codec};
+use tidelog_core::{Digest, Payment, PaymentError, Slot, Validity};
+use tidelog_store::{Disk, RecordLog};
 
-use super::digests::{Fingerprint, KeyHash, OWN_TOPIC};
-use crate::Refusal;
+use crate::{Error, Refusal};
 
+const FOLDER: &str = "identity";
+/// The layout of all records in the folder.
+const FORMAT: u32 = 1;
+/// Starts a gateway's own topic. No text in UTF-8 has this byte, so no application's topic does.
+const OWN_TOPIC: u8 = 0xff;
 /// What stands in an envelope until it is stamped.
 const UNSTAMPED: Validity = Validity { expiry: Slot(0), lifetime: 1 };
-/// How much of its MAC a seal carries.
-const TAG_BYTES: usize = 16;
 
-/// What is drawn once, when an outbox is made.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// The longest idempotency key.
+pub const MAX_KEY_BYTES: usize = 255;
+
+/// What is written once, when a folder becomes an outbox.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Identity {
+    format: u32,
+    cluster: Digest,
     pub(super) name: u64,
-    /// The key of its seals.
-    secret: [u8; 32],
-}
-
-/// Says which run of a gateway has stamped a payment, and how far its outbox had got by then.
-///
-/// A few payments carry one as a further topic. An outbox that finds one in the log which it has not made
-/// is old or a copy. Anybody can write to any topic, so a seal has a MAC, or a stranger could stop a gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seal {
-    /// Counts the seals of an outbox.
-    pub serial: u64,
-    /// Is drawn anew whenever the outbox is opened.
-    pub run: u64,
 }
 
 impl Identity {
-    /// That of a new outbox.
-    pub fn random() -> Self {
-        Self { name: rand::random(), secret: rand::random() }
-    }
-
-    /// The topic that all its payments have.
-    pub fn topic(&self) -> [u8; 9] {
-        let mut topic = [OWN_TOPIC; 9];
-        topic[1..].copy_from_slice(&self.name.to_be_bytes());
-        topic
+    /// The identity of the outbox on `disk`, which is created if there is none. `logs` are the folders
+    /// of its records: with one of them missing, keys would be forgotten unnoticed.
+    pub(super) fn claim(
+        disk: &Arc<dyn Disk>,
+        cluster: Digest,
+        logs: [&'static str; 2],
+    ) -> Result<Self, Error> {
+        let open = |folder| RecordLog::open(disk.clone(), folder, u64::MAX);
+        let missing = |folder: &str| Err(tidelog_store::Error::Damaged(folder.into()).into());
+        let mut own = open(FOLDER)?;
+        if let Some((_, found)) = own.scan::<Self>(0)?.pop() {
+            if found.format != FORMAT {
+                return Err(Error::Format(found.format));
+            }
+            if found.cluster != cluster {
+                return Err(Error::Foreign { found: found.cluster, expected: cluster });
+            }
+            for folder in logs {
+                if !RecordLog::exists(disk.clone(), folder)? {
+                    return missing(folder);
+                }
+            }
+            return Ok(found);
+        }
+        for folder in logs {
+            let log = open(folder)?;
+            if log.segments() != (0..=0) || !log.scan::<()>(0)?.is_empty() {
+                return missing(FOLDER);
+            }
+        }
+        let new = Self { format: FORMAT, cluster, name: rand::random() };
+        own.push(&new)?;
+        own.sync()?;
+        Ok(new)
     }
 
     /// Checks what an application asks for, and puts it in an envelope.
-    pub fn draft(&self, key: &Key, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
+    pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
         let most_topics = Payment::MAX_TOPICS - 1;
         let invalid = |problem: String| Err(Refusal::Invalid(problem));
+        if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+            return invalid(format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes"));
+        }
         if topics.len() > most_topics {
             return invalid(format!("a payment may have up to {most_topics} topics"));
         }
         if data.is_empty() {
             return invalid("a payment must have at least one byte of data".into());
         }
-        let own = self.topic();
+        let mut own = [OWN_TOPIC; 9];
+        own[1..].copy_from_slice(&self.name.to_be_bytes());
         let topics = topics.iter().map(String::as_bytes).chain([&own[..]]);
-        match Payment::new(UNSTAMPED, key.as_str().as_bytes(), topics, data) {
-            Ok(payment) => Ok(Draft::of(payment)),
-            Err(PaymentError::Size(size)) => Err(Refusal::TooLarge { envelope: size - data.len() }),
+        match Payment::new(UNSTAMPED, key.as_bytes(), topics, data) {
+            Ok(payment) => Ok(Draft(payment)),
+            Err(PaymentError::Size(_)) => Err(Refusal::TooLarge),
             Err(error) => invalid(error.to_string()),
         }
-    }
-
-    /// `payment` with `seal`, unless it has no room for another topic.
-    pub fn seal(&self, payment: &Payment, seal: Seal) -> Option<Payment> {
-        let text = codec::encode(&seal);
-        let tag = self.mac(&text).finalize().into_bytes();
-        let topic = [&[OWN_TOPIC], &text[..], &tag[..TAG_BYTES]].concat();
-        let topics = payment.topics().chain([&topic[..]]);
-        Payment::new(payment.validity(), payment.key(), topics, &payment.data()).ok()
-    }
-
-    /// The seals of `payment` that were made with this identity's secret.
-    pub fn seals(&self, payment: &Payment) -> impl Iterator<Item = Seal> {
-        payment.topics().filter_map(|topic| {
-            let (text, tag) = topic.strip_prefix(&[OWN_TOPIC])?.split_last_chunk::<TAG_BYTES>()?;
-            self.mac(text).verify_truncated_left(tag).ok()?;
-            codec::decode(text).ok()
-        })
-    }
-
-    fn mac(&self, text: &[u8]) -> Hmac<Sha256> {
-        Hmac::new_from_slice(&self.secret).expect("a key may have any length").chain_update(text)
     }
 }
 
 /// A payment that has no validity yet, and so must not be sent.
 #[derive(Clone, Debug)]
-pub struct Draft {
-    /// Its envelope, with a validity that stands for none.
-    pub payment: Payment,
-    /// Of its key.
-    pub key: KeyHash,
-    /// Of its data and topics.
-    pub fingerprint: Fingerprint,
-}
+pub struct Draft(pub(super) Payment);
 
 impl Draft {
-    /// The draft whose [`payment`](Self::payment) was stored.
-    pub fn of(payment: Payment) -> Self {
-        Self { key: KeyHash::of(payment.key()), fingerprint: Fingerprint::of(&payment), payment }
-    }
-
-    /// Its envelope with `validity`. The same draft and validity always give the same bytes.
-    ///
-    /// # Panics
-    ///
-    /// If the lifetime is out of range. A gateway does not start with such a one.
-    pub fn stamped(&self, validity: Validity) -> Payment {
-        let draft = &self.payment;
-        Payment::new(validity, draft.key(), draft.topics(), &draft.data())
-            .expect("the lifetime was checked at the start, and the rest in the draft")
+    /// Whether what is true of `earlier` answers this too: it has the same data, and every topic
+    /// that this names.
+    pub(super) fn repeats(&self, earlier: &Payment) -> bool {
+        let has = |topic| earlier.topics().any(|it| it == topic);
+        self.0.key() == earlier.key() && self.0.data() == earlier.data() && self.0.topics().all(has)
     }
 }

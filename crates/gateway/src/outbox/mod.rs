@@ -1,29 +1,29 @@
 //! The outbox: every payment that the gateway has taken on, and what has become of it.
 //!
-//! | a payment is | once this is durable | and then |
+//! | a payment is | once this is synced | and then |
 //! | --- | --- | --- |
-//! | accepted | its key, topics and data | its key is taken, and its state is pending |
-//! | stamped | its validity | it is sent, always as these very bytes |
-//! | settled | its outcome | it is answered, always with that outcome |
+//! | accepted | its key, topics and data, in `pending/` | its key is taken, and its state is pending |
+//! | stamped | its validity, in `pending/` | it is sent, always as these very bytes |
+//! | settled | its envelope and its proof, in `settled/` | it is answered, always from that record |
 //!
 //! Stamping is a step of its own because it needs the head of the log. So a payment can be accepted
 //! while no validator is within reach, and does not age while it waits in the queue.
 //!
-//! The rest of the gateway knows only the trait [`Outbox`]. [`folder`] keeps one on the gateway's own disk,
-//! and [`postgres`] in a database that several gateways share.
+//! [`Outbox`] is synchronous, and meets its records through a [`Disk`](tidelog_store::Disk), so tests
+//! cut its power at every write. Nothing that it returns may be acted on before the next
+//! [`Outbox::sync`]. The thread behind `Handle` sees to that.
 
-mod digests;
-pub mod folder;
+mod history;
 mod identity;
-mod interface;
-pub mod postgres;
-mod promise;
+mod index;
+mod pending;
 mod settlement;
-mod usage;
+mod state;
+mod thread;
 
-pub use self::digests::{Fingerprint, KeyHash, OWN_TOPIC};
-pub use self::identity::{Draft, Identity, Seal};
-pub use self::interface::{Answer, Known, Outbox, Sealing, Settled};
-pub use self::promise::{Pledge, Promise};
+pub use self::identity::{Draft, Identity, MAX_KEY_BYTES};
+pub use self::pending::Promise;
+pub(crate) use self::settlement::shifted;
 pub use self::settlement::{Outcome, Settlement};
-pub use self::usage::{Condition, KEY_BYTES, Limits, Room, Usage};
+pub use self::state::{Answer, Known, Limits, Outbox, Usage};
+pub(crate) use self::thread::{Condition, Handle};

@@ -1,4 +1,6 @@
 //! The standard gRPC health service, which says what `/readyz` says.
+//!
+//! It asks the cluster only when it is asked itself, so an idle gateway adds nothing to the log.
 
 use std::sync::Arc;
 use std::time::Duration;

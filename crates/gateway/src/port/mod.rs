@@ -1,28 +1,19 @@
 //! The port that applications use: HTTP and gRPC on one socket.
-//!
-//! ```text
-//! listener ──▶ guard ──▶ http, grpc ──▶ caller ──▶ payments, reads
-//!    ▲                         └─▶ intake ─┘  └──▶ audit
-//!    └── server ◀── applications
-//! ```
-//!
-//! The listener is the one that validators use, `tidelog_listener`. It bounds what each application, and
-//! each stranger, can tie up.
 
-mod applications;
-mod audit;
-mod caller;
 mod grpc;
-mod guard;
 mod health;
 mod http;
-mod intake;
-mod metrics;
-mod request;
-mod server;
+mod listener;
 mod shared;
 
-pub use self::applications::Applications;
-pub use self::server::Listen;
-pub(crate) use self::server::{Port, Prepared};
+use std::sync::Arc;
+
+pub use self::listener::Listen;
+pub(crate) use self::listener::Listener;
 pub(crate) use self::shared::Shared;
+use crate::Refusal;
+
+pub(crate) fn routes(shared: Shared) -> axum::Router {
+    let shared = Arc::new(shared);
+    http::routes(shared.clone()).merge(grpc::routes(shared)).fallback(async || Refusal::UnknownPath)
+}

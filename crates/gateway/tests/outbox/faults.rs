@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::Payment;
-use tidelog_gateway::outbox::folder::Records;
-use tidelog_gateway::outbox::{Answer, Known, Limits, Outcome, Settled, Settlement};
+use tidelog_gateway::outbox::{Answer, Known, Limits, Outbox, Outcome, Settlement};
 
-use crate::fixture::{Folder, LIMITS, offer, saved_at, status, validity};
+use crate::fixture::{Folder, LIMITS, offer, saved_at, validity};
 
 /// What has been seen of a key after a sync, and so may have been acted on.
 #[derive(Default)]
@@ -24,7 +23,7 @@ fn key_of(payment: &Payment) -> String {
 }
 
 /// One group commit. `None` if the disk failed.
-fn round(outbox: &mut Records, world: &mut World, rng: &mut ChaCha8Rng) -> Option<()> {
+fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option<()> {
     let newest = world.len();
     let keys = [(); 4].map(|()| rng.random_range(newest.saturating_sub(4)..newest + 4).to_string());
     let mut answers = Vec::new();
@@ -34,10 +33,10 @@ fn round(outbox: &mut Records, world: &mut World, rng: &mut ChaCha8Rng) -> Optio
     let mut sent = outbox.unsettled();
     for payment in sent.iter().filter(|_| rng.random()).collect::<Vec<_>>() {
         let settlement = match rng.random_range(0..1000) {
-            0..100 => Settlement::found(vec![payment.bytes().clone()], Outcome::Expired),
+            0..100 => Settlement::expired(vec![payment.bytes().clone()]),
             slot => saved_at(slot, payment),
         };
-        outbox.settle(settlement).ok()?;
+        outbox.settle(settlement, 0).ok()?;
     }
     if rng.random() {
         sent.extend(outbox.stamp(validity(rng.random_range(0..1000))).ok()?);
@@ -56,8 +55,9 @@ fn round(outbox: &mut Records, world: &mut World, rng: &mut ChaCha8Rng) -> Optio
     }
     let unsettled = outbox.unsettled();
     for (key, seen) in world {
-        match status(outbox, key).unwrap().unwrap_or_else(|| panic!("{key} is lost")) {
-            Known::Settled(Settled { outcome, .. }) => {
+        match outbox.status(key).unwrap().unwrap_or_else(|| panic!("{key} is lost")) {
+            Known::Settled(settlement, offset) => {
+                let outcome = settlement.outcome(offset);
                 assert_eq!(*seen.outcome.get_or_insert(outcome), outcome, "a second outcome");
             }
             Known::Pending => {

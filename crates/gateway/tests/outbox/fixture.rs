@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidelog_core::{Digest, Payment, Position, Receipt, Slot, Validity};
-use tidelog_gateway::outbox::folder::Records;
-use tidelog_gateway::outbox::{Answer, KeyHash, Known, Limits, Outcome, Settlement};
+use tidelog_gateway::outbox::{Answer, Known, Limits, Outbox, Outcome, Settlement};
 use tidelog_gateway::{Error, Refusal};
 use tidelog_store::MemoryDisk;
 
@@ -22,16 +21,14 @@ pub struct Folder {
 
 impl Folder {
     pub fn new(seed: u64) -> Self {
-        let disk = Arc::new(MemoryDisk::new(seed));
-        Records::create(&(disk.clone() as _), Digest::ZERO).unwrap();
-        Self { disk, index: TempDir::new().unwrap() }
+        Self { disk: Arc::new(MemoryDisk::new(seed)), index: TempDir::new().unwrap() }
     }
 
-    pub fn open_with(&self, limits: Limits) -> Result<Records, Error> {
-        Records::open(self.disk.clone(), &self.index.path().join("index"), Digest::ZERO, limits)
+    pub fn open_with(&self, limits: Limits) -> Result<Outbox, Error> {
+        Outbox::open(self.disk.clone(), &self.index.path().join("index"), Digest::ZERO, limits)
     }
 
-    pub fn open(&self) -> Records {
+    pub fn open(&self) -> Outbox {
         self.open_with(LIMITS).unwrap()
     }
 }
@@ -40,11 +37,10 @@ pub fn data_of(key: &str) -> Vec<u8> {
     format!("{key:.<1000}").into_bytes()
 }
 
-/// Offers the payment that belongs to `key`, when the outbox has been open for `now` seconds.
-pub fn offer(outbox: &mut Records, key: &str, now: u64) -> Result<Answer, Refusal> {
-    let draft = outbox.identity().draft(&key.parse()?, &[], &data_of(key))?;
-    outbox.set_uptime(Duration::from_secs(now));
-    Ok(outbox.accept(&[draft])?.remove(0))
+/// Offers the payment that belongs to `key`.
+pub fn offer(outbox: &mut Outbox, key: &str, now: u64) -> Result<Answer, Refusal> {
+    let draft = outbox.identity().draft(key, &[], &data_of(key))?;
+    Ok(outbox.accept(&[draft], now)?.remove(0))
 }
 
 pub fn validity(head: u64) -> Validity {
@@ -66,24 +62,20 @@ pub fn saved_at(slot: u64, payment: &Payment) -> Settlement {
 }
 
 /// Takes the payments `numbers` all the way. Each is saved at the slot of its number.
-pub fn pay(outbox: &mut Records, numbers: std::ops::Range<u64>, now: u64) -> Result<(), Refusal> {
+pub fn pay(outbox: &mut Outbox, numbers: std::ops::Range<u64>, now: u64) -> Result<(), Refusal> {
     for number in numbers {
         offer(outbox, &number.to_string(), now)?;
         let payment = outbox.stamp(validity(number))?.remove(0);
-        outbox.settle(saved_at(number, &payment))?;
+        outbox.settle(saved_at(number, &payment), now)?;
         outbox.sync().unwrap();
     }
     Ok(())
 }
 
-pub fn status(outbox: &mut Records, key: impl ToString) -> Result<Option<Known>, Refusal> {
-    outbox.status(KeyHash::of(key.to_string().as_bytes()))
-}
-
 /// The outcome of a key that is settled or unknown.
-pub fn outcome(outbox: &mut Records, key: impl ToString) -> Option<Outcome> {
-    status(outbox, key.to_string()).unwrap().map(|known| match known {
-        Known::Settled(settled) => settled.outcome,
+pub fn outcome(outbox: &mut Outbox, key: impl ToString) -> Option<Outcome> {
+    outbox.status(&key.to_string()).unwrap().map(|known| match known {
+        Known::Settled(settlement, offset) => settlement.outcome(offset),
         Known::Pending => panic!("{} is pending", key.to_string()),
     })
 }

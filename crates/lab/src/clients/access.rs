@@ -6,31 +6,23 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
 use nix::sched::{CloneFlags, setns};
 use tidelog_client::{Client, Credentials, Error, Options};
-use tidelog_core::{Committee, Verifier};
+use tidelog_core::Committee;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::traffic::{Source, Traffic};
-use crate::links::{Dialer, Links, Ports, Route};
+use crate::links::{Dialer, Links, Route};
 use crate::scenario::Node;
 use crate::validators::Authority;
 
 /// One client's way to all validators.
 pub struct Access {
-    /// The URL of each validator's client port, and then of each mirror's.
-    pub addresses: Vec<String>,
-    /// What it shows there, and trusts.
-    pub credentials: Credentials,
-    /// The network namespace in which its sockets must be opened, if not the lab's.
-    pub namespace: Option<PathBuf>,
-    /// If it is an application, where its gateway listens. The gateway then goes this way for it.
-    pub gateway: Option<SocketAddr>,
+    addresses: Vec<String>,
+    credentials: Credentials,
     /// Its tasks must be spawned here.
     pub runtime: Handle,
 }
@@ -47,36 +39,18 @@ pub struct Accesses {
 }
 
 impl Access {
-    /// A client that goes this way. Its home may be a mirror.
+    /// A client that goes this way.
     pub fn client(&self, committee: &Arc<Committee>, options: Options) -> Result<Client, Error> {
-        let validators = self.addresses[..committee.thresholds().n].to_vec();
-        let home = (options.home, self.addresses[options.home.index()].clone());
-        let mirrors =
-            Vec::from_iter(committee.thresholds().is_mirror(options.home).then_some(home));
-        let options = Options { credentials: self.credentials.clone(), mirrors, ..options };
-        Client::new(committee.clone(), validators, options)
+        let options = Options { credentials: self.credentials.clone(), ..options };
+        Client::new(committee.clone(), self.addresses.clone(), options)
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.
     pub fn get(&self, node: Node, path: &str) -> reqwest::Result<reqwest::RequestBuilder> {
-        self.request(reqwest::Method::GET, node, path)
-    }
-
-    /// The same with `POST`.
-    pub fn post(&self, node: Node, path: &str) -> reqwest::Result<reqwest::RequestBuilder> {
-        self.request(reqwest::Method::POST, node, path)
-    }
-
-    fn request(
-        &self,
-        method: reqwest::Method,
-        node: Node,
-        path: &str,
-    ) -> reqwest::Result<reqwest::RequestBuilder> {
         let Credentials { token, ca_pem, .. } = &self.credentials;
         let trusted = ca_pem.as_deref().map(reqwest::Certificate::from_pem).transpose()?;
         let http = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build()?;
-        let request = http.request(method, format!("{}{path}", self.addresses[usize::from(node)]));
+        let request = http.get(format!("{}{path}", self.addresses[usize::from(node)]));
         Ok(token.iter().fold(request, reqwest::RequestBuilder::bearer_auth))
     }
 }
@@ -89,9 +63,7 @@ impl Accesses {
         let access = |from, client: Option<&Source>, runtime| {
             let address = |to| format!("{scheme}://{}", links.address(Route { from, to }));
             let credentials = authority.map(|it| it.credentials(client)).unwrap_or_default();
-            let addresses = (0..scenario.nodes).map(address).collect();
-            let namespace = links.namespace(from);
-            Access { addresses, credentials, namespace, gateway: None, runtime }
+            Access { addresses: (0..scenario.nodes).map(address).collect(), credentials, runtime }
         };
 
         let mut by_namespace: BTreeMap<Option<PathBuf>, Vec<_>> = BTreeMap::new();
@@ -106,16 +78,10 @@ impl Accesses {
         let direct = access(Dialer::DirectClient, None, Handle::current());
         let (clients, payees, runtimes) = Default::default();
         let mut all = Self { direct, clients, payees, runtimes };
-        let mut gateways = Ports::of_this_process().gateways();
         for (namespace, clients) in by_namespace {
             let runtime = all.runtime(namespace, clients.len())?;
             for (dialer, source) in clients {
-                let mut access = access(dialer, Some(&source), runtime.clone());
-                if scenario.loads[source.load].via_gateway() {
-                    let address = gateways.next().context("too many gateways for one machine")?;
-                    access.gateway = Some(address);
-                }
-                all.clients.insert(source.client, access);
+                all.clients.insert(source.client, access(dialer, Some(&source), runtime.clone()));
             }
         }
         for (reader, _, nodes) in scenario.payees() {

@@ -6,29 +6,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidelog_client::{Client, Entry, Error, Select, Signers};
-use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
+use tidelog_client::{Client, Entry, Select};
+use tidelog_core::{Payment, Position, Slot, Validity};
 use tokio::sync::watch;
 
 use super::Scene;
-use super::access::Access;
-use super::envelopes::Envelopes;
+use super::follow::finished;
 use super::tally::second;
 use super::traffic::{Label, Met, topic_name};
 use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
 use crate::scenario::{Node, PayeeTerms};
-
-/// The signers of the scenario's `reader`, which it reaches by way of `access`.
-pub fn signers(scene: &Scene, reader: usize, access: &Access) -> Result<Option<Signers>, Error> {
-    let Some((nodes, agree)) = &scene.stage.scenario.readers[reader].signers else {
-        return Ok(None);
-    };
-    let names = Vec::from_iter(nodes.iter().map(Node::to_string));
-    let reach = |signers: Signers, node: &Node| {
-        signers.reaching(ValidatorId(*node), &access.addresses[usize::from(*node)])
-    };
-    Ok(Some(nodes.iter().fold(Signers::named(&scene.stage.cluster, &names, *agree)?, reach)))
-}
 
 /// Follows the payments that the scenario's `reader` selects, until it has got to the log's `end`.
 pub async fn read(
@@ -55,7 +42,7 @@ pub async fn read(
             let now_ms = scene.now_ms();
             for Entry { position, payment, .. } in &page.entries {
                 let Some(payment) = payment else { continue };
-                let Some(Label { due_ms, .. }) = scene.traffic.recognise(&payment.data()) else {
+                let Some(Label { due_ms, .. }) = scene.traffic.recognise(payment.key()) else {
                     continue;
                 };
                 add(&mut payee.counted, *position, payment);
@@ -64,8 +51,7 @@ pub async fn read(
                     grown(&mut payee.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
                 }
             }
-            let traffic = [client.traffic(), client.traffic_with_signers()];
-            let total = traffic.iter().flatten().map(|it| it.received_bytes).sum();
+            let total = client.traffic().iter().map(|it| it.received_bytes).sum();
             *grown(&mut payee.received_bytes, second(now_ms)) += total - received;
             (received, payee.next) = (total, page.next);
             next.send_replace(page.next);
@@ -73,7 +59,7 @@ pub async fn read(
     };
     tokio::select! {
         () = read => {}
-        () = scene.finished(node, end, reached) => {}
+        () = finished(scene, node, end, reached) => {}
     }
     // The seed says what was due on all machines.
     for source in scene.traffic.sources() {
@@ -101,8 +87,6 @@ pub struct Reference {
     pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
     /// The copies that do not count.
     pub passed_over: u64,
-    /// What gateways have made of their applications' keys.
-    pub envelopes: Envelopes,
 }
 
 impl Reference {
@@ -110,9 +94,7 @@ impl Reference {
     pub fn take(&mut self, scene: &Scene, position: Position, payment: &Payment, label: Label) {
         let Validity { expiry, lifetime } = payment.validity();
         let left = expiry.0.checked_sub(position.slot.0);
-        let is_valid = left.is_some_and(|left| left < lifetime.into());
-        self.envelopes.take(&scene.traffic, position, payment, is_valid);
-        if !is_valid || !self.met.insert(label) {
+        if left.is_none_or(|left| left >= lifetime.into()) || !self.met.insert(label) {
             self.passed_over += 1;
             return;
         }

@@ -9,7 +9,6 @@ mod histogram;
 mod outside;
 mod scraped;
 mod seen;
-mod series;
 mod sum;
 
 use std::fs::File;
@@ -21,14 +20,13 @@ use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 
 pub use histogram::Histogram;
-pub use outside::{GatewayProcess, Machine, Outside, Process};
+pub use outside::{Machine, Outside, Process};
 pub use scraped::{BothWays, Reconnects, STAGES, Scraped};
 pub use seen::{
-    CurrentRead, Group, Keys, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch,
-    TICK_MS, Ticks,
+    CurrentRead, Group, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch, TICK_MS,
+    Ticks,
 };
-pub use series::grown;
-pub use sum::{APPLICATION_KEY_BYTES, Sum};
+pub use sum::Sum;
 
 use crate::scenario::{Expect, Fault, Node, Scenario};
 
@@ -54,11 +52,8 @@ pub struct Setting {
     pub name: String,
     /// One line on what it shows.
     pub about: String,
-    /// How many nodes ran.
+    /// How many validators ran.
     pub nodes: u16,
-    /// How many of those, the last ones, are mirrors.
-    #[serde(default)]
-    pub mirrors: u16,
     /// On how many machines.
     pub machines: usize,
     /// The scenario's seed.
@@ -129,7 +124,6 @@ impl Setting {
             name: name.into(),
             about: scenario.about.clone(),
             nodes: scenario.nodes,
-            mirrors: scenario.nodes - scenario.validators,
             machines,
             seed: scenario.seed,
             seconds: scenario.length.as_secs_f64(),
@@ -192,4 +186,12 @@ impl Record {
     fn read(path: &Path) -> Result<Self> {
         Ok(serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?)
     }
+}
+
+/// The element of `series` at `index`, after growing the series as far as that takes.
+pub fn grown<T: Default>(series: &mut Vec<T>, index: usize) -> &mut T {
+    if series.len() <= index {
+        series.resize_with(index + 1, T::default);
+    }
+    &mut series[index]
 }

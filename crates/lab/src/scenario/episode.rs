@@ -67,8 +67,6 @@ pub enum Fault {
     },
     /// Every write fails for lack of space.
     FillDisk,
-    /// The gateways that start at the node are killed, and restart on the same outbox.
-    KillGateway,
     /// The node is Byzantine.
     Lie(Lies),
 }
@@ -86,7 +84,6 @@ impl Fault {
             Self::RollBack { .. } => "roll-back",
             Self::Corrupt { .. } => "corrupt",
             Self::FillDisk => "fill-disk",
-            Self::KillGateway => "kill-gateway",
             Self::Lie(_) => "lie",
         }
     }
@@ -107,16 +104,13 @@ impl Fault {
             Self::RollBack { to } => format!("to {} s", to.as_secs_f64()),
             Self::Corrupt { files } => format!("{files} of its files"),
             Self::Lie(lies) => lies.how.iter().map(How::to_string).collect::<Vec<_>>().join(", "),
-            Self::Cut { .. }
-            | Self::Pause
-            | Self::Kill
-            | Self::Wipe
-            | Self::FillDisk
-            | Self::KillGateway => String::new(),
+            Self::Cut { .. } | Self::Pause | Self::Kill | Self::Wipe | Self::FillDisk => {
+                String::new()
+            }
         }
     }
 
-    /// Whether the validator does not run while it lasts.
+    /// Whether no process runs while it lasts.
     pub fn kills(&self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::RollBack { .. } | Self::Corrupt { .. })
     }
@@ -131,7 +125,7 @@ pub struct Lies {
     pub batches_per_s: f64,
     /// How large they are.
     pub batch_bytes: usize,
-    /// At whom the lies that [need victims](How::needs_victims) are aimed.
+    /// Whom [`How::Censor`] leaves out.
     pub victims: Vec<Node>,
 }
 
@@ -167,27 +161,6 @@ pub enum How {
     Junk,
     /// False answers on the client port.
     CheatClients,
-    /// Endless room claimed, everything accepted, and nothing kept.
-    Lure,
-    /// Endless room claimed, and everything saved late.
-    Dawdle,
-    /// Bytes that the victims have not asked for.
-    Downpour,
-    /// Votes as usual, and congestion reported on every path.
-    Gloom,
-    /// Downloads attracted, and answered as late as they can be.
-    Tarpit,
-    /// A quota filled with batches that must be mended.
-    MendedJunk,
-    /// True certificates for the victims to verify.
-    Recertify,
-}
-
-impl How {
-    /// Whether the lie is aimed at some validators.
-    pub fn needs_victims(self) -> bool {
-        matches!(self, Self::Censor | Self::Downpour | Self::Recertify)
-    }
 }
 
 impl fmt::Display for How {

@@ -16,7 +16,6 @@ pub struct File {
     #[serde(default)]
     pub about: String,
     pub nodes: Spanned<i64>,
-    pub mirrors: Option<Spanned<u16>>,
     pub seed: Option<u64>,
     pub seconds: Spanned<Amount>,
     pub settle_seconds: Option<Amount>,
@@ -77,12 +76,9 @@ pub struct Load {
     pub zipf: Option<Amount>,
     pub clients_per_node: Option<Spanned<u32>>,
     pub failover: Option<bool>,
-    pub rude: Option<bool>,
-    pub weight: Option<std::num::NonZeroU32>,
     pub remote: Option<bool>,
     pub place: Option<Place>,
     pub mbps: Option<Spanned<Amount>>,
-    pub via: Option<Spanned<Via>>,
     pub receipts: Option<Receipts>,
     pub topics: Option<Spanned<u32>>,
     pub lifetime: Option<Spanned<u16>>,
@@ -98,13 +94,6 @@ pub enum Place {
     Anywhere,
     Member,
     Outside,
-}
-
-#[derive(Clone, Copy, PartialEq, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Via {
-    Library,
-    Gateway,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -124,8 +113,6 @@ pub struct Reader {
     pub topic: Option<Spanned<u32>>,
     pub mbps: Option<Spanned<Amount>>,
     pub from: Option<Spanned<Amount>>,
-    pub signers: Option<Spanned<String>>,
-    pub agree: Option<Spanned<usize>>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -171,7 +158,6 @@ pub enum Verb {
     RollBack,
     Corrupt,
     FillDisk,
-    KillGateway,
     Lie,
 }
 

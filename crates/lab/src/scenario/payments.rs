@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use tidelog_client::Receipts;
 use tidelog_core::Validity;
 
-use super::file::{self, Mode, Via};
+use super::Mistake;
+use super::file::{self, Mode};
 use super::mistake::Source;
-use super::{Mistake, Node};
 
 /// A payment's key is the start of its data, and its envelope must still fit a transaction.
 const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_900;
@@ -21,8 +20,6 @@ pub struct PayerTerms {
     pub lifetime: u16,
     /// The share of them that is sent to a second validator as well.
     pub resent_share: f64,
-    /// Whether each client is an application with a real gateway, and not the client library.
-    pub via_gateway: bool,
 }
 
 /// Which payments a reader follows, and how.
@@ -41,18 +38,7 @@ pub(super) fn payer(
     load: &file::Load,
     (least, most): (usize, usize),
 ) -> Result<Option<PayerTerms>, Mistake> {
-    let file::Load { topics, lifetime, resent_share, via, receipts, .. } = load;
-    let gateway = via.as_ref().filter(|via| *via.get_ref() == Via::Gateway);
-    if let Some(via) = gateway {
-        if topics.is_none() {
-            return Err(source.at(via, "expected `topics` with this: a gateway sends payments"));
-        }
-        if resent_share.is_some() || *receipts == Some(Receipts::Compact) {
-            let expected = "expected no `resent_share` or compact `receipts` with this: a gateway \
-                            decides those itself";
-            return Err(source.at(via, expected));
-        }
-    }
+    let file::Load { topics, lifetime, resent_share, .. } = load;
     let Some(topics) = topics else {
         let stray = lifetime.as_ref().map(|it| it.span());
         return match stray.or(resent_share.as_ref().map(|it| it.span())) {
@@ -78,7 +64,6 @@ pub(super) fn payer(
         topics: *topics.get_ref(),
         lifetime: lifetime.as_ref().map_or(Validity::LONGEST, |it| *it.get_ref()),
         resent_share: resent_share.as_ref().map_or(0.0, |it| it.get_ref().0),
-        via_gateway: gateway.is_some(),
     }))
 }
 
@@ -101,20 +86,4 @@ pub(super) fn payee(source: &Source, reader: &file::Reader) -> Result<PayeeTerms
         mbps: mbps.as_ref().map(|it| it.get_ref().0),
         from: from.as_ref().map_or(Duration::ZERO, |it| it.get_ref().seconds()),
     })
-}
-
-/// The `named` signers of `reader`, with how many of them must agree.
-pub(super) fn signers(
-    source: &Source,
-    reader: &file::Reader,
-    named: Option<Vec<Node>>,
-) -> Result<Option<(Vec<Node>, usize)>, Mistake> {
-    if let Some(key) = reader.signers.as_ref().filter(|_| reader.topic.is_none()) {
-        return Err(source.at(key, "expected this key only with `topic`"));
-    }
-    let count = named.as_ref().map_or(0, Vec::len);
-    if let Some(key) = reader.agree.as_ref().filter(|it| !(1..=count).contains(it.get_ref())) {
-        return Err(source.at(key, "expected from 1 to the number of `signers`"));
-    }
-    Ok(named.map(|nodes| (nodes, reader.agree.as_ref().map_or(count, |it| *it.get_ref()))))
 }

@@ -1,20 +1,18 @@
 //! Turns the file as written into a [`Scenario`]: fills in defaults, and checks what types cannot.
 
-use std::path::Path;
 use std::time::Duration;
 
-use tidelog_core::MAX_MIRRORS;
 use toml::Spanned;
 
 use super::file::{self, Amount, File, Mode, Sizes};
 use super::mistake::Source;
 use super::node_set::NodeSet;
-use super::plan::{LinkEntry, seeded};
 use super::timeline::Timeline;
 use super::trace::Trace;
-use super::weather::DEFAULT_QUEUE;
+use super::weather::{DEFAULT_QUEUE, LinkEntry};
 use super::{
     Expect, Limits, Load, Mistake, Network, Node, Place, ReadMode, Reader, Scenario, payments,
+    seeded,
 };
 
 const DEFAULT_SEED: u64 = 1;
@@ -29,9 +27,7 @@ pub struct Context<'a> {
     pub source: &'a Source<'a>,
     pub length: Duration,
     settle: Duration,
-    /// The validators and the mirrors.
     nodes: u16,
-    validators: u16,
     seed: u64,
     network: Option<Network>,
     /// Known once the events are expanded.
@@ -39,37 +35,16 @@ pub struct Context<'a> {
     vote_only: Vec<Node>,
 }
 
-impl Scenario {
-    /// Reads and checks a file, and the traces that it names.
-    pub fn load(path: &Path) -> Result<Self, Mistake> {
-        let text =
-            std::fs::read_to_string(path).map_err(|error| Mistake::unreadable(path, &error))?;
-        Self::parse(&text, path)
-    }
-
-    /// Checks `text`. Mistakes name `path`, and traces are relative to it.
-    pub fn parse(text: &str, path: &Path) -> Result<Self, Mistake> {
-        scenario(&Source { path, text })
-    }
-}
-
-fn scenario(source: &Source) -> Result<Scenario, Mistake> {
+pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     let file: File = toml::from_str(source.text).map_err(|error| {
         source.at_byte(error.span().map_or(0, |span| span.start), error.message())
     })?;
     let nodes = u16::try_from(*file.nodes.get_ref()).ok().filter(|n| (4..=1000).contains(n));
-    let validators = nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?;
-    if let Some(mirrors) =
-        file.mirrors.as_ref().filter(|it| usize::from(*it.get_ref()) > MAX_MIRRORS)
-    {
-        return Err(source.at(mirrors, format!("expected at most {MAX_MIRRORS} mirrors")));
-    }
     let mut context = Context {
         source,
         length: file.seconds.get_ref().seconds(),
         settle: file.settle_seconds.map_or(DEFAULT_SETTLE, Amount::seconds),
-        nodes: validators + file.mirrors.as_ref().map_or(0, |mirrors| *mirrors.get_ref()),
-        validators,
+        nodes: nodes.ok_or_else(|| source.at(&file.nodes, "expected 4 to 1000 nodes"))?,
         seed: file.seed.unwrap_or(DEFAULT_SEED),
         network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
         liars: Vec::new(),
@@ -81,10 +56,10 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
 
     let events = each(&file.event, |_, event| context.event(event.get_ref()))?;
     let mut rng = seeded(context.seed, "events");
-    let timeline = Timeline::expand(&events, context.validators, context.length, &mut rng);
+    let timeline = Timeline::expand(&events, context.nodes, context.length, &mut rng);
     context.liars = timeline.liars;
     if let Some(text) = &file.vote_only {
-        context.vote_only = context.validators(&file.vote_only, "vote_only")?;
+        context.vote_only = context.nodes(&file.vote_only, "vote_only")?;
         if (0..context.nodes)
             .all(|it| context.liars.contains(&it) || context.vote_only.contains(&it))
         {
@@ -101,12 +76,6 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         }
         context.load(index, load)
     })?;
-    let mut verbs = file.event.iter().map(|event| &event.get_ref().verb);
-    if let Some(verb) = verbs.find(|verb| *verb.get_ref() == file::Verb::KillGateway)
-        && !loads.iter().any(Load::via_gateway)
-    {
-        return Err(source.at(verb, "expected a load with via = \"gateway\" for this"));
-    }
     let mut remarks = timeline.remarks;
     remarks.extend(file.load.iter().flat_map(|load| ignored_keys(load.get_ref())));
     Ok(Scenario {
@@ -116,7 +85,6 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         loads,
         about: file.about,
         nodes: context.nodes,
-        validators: context.validators,
         seed: context.seed,
         length: context.length,
         settle: context.settle,
@@ -213,26 +181,9 @@ impl Context<'_> {
     /// The nodes of a table that is not an event: all, unless it says otherwise.
     fn nodes(&self, text: &Option<Spanned<String>>, table: &str) -> Result<Vec<Node>, Mistake> {
         let Some(text) = text else { return Ok((0..self.nodes).collect()) };
-        let honest = (0..self.validators).filter(|node| !self.liars.contains(node)).collect();
+        let honest = (0..self.nodes).filter(|node| !self.liars.contains(node)).collect();
         let drawn = self.node_set(text)?.draw(honest, &mut seeded(self.seed, table));
         drawn.ok_or_else(|| self.source.at(text, "expected no more nodes than are honest"))
-    }
-
-    /// The same where a mirror has no place. A set that names some among validators leaves them out.
-    fn validators(
-        &self,
-        text: &Option<Spanned<String>>,
-        table: &str,
-    ) -> Result<Vec<Node>, Mistake> {
-        let mut nodes = self.nodes(text, table)?;
-        let named = nodes.len();
-        nodes.retain(|node| *node < self.validators);
-        match text {
-            Some(text) if nodes.is_empty() && named > 0 => {
-                Err(self.source.at(text, "expected validators, and not only mirrors"))
-            }
-            _ => Ok(nodes),
-        }
     }
 
     /// `from` and `until`, which default to the whole load and end by `latest`.
@@ -312,14 +263,12 @@ impl Context<'_> {
         };
         Ok(Load {
             name: load.name.get_ref().clone(),
-            nodes: self.validators(&load.nodes, &format!("load {index}"))?,
+            nodes: self.nodes(&load.nodes, &format!("load {index}"))?,
             tx_per_s: load.tx_per_s.0,
             tx_bytes,
             zipf: load.zipf.map_or(0.0, |zipf| zipf.0),
             clients_per_node: load.clients_per_node.as_ref().map_or(1, |count| *count.get_ref()),
             failover: load.failover.unwrap_or(true),
-            rude: load.rude.unwrap_or(false),
-            weight: load.weight,
             remote: load.remote == Some(true) && place == Place::Anywhere,
             place,
             receipts: load.receipts.unwrap_or_default(),
@@ -348,11 +297,7 @@ impl Context<'_> {
             return Err(self.source.at(text, "expected no node that is `vote_only`"));
         }
         nodes.retain(|node| !is_vote_only(node));
-        let named = reader.signers.as_ref();
-        let named = named.map(|_| self.nodes(&reader.signers, &format!("signers {index}")));
-        let signers = payments::signers(self.source, reader, named.transpose()?)?;
-        let verify = reader.verify.as_ref().is_some_and(|it| *it.get_ref());
-        Ok(Reader { nodes, mode, verify, signers })
+        Ok(Reader { nodes, mode, verify: reader.verify.as_ref().is_some_and(|it| *it.get_ref()) })
     }
 
     fn expect(

@@ -45,7 +45,6 @@ impl Event {
 }
 
 impl Timeline {
-    /// `nodes` counts the validators. Only they are drawn at random, and only they count against f.
     pub fn expand(events: &[Event], nodes: u16, end: Duration, rng: &mut impl Rng) -> Self {
         let mut repeats: Vec<_> = events
             .iter()
@@ -74,18 +73,14 @@ impl Timeline {
                 lies.victims = victims.draw(honest.clone(), rng).unwrap_or_else(|| honest.clone());
             }
         }
-        let liars = timeline.lying_validators(nodes);
-        if liars > tolerated(nodes) {
+        if timeline.liars.len() > tolerated(nodes) {
+            let liars = timeline.liars.len();
             timeline
                 .remarks
                 .push(format!("{liars} of {nodes} nodes lie, which voids the promises"));
         }
         timeline.episodes.sort_by_key(|episode| episode.from);
         timeline
-    }
-
-    fn lying_validators(&self, nodes: u16) -> usize {
-        self.liars.iter().filter(|liar| **liar < nodes).count()
     }
 
     fn draw(
@@ -100,7 +95,7 @@ impl Timeline {
                 && !self.episodes.iter().any(|episode| episode.holds(*node, from))
         };
         let mut free: Vec<_> = (0..nodes).filter(is_free).collect();
-        let room = tolerated(nodes).saturating_sub(self.lying_validators(nodes));
+        let room = tolerated(nodes).saturating_sub(self.liars.len());
         if event.is_lie() && matches!(event.nodes, NodeSet::Random(count) if count > room) {
             free.clear();
         }

@@ -14,7 +14,7 @@ use tidelog_core::Digest;
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
 
 use crate::clients::traffic::{Source, Traffic};
-use crate::scenario::{Node, Scenario};
+use crate::scenario::Scenario;
 
 /// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const ED25519_PKCS8: [u8; 16] =
@@ -45,8 +45,8 @@ impl<'a> Authority<'a> {
         Credentials { token, ca_pem, ..Credentials::default() }
     }
 
-    /// Locks the port of `node`, which is called at `ips`, and writes its certificate and key into `folder`.
-    pub fn port(&self, node: Node, ips: &[IpAddr], folder: &Path) -> anyhow::Result<PortConfig> {
+    /// Locks a port that is called at `ips`, and writes its certificate and key into `folder`.
+    pub fn port(&self, ips: &[IpAddr], folder: &Path) -> anyhow::Result<PortConfig> {
         let key = KeyPair::generate()?;
         let names: Vec<_> = ips.iter().map(IpAddr::to_string).collect();
         let certificate = CertificateParams::new(names)?.signed_by(&key, &self.issuer)?;
@@ -57,10 +57,7 @@ impl<'a> Authority<'a> {
 
         let lab = ClientEntry { requests: Some(LAB_REQUESTS), ..self.entry(None) };
         let traffic = Traffic::new(self.scenario);
-        let clients = traffic.sources().iter().map(|source| {
-            let weight = self.scenario.loads[source.load].weight.filter(|_| source.node == node);
-            ClientEntry { weight, ..self.entry(Some(source)) }
-        });
+        let clients = traffic.sources().iter().map(|source| self.entry(Some(source)));
         let clients = clients.chain([lab]).collect();
         Ok(PortConfig { certificate: Some(certificate_path), key: Some(key_path), clients })
     }

@@ -41,13 +41,12 @@ impl Orders {
 }
 
 fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -> Lie {
-    let victims = victims.iter().copied().map(ValidatorId).collect();
     match how {
         How::BadEncoding => Lie::BadEncoding { batches_per_s, batch_bytes },
         How::Equivocate => Lie::Equivocate,
         How::Withhold => Lie::Withhold,
         How::BadChunks => Lie::BadChunks,
-        How::Censor => Lie::Censor { victims },
+        How::Censor => Lie::Censor { victims: victims.iter().copied().map(ValidatorId).collect() },
         How::Stall => Lie::Stall,
         How::Flood => Lie::Flood,
         How::Replay => Lie::Replay,
@@ -57,13 +56,6 @@ fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -
         How::Leech => Lie::Leech,
         How::Junk => Lie::Junk,
         How::CheatClients => Lie::CheatClients,
-        How::Lure => Lie::Lure,
-        How::Dawdle => Lie::Dawdle,
-        How::Downpour => Lie::Downpour { victims },
-        How::Gloom => Lie::Gloom,
-        How::Tarpit => Lie::Tarpit,
-        How::MendedJunk => Lie::MendedJunk,
-        How::Recertify => Lie::Recertify { victims },
     }
 }
 
@@ -74,9 +66,7 @@ pub fn misbehave(config: &Path, seed: u64) -> anyhow::Result<()> {
     let (obeying, counting) = (misbehaviour.clone(), misbehaviour.clone());
     thread::spawn(move || obey(&obeying));
     thread::spawn(move || count(&counting));
-    let is_mirror = tidelog_node::Config::load(config)?.is_mirror();
-    let run = if is_mirror { tidelog_node::run_mirror } else { tidelog_node::run };
-    Ok(run(config, misbehaviour.hooks())?)
+    Ok(tidelog_node::run(config, misbehaviour.hooks())?)
 }
 
 fn obey(misbehaviour: &Misbehaviour) {

@@ -1,6 +1,7 @@
 //! One process of a validator, from its start to its death.
 
 use std::collections::BTreeMap;
+use std::fs::{File, OpenOptions};
 use std::io;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -31,6 +32,12 @@ pub enum News {
     Exited(ExitStatus),
 }
 
+impl Validator {
+    pub(super) fn open_log(&self) -> io::Result<File> {
+        OpenOptions::new().append(true).open(&self.log)
+    }
+}
+
 impl Process {
     /// With a seed for its lies, the validator is one that can misbehave.
     pub fn spawn(
@@ -38,8 +45,7 @@ impl Process {
         programs: &Programs,
         misbehaviour_seed: Option<u64>,
     ) -> anyhow::Result<Self> {
-        let (log, namespace) =
-            (validator.resident.open_log()?, validator.resident.namespace.as_deref());
+        let (log, namespace) = (validator.open_log()?, validator.namespace.as_deref());
         let mut command;
         if let Some(seed) = misbehaviour_seed {
             command = programs.tethered(&programs.lab, namespace);
@@ -47,8 +53,7 @@ impl Process {
             command.stdin(Stdio::piped()).stdout(Stdio::piped());
         } else {
             command = programs.tethered(&programs.tidelog()?, namespace);
-            command.arg(if validator.is_mirror { "mirror" } else { "node" });
-            command.stdin(Stdio::null()).stdout(log.try_clone()?);
+            command.arg("node").stdin(Stdio::null()).stdout(log.try_clone()?);
         }
         command.arg("--config").arg(&validator.config).stderr(log);
         let mut child = command.spawn().context("cannot start a validator")?;

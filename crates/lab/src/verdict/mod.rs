@@ -7,32 +7,24 @@
 
 mod bottleneck;
 mod breakdown;
-mod finding;
-mod fitness;
-mod gateways;
 mod metrics;
 mod payees;
 mod promises;
 mod reconnects;
 mod run;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-pub use breakdown::{Breakdown, Breakdowns, Direction, TimeInWindow};
-pub use finding::Finding;
-pub use fitness::{Fitness, Spread};
-pub use gateways::GatewayUse;
-pub use metrics::Scope;
-pub use promises::Promises;
+pub use breakdown::{Breakdown, Breakdowns, Direction};
+pub use metrics::{Scope, Window};
+pub use promises::{Finding, Promises};
 pub use run::Run;
-pub use window::Window;
 
 use crate::record::Setting;
 use crate::scenario::{Expect, Metric, Node};
-use crate::words::{self, rounded};
+use crate::words;
 
 /// The judgement of one run. In JSON, a value that is infinite or was not measured is `null`.
 #[derive(Clone, Debug, Serialize)]
@@ -63,12 +55,6 @@ pub struct Verdict {
     pub breakdown: Option<Breakdowns>,
     /// The same for each validator that ever gave its metrics.
     pub breakdown_by_node: BTreeMap<Node, Breakdowns>,
-    /// Where the time went in each window for which a latency is expected.
-    pub time_by_window: Vec<TimeInWindow>,
-    /// How fit the machines and the links were.
-    pub fitness: Fitness,
-    /// What the gateways used during the load, if there were any.
-    pub gateways: Option<GatewayUse>,
     /// What each promise was checked against, and how it was broken.
     pub findings: Promises<Finding>,
     /// How often each liar told each of its lies.
@@ -126,8 +112,6 @@ pub struct Told {
 pub struct Conditions {
     /// How many validators ran.
     pub nodes: u16,
-    /// How many mirrors there were besides.
-    pub mirrors: u16,
     /// The length of the load.
     pub seconds: f64,
     /// The scenario's seed.
@@ -182,9 +166,6 @@ impl Verdict {
             metrics,
             breakdown: run.overall_breakdowns(),
             breakdown_by_node: (0..setting.nodes).filter_map(of_node).collect(),
-            time_by_window: run.time_by_window(),
-            fitness: Fitness::of(run),
-            gateways: GatewayUse::of(run),
             findings,
             lies,
             accidents,
@@ -197,8 +178,10 @@ impl Verdict {
 
 /// `metric` over the whole load, at the honest node that does worst by it.
 fn overall(run: &Run, metric: Metric) -> Option<f64> {
+    use Metric::{SavedMaxMs, SavedP50Ms, SavedP99Ms, WorstNodeP99Ms};
     // A load may end inside a second, and what was due in that one counts too.
-    let window = if metric.is_time_until_saved() { Window::ALWAYS } else { run.whole_load() };
+    let is_latency = matches!(metric, SavedP50Ms | SavedP99Ms | SavedMaxMs | WorstNodeP99Ms);
+    let window = if is_latency { Window::ALWAYS } else { run.whole_load() };
     let values = run.measure_each(metric, None, &run.setting().honest(), window);
     let values = values.into_iter().filter_map(|(_, value)| value);
     let more_is_better =
@@ -281,8 +264,7 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
     let machines = || run.records().iter().map(|record| &record.outside.machine);
     let distinct = |names: BTreeSet<&str>| Vec::from_iter(names).join(", ");
     Conditions {
-        nodes: setting.nodes - setting.mirrors,
-        mirrors: setting.mirrors,
+        nodes: setting.nodes,
         seconds: setting.seconds,
         seed: setting.seed,
         machines: setting.machines,
@@ -291,4 +273,9 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
         file_system: distinct(machines().map(|machine| &*machine.file_system).collect()),
         links: distinct(machines().map(|machine| &*machine.links).collect()),
     }
+}
+
+/// To six decimals, which is finer than anything is measured and spares readers the noise.
+fn rounded(value: f64) -> f64 {
+    (value * 1e6).round() / 1e6
 }

@@ -1,7 +1,6 @@
 //! The lab's tests, as one program.
 
 mod breakdowns;
-mod gateways;
 mod links;
 mod made_up;
 mod metrics;

@@ -48,8 +48,6 @@ fn keys_for_payments_that_would_have_no_effect_are_mistakes() {
         ("topics = 1\nlifetime = 40000", "1 to 32768"),
         ("[[reader]]\nmbps = 5", "only with mode"),
         ("[[reader]]\nmode = 'payee'\nverify = false", "always verifies"),
-        ("[[reader]]\nmode = 'payee'\nsigners = '0'", "only with `topic`"),
-        ("[[reader]]\nmode = 'payee'\ntopic = 0\nsigners = '0'\nagree = 2", "number of `signers`"),
     ] {
         let text = format!("nodes = 4\nseconds = 9\n[[load]]\nname = 'a'\ntx_per_s = 1\n{more}");
         let mistake = Scenario::parse(&text, Path::new("a.toml")).unwrap_err().to_string();
@@ -78,7 +76,6 @@ fn payments_count_once_through_resends_expiries_and_a_kill() {
             { nodes = '1', mode = 'payee', topic = 2, mbps = 5 },
             { nodes = '2', mode = 'payee', from = 7 },
             { nodes = '3', mode = 'payee', topic = 0, from = 9 },
-            { nodes = '0', mode = 'payee', topic = 1, mbps = 5, signers = '1..4', agree = 2 },
         ]
         event = [{ at = 5, for = 3, nodes = '1', do = 'kill' }]",
     );

@@ -7,12 +7,9 @@ use std::thread;
 
 use nix::sched::{CloneFlags, setns};
 use tidelog_lab::links::Kind;
-use tidelog_lab::machines::Machine;
 use tidelog_lab::record::Record;
-use tidelog_lab::scenario::Scenario;
 
 use crate::runs::{Bench, assert_passes, eventually, free_ports, lab};
-use crate::scenarios::public;
 
 /// The gateway's validator is dead from the start. The outside client offers 2 Mbps to its link of
 /// 1 Mbps, which carries at most 500 of its transactions a second.
@@ -63,13 +60,6 @@ fn assert_links_were_crossed(bench: &Bench, outs: &[&str]) {
     assert!(throttled.iter().sum::<u64>() < 4400, "a link of 1 Mbps carried {throttled:?} kbps");
 }
 
-fn assert_the_throttle_cost_packets(report: &serde_json::Value) {
-    let fitness = &report["fitness"];
-    assert!(fitness["down_dropped_mbps"]["each"]["2"].as_f64().unwrap() > 0.0, "{fitness}");
-    assert!(fitness["retransmissions_per_s"]["highest"].as_f64().unwrap() > 0.0, "{fitness}");
-    assert!(fitness["busy_percent"]["median"].as_f64().unwrap() > 0.0, "{fitness}");
-}
-
 #[test]
 fn placed_clients_cross_their_links_in_the_model_on_two_machines() {
     let bench = Bench::new();
@@ -89,12 +79,11 @@ fn placed_clients_cross_their_links_in_the_kernel() {
     let file = bench.scenario(SCENARIO);
     assert_passes(bench.run(&file, "out").arg("--links=kernel").spawn().unwrap());
     assert_links_were_crossed(&bench, &["out"]);
-    assert_the_throttle_cost_packets(&bench.report("out"));
     assert_eq!(bench.leftovers(), (0, 0));
 }
 
-/// Network namespaces on a bridge, which stand in for machines.
-pub struct Machines(Vec<File>);
+/// Four network namespaces on a bridge, which stand in for machines.
+struct Machines(Vec<File>);
 
 fn shell(script: &str) -> String {
     let output = Command::new("sh").args(["-ec", script]).output().unwrap();
@@ -103,15 +92,17 @@ fn shell(script: &str) -> String {
 }
 
 impl Machines {
+    const HOSTS: &str = "10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4";
+
     /// The bridge is in a new namespace of the test's thread.
-    pub fn new(count: usize) -> Self {
+    fn new() -> Self {
         let enter_new = || {
             Kind::Kernel.prepare().unwrap();
             PathBuf::from("/proc").join(Path::new("/proc/thread-self").read_link().unwrap())
         };
         let hub = enter_new().join("ns/net");
         shell("ip link add hub up type bridge");
-        let machines = (1..=count).map(|number| {
+        let machines = (1..=4).map(|number| {
             let machine = || {
                 let own = File::open(enter_new().join("ns/net")).unwrap();
                 shell(&format!(
@@ -133,19 +124,17 @@ impl Machines {
         thread::scope(|scope| scope.spawn(work).join().unwrap())
     }
 
-    pub fn run(&self, bench: &Bench, file: &Path) -> Vec<Child> {
-        let hosts = Vec::from_iter((1..=self.0.len()).map(|it| format!("10.9.0.{it}"))).join(",");
-        let start = |index: usize| {
+    fn run(&self, bench: &Bench, file: &Path) -> [Child; 4] {
+        std::array::from_fn(|index| {
             let mut command = bench.run(file, &index.to_string());
-            command.args(["--links=real", "--hosts", &hosts, &format!("--index={index}")]);
+            command.args(["--links=real", "--hosts", Self::HOSTS, &format!("--index={index}")]);
             self.on(index, || command.spawn().unwrap())
-        };
-        (0..self.0.len()).map(start).collect()
+        })
     }
 
     /// How many of them have any of the lab's devices or filters.
     fn capped(&self) -> usize {
-        let shown = (0..self.0.len()).map(|index| self.on(index, || shell("ip link; tc qdisc")));
+        let shown = (0..4).map(|index| self.on(index, || shell("ip link; tc qdisc")));
         shown.filter(|shown| shown.contains("tidelog") || shown.contains("clsact")).count()
     }
 }
@@ -153,44 +142,18 @@ impl Machines {
 #[test]
 #[ignore = "needs root, iproute2, and a kernel with tbf and ifb"]
 fn placed_clients_cross_their_links_on_real_machines() {
-    let (bench, machines) = (Bench::new(), Machines::new(4));
+    let (bench, machines) = (Bench::new(), Machines::new());
     machines.run(&bench, &bench.scenario(SCENARIO)).into_iter().for_each(assert_passes);
     assert_links_were_crossed(&bench, &["0", "1", "2", "3"]);
-    assert_the_throttle_cost_packets(&bench.report("0"));
     let record = Record::read_all(&bench.path("2")).unwrap().remove(0);
     assert_eq!(Vec::from_iter(record.outside.machine.round_trips_us.into_keys()), [0, 1, 3]);
-    assert_eq!(machines.capped(), 0);
-}
-
-/// It is `many-machines/payments-128` in small. Each mirror has a machine, after those of the validators.
-#[test]
-#[ignore = "needs root, iproute2, and a kernel with tbf and ifb"]
-fn payees_read_at_mirrors_on_real_machines() {
-    let (bench, machines) = (Bench::new(), Machines::new(7));
-    let file = bench.scenario(
-        "nodes = 4
-        mirrors = 3
-        seconds = 8
-        vote_only = 'all'
-        network = { regions = ['a', 'b'], rtt_ms = [[2, 40], [40, 2]] }
-        limits = { chunk_store_mb = 512, whole_log_mb = 4096 }
-        link = [{ nodes = '0..4', mbps = 100 }, { nodes = '4..7', mbps = 2000 }]
-        load = [{ name = 'a', tx_per_s = 800, topics = 4, via = 'gateway', place = 'member' }]
-        reader = [{ nodes = '4..7', mode = 'payee', topic = 3, mbps = 20, signers = '4..7', agree = 2 }]",
-    );
-    machines.run(&bench, &file).into_iter().for_each(assert_passes);
-    let outs = (0..7).map(|index| bench.path(&index.to_string()));
-    assert_passes(lab().arg("report").args(outs).spawn().unwrap());
-    let report = bench.report("0");
-    assert_eq!(report["untested"], serde_json::json!([]));
-    assert!(report["metrics"]["payee_p99_ms"].is_f64(), "{}", report["metrics"]);
     assert_eq!(machines.capped(), 0);
 }
 
 #[test]
 #[ignore = "needs root, iproute2, and a kernel with tbf and ifb"]
 fn no_cap_outlives_a_lab_that_is_killed() {
-    let (bench, machines) = (Bench::new(), Machines::new(4));
+    let (bench, machines) = (Bench::new(), Machines::new());
     let labs = machines.run(&bench, &bench.scenario("nodes = 4\nseconds = 600"));
     let has_started = |index| bench.path(&format!("{index}/logs")).exists();
     eventually("all validators were founded", || (0..4).all(has_started));
@@ -199,17 +162,6 @@ fn no_cap_outlives_a_lab_that_is_killed() {
         lab.kill().and_then(|()| lab.wait()).unwrap();
     }
     eventually("all was gone", || machines.capped() == 0 && bench.leftovers() == (0, 0));
-}
-
-#[test]
-fn real_links_take_the_scenarios_that_are_meant_for_them() {
-    for name in ["everybody-reads", "real-tidewater", "real-tidewater-gateways", "real-third-slow"]
-    {
-        let scenario = Scenario::load(&public(&format!("many-machines/{name}-128.toml"))).unwrap();
-        Kind::Real.check(&scenario, Machine { index: 0, count: 128 }).unwrap();
-    }
-    let with_mirrors = Scenario::load(&public("many-machines/payments-128.toml")).unwrap();
-    Kind::Real.check(&with_mirrors, Machine { index: 0, count: 131 }).unwrap();
 }
 
 #[test]

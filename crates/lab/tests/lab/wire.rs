@@ -263,13 +263,15 @@ fn a_vote_waits_behind_a_download_but_no_longer_than_the_queue_holds() {
 }
 
 #[test]
-fn a_small_message_gets_no_priority_at_a_full_uplink() {
+fn a_vote_does_not_wait_for_a_turn_of_each_of_many_uploads() {
     let mut world = World::new(&["link = [{ nodes = '0', up_mbps = 10, queue_ms = 50 }]"]);
     let votes = world.dial(0, 1);
     (0..200).for_each(|_| _ = world.flood(0, 2));
     world.run_until(3);
-    // It waits for the queue, and before that for a packet of 1.2 ms from each upload.
-    assert_near(world.one_way_ms(votes), 50.0 + 200.0 * 1.2, 0.1);
+    assert_near(world.one_way_ms(votes), 50.0, 0.1);
+    world.offer(votes, 5000);
+    world.run_until(4);
+    assert_near(world.one_way_ms(votes), 50.0, 0.1);
 }
 
 #[test]

@@ -1,28 +1,30 @@
 //! Spending one direction of the link (rule B4).
 //!
-//! Votes wait only for earlier votes, chunks are paced by their owner, and a download waits until both
-//! are paid for. Clients and other programs on the link are not seen at all. They show as a queue, and
-//! so as a lower rate.
+//! Votes wait only for earlier votes, chunks for votes and chunks, and a download until all of those
+//! are paid for. Clients and other programs on the link are not seen at all. They show as a queue, and so as
+//! a lower estimate.
 
 use std::fmt;
 use std::time::Duration;
 
 use tidelog_core::ValidatorId;
 
-use super::capacity::{Capacity, Traffic};
+use super::capacity::Capacity;
 use super::parameters::*;
-use super::queue::Congestion;
 
 pub(super) struct Budget {
     pub capacity: Capacity,
-    /// Until the next tick, downloads get what the rest leaves of this rate.
+    /// The rate that is being spent until the next tick.
     pub rate: f64,
     /// When all that was spent so far will have passed the link.
     paid_until: Duration,
-    /// When the votes that have had their turn will have passed it.
+    /// When the votes that have had their turn will have passed it, and those and the chunks.
     votes_until: Duration,
+    chunks_until: Duration,
     /// When downloads have a turn even so.
     owed_at: Duration,
+    /// What has asked for such a turn.
+    booked: Rate,
     /// What was sent unasked, and what has come through the link.
     pub unasked: Rate,
     pub delivered: Rate,
@@ -35,10 +37,12 @@ impl Budget {
     pub fn new(n: usize) -> Self {
         Self {
             capacity: Capacity::new(),
-            rate: FIRST_RATE,
+            rate: UNTESTED,
             paid_until: Duration::ZERO,
             votes_until: Duration::ZERO,
+            chunks_until: Duration::ZERO,
             owed_at: Duration::ZERO,
+            booked: Rate::default(),
             unasked: Rate::default(),
             delivered: Rate::default(),
             downloads: vec![Rate::default(); n],
@@ -46,24 +50,14 @@ impl Budget {
         }
     }
 
-    pub fn tick(&mut self, seconds: f64, congestion: Congestion) {
+    pub fn tick(&mut self, seconds: f64, queue: Duration) {
+        self.booked.tick(seconds);
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
         self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));
         self.all_downloads = self.downloads.iter().map(|it| it.per_second).sum();
-        let reserve = self.reserve();
-        let (average, unasked) = (self.delivered.per_second + reserve, self.unasked.per_second);
-        self.capacity.learn(seconds, congestion, Traffic { latest, average, unasked });
-        let usable = self.capacity.usable();
-        self.rate = (usable - reserve).max(LEAST_SHARE * usable);
-    }
-
-    fn reserve(&self) -> f64 {
-        RESERVE * self.downloads.len() as f64
-    }
-
-    pub fn resize(&mut self, peers: usize) {
-        self.downloads.resize(peers, Rate::default());
+        self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
+        self.rate = self.capacity.usable();
     }
 
     /// Charges bytes that did not wait for a turn.
@@ -79,13 +73,20 @@ impl Budget {
         self.paid_until = self.paid_until.min(now + AVERAGE);
     }
 
-    /// When so many bytes of votes may leave. A message to everybody would overflow a thin link's
-    /// queue if it left at once, and the link would deliver it no sooner.
-    pub fn book(&mut self, now: Duration, bytes: usize) -> Duration {
-        let start = self.votes_until.max(now.saturating_sub(2 * TURN));
-        let time = Duration::from_secs_f64(bytes as f64 * SHARE / self.capacity.rate);
-        // A rate that is far too low must not hold votes up for long.
-        self.votes_until = (start + time).min(now + AVERAGE);
+    /// When so many bytes of votes or of a chunk may leave. A message to everybody would overflow a
+    /// thin link's queue if it left at once, and the link would deliver it no sooner.
+    pub fn book(&mut self, now: Duration, bytes: usize, is_chunk: bool) -> Duration {
+        // Faster than they come, so that an estimate that is too low holds nothing up for long.
+        self.booked.add(bytes);
+        let rate = BURST_SPEED * self.capacity.rate.max(self.booked.per_second);
+        let (time, earliest) =
+            (Duration::from_secs_f64(bytes as f64 / rate), now.saturating_sub(2 * TURN));
+        let start = if is_chunk { self.chunks_until } else { self.votes_until };
+        let after = |until: Duration| (until.max(earliest) + time).min(now + AVERAGE);
+        self.chunks_until = after(self.chunks_until);
+        if !is_chunk {
+            self.votes_until = after(self.votes_until);
+        }
         start
     }
 
@@ -100,13 +101,12 @@ impl Budget {
 
     pub fn take_turn(&mut self, now: Duration, bytes: usize) {
         self.spend(now, bytes);
-        self.owed_at =
-            now + Duration::from_secs_f64(bytes as f64 / (LEAST_SHARE * self.capacity.rate));
+        self.owed_at = now + Duration::from_secs_f64(bytes as f64 / (LEAST_SHARE * self.rate));
     }
 
     /// About what is left for downloads.
     pub fn spare(&self) -> f64 {
-        (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.capacity.rate)
+        (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.rate)
     }
 
     pub fn count_download(&mut self, peer: ValidatorId, bytes: usize) {
@@ -117,13 +117,13 @@ impl Budget {
         self.downloads[peer.index()].per_second
     }
 
-    /// How fast one peer's download may pass. It gets about an even share, and more if it has lately
-    /// had more. Every peer counts, since one that has been sent nothing for seconds
-    /// may still have a full socket.
+    /// How fast one peer's download can be expected to pass at most: twice an even share of what is
+    /// spare, and twice the share that it has had. Every peer counts, since one that has been sent
+    /// nothing for seconds may still have a full socket.
     pub fn pace_of(&self, peer: ValidatorId) -> f64 {
-        let even = 1.0 / (self.downloads.len() - 1).max(1) as f64;
         let had = self.rate_of(peer) / self.all_downloads.max(SLOWEST_SOCKET);
-        self.spare() * (OVERBOOKING * ((even + had) / 2.0).max(SHARE * even)).min(1.0 / SHARE)
+        let even = 1.0 / (self.downloads.len() - 1).max(1) as f64;
+        self.spare() * (2.0 * (even + had)).min(1.25)
     }
 
     fn spend(&mut self, now: Duration, bytes: usize) {

@@ -2,24 +2,33 @@
 //!
 //! A peer sends a download only as far as it has credit, so the receiver paces all its sources
 //! together. They get credit in turns. One that does not use its credit gets no more, and leaves the
-//! downlink to the others. When a link collapses, the credit that is unspent is taken back,
-//! or the sources would go on filling the link for seconds.
+//! downlink to the others. That also bounds what is under way when a link collapses. The credit that
+//! is unspent then is taken back, or the sources would go on filling the link for seconds.
 
 use std::collections::VecDeque;
 
 use tidelog_core::ValidatorId;
 
-use super::parameters::CREDIT;
+use super::parameters::CREDIT_ROUND_TRIPS;
 
 /// Counts of the bytes of downloads on one connection.
 #[derive(Clone, Default)]
 struct Source {
     received: u64,
     granted: u64,
-    /// The most that was ever granted. An honest source may not have heard that some was taken back.
-    most_granted: u64,
     /// Where `received` will be once all that was asked for has come.
     expected: u64,
+    /// What it sends in a round trip, at its recent rate.
+    under_way: f64,
+}
+
+impl Source {
+    /// How much more it may be granted, if that is worth a packet.
+    fn room(&self, turn: usize) -> Option<u64> {
+        let window = 2 * turn as u64 + (CREDIT_ROUND_TRIPS * self.under_way) as u64;
+        let grant = self.expected.saturating_sub(self.granted).min(turn as u64);
+        (grant > 0 && self.granted + grant <= self.received + window).then_some(grant)
+    }
 }
 
 pub(super) struct Grants {
@@ -35,10 +44,6 @@ impl Grants {
         Self { sources: vec![Source::default(); n], line: VecDeque::new(), granted_at: 0.0 }
     }
 
-    pub fn resize(&mut self, peers: usize) {
-        self.sources.resize(peers, Source::default());
-    }
-
     pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
         let source = &mut self.sources[from.index()];
         let was_in_line = source.expected > source.granted;
@@ -49,12 +54,6 @@ impl Grants {
             (true, false) => self.line.retain(|id| *id != from),
             _ => {}
         }
-    }
-
-    /// Whether an honest source could begin another part.
-    pub fn has_credit(&self, from: ValidatorId) -> bool {
-        let source = &self.sources[from.index()];
-        source.received < source.most_granted
     }
 
     /// Returns how many of the `bytes` came without credit.
@@ -89,6 +88,10 @@ impl Grants {
         self.line.retain(|id| *id != from);
     }
 
+    pub fn set_under_way(&mut self, from: ValidatorId, bytes: f64) {
+        self.sources[from.index()].under_way = bytes;
+    }
+
     /// What has been received and granted, as a stamp tells them.
     pub fn counts(&self, from: ValidatorId) -> (u32, u32) {
         let source = &self.sources[from.index()];
@@ -96,21 +99,15 @@ impl Grants {
     }
 
     /// The place in the line of the source whose turn is next, and what it would be granted.
-    /// Each may hold more credit, the higher the `rate` that it has shown.
-    pub fn next(&self, turn: usize, rate: impl Fn(ValidatorId) -> f64) -> Option<(usize, u64)> {
-        self.line.iter().enumerate().find_map(|(place, id)| {
-            let Source { received, granted, expected, .. } = self.sources[id.index()];
-            let grant = expected.saturating_sub(granted).min(turn as u64);
-            let window = 2 * turn as u64 + (CREDIT * rate(*id)) as u64;
-            (grant > 0 && granted + grant <= received + window).then_some((place, grant))
-        })
+    pub fn next(&self, turn: usize) -> Option<(usize, u64)> {
+        let mut places = self.line.iter().enumerate();
+        places.find_map(|(place, id)| Some((place, self.sources[id.index()].room(turn)?)))
     }
 
     pub fn take_turn(&mut self, (place, grant): (usize, u64)) -> ValidatorId {
         let from = self.line.remove(place).expect("the place is in the line");
         let source = &mut self.sources[from.index()];
         source.granted += grant;
-        source.most_granted = source.most_granted.max(source.granted);
         if source.expected > source.granted {
             self.line.push_back(from);
         }
@@ -127,13 +124,13 @@ mod tests {
         let (mut grants, source) = (Grants::new(2), ValidatorId(1));
         grants.on_rate(100.0);
         grants.expect(source, 8000);
-        grants.take_turn(grants.next(8000, |_| 0.0).unwrap());
+        grants.take_turn(grants.next(8000).unwrap());
         grants.on_rate(50.0);
         assert_eq!((grants.on_received(source, 1000), grants.counts(source)), (0, (1000, 8000)));
         grants.on_rate(10.0);
         assert_eq!(grants.counts(source), (1000, 1000));
         assert_eq!(grants.on_received(source, 3000), 3000);
-        assert_eq!(grants.next(8000, |_| 0.0), Some((0, 4000)));
+        assert_eq!(grants.next(8000), Some((0, 4000)));
         grants.on_received(source, 4000);
         assert!(grants.line.is_empty());
     }

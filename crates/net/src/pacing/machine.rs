@@ -9,7 +9,7 @@ use tidelog_core::ValidatorId;
 use super::budget::{Budget, Rate};
 use super::grants::Grants;
 use super::parameters::*;
-use super::queue::{self, Congestion, Delay, Loss};
+use super::queue::{self, Delay, Loss};
 use super::stamp::Stamp;
 use super::uploads::{Upload, Uploads};
 use crate::Channel;
@@ -17,8 +17,6 @@ use crate::Channel;
 /// The pacing of one validator's link.
 pub struct Pacing {
     f: usize,
-    /// The first `n` paths lead to validators. Only they count in an estimate, since every mirror may lie.
-    n: usize,
     paths: Vec<Path>,
     up: Budget,
     down: Budget,
@@ -26,10 +24,7 @@ pub struct Pacing {
     votes: Rate,
     uploads: Uploads,
     grants: Grants,
-    polled_at: Duration,
     ticked_at: Duration,
-    /// The longest that the process may lately have stood still, and until when that shows in stamps.
-    stall: (Duration, Duration),
     /// Since when and until when it exchanges regular stamps with everybody.
     busy_since: Duration,
     busy_until: Duration,
@@ -63,6 +58,11 @@ impl Path {
     fn overflows(&self) -> bool {
         self.is_held_up || self.loss.is_heavy()
     }
+
+    /// A peer can claim any round trip, but none that is real is longer.
+    fn round_trip(&self) -> Duration {
+        self.out.round_trip(&self.back).unwrap_or_default().min(DRAIN)
+    }
 }
 
 /// What the mesh is to do.
@@ -76,8 +76,15 @@ pub enum Action {
     Stamp(ValidatorId),
     /// Ask the kernel what it has sent to a peer, and call [`Pacing::on_packets`].
     Count(ValidatorId),
-    /// Have the kernel send downloads to a peer no faster than so many bytes a second.
-    Limit(ValidatorId, f64),
+    /// Have the kernel send to a peer no faster than so many bytes a second.
+    Limit {
+        /// The peer.
+        to: ValidatorId,
+        /// On the connection for chunks.
+        chunks: f64,
+        /// On that for downloads.
+        bulk: f64,
+    },
 }
 
 /// The present estimates, in bytes a second.
@@ -98,29 +105,16 @@ impl Pacing {
     pub fn new(n: usize) -> Self {
         Self {
             f: (n - 1) / 3,
-            n,
             paths: vec![Path::default(); n],
             up: Budget::new(n),
             down: Budget::new(n),
             votes: Rate::default(),
             uploads: Uploads::new(n),
             grants: Grants::new(n),
-            polled_at: Duration::ZERO,
             ticked_at: Duration::ZERO,
-            stall: Default::default(),
             busy_since: Duration::ZERO,
             busy_until: Duration::ZERO,
         }
-    }
-
-    /// Makes room for a peer beyond the validators.
-    pub fn add_mirror(&mut self, id: ValidatorId) {
-        let peers = self.paths.len().max(id.index() + 1);
-        self.paths.resize(peers, Path::default());
-        self.up.resize(peers);
-        self.down.resize(peers);
-        self.uploads.resize(peers);
-        self.grants.resize(peers);
     }
 
     /// The control connection is new, and the peer may have a new clock.
@@ -143,9 +137,9 @@ impl Pacing {
         self.grants.reset(peer);
     }
 
-    /// When a write of so many `bytes` to a control connection may begin.
-    pub fn book(&mut self, now: Duration, bytes: usize) -> Duration {
-        self.up.book(now, bytes + MESSAGE_OVERHEAD)
+    /// When a write of so many `bytes` to a control connection, or of chunks, may begin.
+    pub fn book(&mut self, now: Duration, bytes: usize, is_chunk: bool) -> Duration {
+        self.up.book(now, bytes + MESSAGE_OVERHEAD, is_chunk)
     }
 
     /// A message that is no part of an upload has been written.
@@ -169,11 +163,6 @@ impl Pacing {
         self.paths[from.index()].received += reported(channel, bytes);
         self.down.delivered.add(bytes);
         self.down.charge(now, bytes);
-    }
-
-    /// Whether this peer has been given credit for the next part that it sends.
-    pub fn has_credit(&self, from: ValidatorId) -> bool {
-        self.grants.has_credit(from)
     }
 
     /// A part of a peer's upload has been read. Its credit has paid for it, unless that was taken back.
@@ -266,7 +255,6 @@ impl Pacing {
         if now >= self.ticked_at + TICK {
             self.tick(now, actions);
         }
-        self.polled_at = now;
         let mut deadline = self.ticked_at + TICK;
         while let Some(place) =
             self.uploads.next(|to| !self.paths[to.index()].is_backlogged && has_room(to))
@@ -279,8 +267,7 @@ impl Pacing {
             self.up.count_download(to, bytes);
             self.up.take_turn(now, bytes);
         }
-        while let Some(turn) = self.grants.next(self.down.turn_bytes(), |id| self.down.rate_of(id))
-        {
+        while let Some(turn) = self.grants.next(self.down.turn_bytes()) {
             if now < self.down.next_turn() {
                 deadline = deadline.min(self.down.next_turn());
                 break;
@@ -292,23 +279,39 @@ impl Pacing {
     }
 
     fn tick(&mut self, now: Duration, actions: &mut Vec<Action>) {
-        let passed = now - mem::replace(&mut self.ticked_at, now);
-        let seconds = passed.min(AVERAGE).as_secs_f64();
-        let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.n as u32);
-        // Stamps that waited for a stalled processor have not waited in the link. A short stall
-        // delays too few of them to matter.
-        let stall =
-            if passed > TICK + interval / 2 { now - self.polled_at } else { Duration::ZERO };
-        if stall >= self.stall.0 || now > self.stall.1 {
-            self.stall = (stall, now + interval + DRAIN);
+        let seconds = (now - mem::replace(&mut self.ticked_at, now)).min(AVERAGE).as_secs_f64();
+        let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.paths.len() as u32);
+        // Peers owe it regular stamps only once they have heard that it is busy.
+        let is_measured = now < self.busy_until;
+        let are_owed = is_measured && now > self.busy_since + DRAIN + interval;
+        let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
+        let queue = |delay: fn(&Path) -> &Delay| {
+            is_measured.then(|| queue::common(self.paths.iter().map(delay), due, self.f)).flatten()
+        };
+        let (up, down) = (queue(|it| &it.out), queue(|it| &it.back));
+        for path in &mut self.paths {
+            path.loss.tick(seconds);
+            let is_chunk = path.unreported > SMALLEST_TURN / 4;
+            path.oldest = path.oldest.or(is_chunk.then_some((path.unreported, now)));
+            let allowed = 2 * path.round_trip() + interval + AVERAGE;
+            path.is_held_up = are_owed && path.oldest.is_some_and(|it| now > it.1 + allowed);
         }
-        let [up, down] = self.queues(now, seconds, interval);
-        self.up.tick(seconds, up);
-        self.down.tick(seconds, down);
+        let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
+        // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
+        let held_up = overflow(|it| it.is_held_up);
+        self.up
+            .tick(seconds, up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up));
+        self.down.tick(seconds, down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back)));
         self.votes.tick(seconds);
         self.grants.on_rate(self.down.capacity.rate);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
-        self.down.rate = self.down.rate.min(self.up.capacity.rate / 2.0 / ACKNOWLEDGEMENTS);
+        self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
+        for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
+            let round_trip = path.round_trip();
+            self.grants
+                .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
+        }
+
         tracing::trace!(up = %self.up, down = %self.down);
 
         let is_busy = |it: &Budget| it.delivered.per_second > CAPACITIES.0 / 2.0;
@@ -323,47 +326,20 @@ impl Pacing {
                 actions.push(Action::Stamp(id));
             }
             let under_way = self.uploads.under_way(id);
-            if path.unreported + under_way > MORE_THAN_VOTES {
+            if path.unreported + under_way > SMALLEST_TURN / 4 {
                 actions.push(Action::Count(id));
             }
-            if path.downlink.is_some() {
-                // What a socket has taken cannot be withdrawn, but it can be made to trickle.
+            if let Some(downlink) = path.downlink {
+                let chunks = downlink.min(self.up.capacity.rate).max(CAPACITIES.0);
+                // What a socket has taken cannot be withdrawn, but it can be made to trickle. All
+                // paces together are four times what is spare, so all trickles together fill it.
                 let pace = path.pace.min(self.up.pace_of(id));
-                // It then does so until it has drained, or its old losses would count as new ones.
-                let allowed = if path.is_backlogged { 0.0 } else { pace * BACKLOG };
-                path.is_backlogged = under_way > 2 * self.up.turn_bytes() + allowed as usize;
-                let limit = if path.is_backlogged { pace / OVERBOOKING } else { pace };
-                actions.push(Action::Limit(id, limit.max(SLOWEST_SOCKET)));
+                path.is_backlogged =
+                    under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
+                let bulk = if path.is_backlogged { pace / 4.0 } else { pace.min(chunks) };
+                actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(SLOWEST_SOCKET) });
             }
         }
-    }
-
-    /// The queues on the own uplink and downlink (rule B2).
-    fn queues(&mut self, now: Duration, seconds: f64, interval: Duration) -> [Congestion; 2] {
-        // Peers owe it regular stamps only once they have heard that it is busy.
-        let is_measured = now < self.busy_until;
-        let are_owed = is_measured && now > self.busy_since + DRAIN + interval;
-        for path in &mut self.paths {
-            path.loss.tick(seconds);
-            let has_chunks = path.unreported > MORE_THAN_VOTES;
-            path.oldest = path.oldest.or(has_chunks.then_some((path.unreported, now)));
-            let allowed = HELD_UP + interval + self.stall.0;
-            path.is_held_up = are_owed && path.oldest.is_some_and(|it| now > it.1 + allowed);
-        }
-        let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
-        let paths = &self.paths[..self.n];
-        let delay = |way: fn(&Path) -> &Delay| {
-            let common = queue::common(paths.iter().map(way), due, self.f);
-            common.filter(|_| is_measured).unwrap_or_default().saturating_sub(self.stall.0)
-        };
-        let overflow = |is_heavy: fn(&Path) -> _| queue::overflows(paths.iter().map(is_heavy));
-        [
-            Congestion { delay: delay(|it| &it.out), overflows: overflow(Path::overflows) },
-            Congestion {
-                delay: delay(|it| &it.back),
-                overflows: overflow(|it| it.heavy_loss_back),
-            },
-        ]
     }
 
     /// In bytes a second: what the downlink has left for downloads.
@@ -373,14 +349,11 @@ impl Pacing {
 
     /// The present estimates.
     pub fn bandwidth(&self) -> Bandwidth {
-        // The slack is there for chunks, unless the link has a queue.
-        let share = if self.up.capacity.queue > FULL { 1.0 } else { SHARE };
-        let uplink = self.up.capacity.usable() / share;
         Bandwidth {
-            uplink: (uplink - self.votes.per_second).max(uplink / 2.0),
+            uplink: (self.up.rate - self.votes.per_second).max(self.up.rate / 2.0),
             downlink: self.down.capacity.rate,
             queue: self.up.capacity.queue.max(self.down.capacity.queue),
-            downlinks: self.paths[..self.n].iter().map(|path| path.downlink).collect(),
+            downlinks: self.paths.iter().map(|path| path.downlink).collect(),
         }
     }
 }

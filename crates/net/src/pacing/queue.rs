@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use super::parameters::{BRIEF, FORGETTING, FULL, LOSS};
+use super::parameters::{FORGETTING, FULL, LOSS};
 
 /// The one-way delays of one path in one direction.
 #[derive(Clone, Copy, Default)]
@@ -39,7 +39,7 @@ impl Loss {
     }
 
     pub fn tick(&mut self, seconds: f64) {
-        let kept = (-seconds / (2.0 * BRIEF)).exp();
+        let kept = (-seconds).exp();
         (self.sent, self.lost) = (kept * self.sent, kept * self.lost);
     }
 
@@ -49,25 +49,11 @@ impl Loss {
     }
 }
 
-/// What the paths show of one direction of the own link.
-#[derive(Clone, Copy)]
-pub(super) struct Congestion {
-    pub delay: Duration,
-    pub overflows: bool,
-}
-
-impl Congestion {
-    /// An overflow counts as a queue of some length, even if no delay shows it.
-    pub fn queue(self) -> Duration {
-        self.delay.max(if self.overflows { 4 * FULL } else { Duration::ZERO })
-    }
-}
-
-/// Whether half of all the paths have heavy loss. If f + 1 were enough, liars could turn one honest
-/// peer's hiccup into a full link.
-pub(super) fn overflows(paths: impl ExactSizeIterator<Item = bool>) -> bool {
+/// The queue that heavy loss stands for. It takes half of all the paths: f + 1 would let liars
+/// turn one honest peer's hiccup into a full link.
+pub(super) fn overflow(paths: impl ExactSizeIterator<Item = bool>) -> Duration {
     let all = paths.len();
-    2 * paths.filter(|is_heavy| *is_heavy).count() >= all
+    if 2 * paths.filter(|is_heavy| *is_heavy).count() >= all { 4 * FULL } else { Duration::ZERO }
 }
 
 impl Delay {
@@ -80,6 +66,12 @@ impl Delay {
             Err(_) => (delay_us, Duration::ZERO),
         };
         self.0 = Some(Known { least, excess, at: now });
+    }
+
+    /// The round trip without queues, given the other direction. The clocks' offsets cancel.
+    pub fn round_trip(&self, back: &Self) -> Option<Duration> {
+        let micros = self.0?.least.wrapping_add(back.0?.least) as i32;
+        Some(Duration::from_micros(micros.max(0) as u64))
     }
 }
 

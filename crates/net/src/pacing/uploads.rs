@@ -49,10 +49,6 @@ impl Uploads {
         Self { peers: (0..n).map(|_| Peer::default()).collect(), line: VecDeque::new(), turns: 0 }
     }
 
-    pub fn resize(&mut self, peers: usize) {
-        self.peers.resize_with(peers, Peer::default);
-    }
-
     pub fn add(&mut self, to: ValidatorId, upload: Upload) {
         let peer = &mut self.peers[to.index()];
         if peer.waiting.is_empty() {

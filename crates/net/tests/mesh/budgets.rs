@@ -64,22 +64,6 @@ async fn a_flood_waits_outside_and_takes_turns_with_other_traffic() {
 }
 
 #[tokio::test]
-async fn messages_that_take_time_to_handle_wait_behind_those_that_take_none() {
-    let (dialer, mut listener) = pair(GENEROUS, GENEROUS).await;
-    for channel in [Channel::Chunks, Channel::Control] {
-        (0..5).for_each(|_| dialer.mesh.send(LISTENER, channel, channel.name().into()));
-        until(|| listener.mesh.traffic(channel).messages_received == 5).await;
-    }
-    let costly = listener.ordering.recv().await;
-    let charge = listener.ordering.charge_for(&costly);
-    tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-    drop(charge);
-    for _ in 0..5 {
-        assert_eq!(next_message(&mut listener.ordering).await, "control");
-    }
-}
-
-#[tokio::test]
 async fn a_peer_over_its_rate_is_paused_on_that_channel_alone() {
     let slow = Limits { bytes_per_second: 10, ..GENEROUS };
     let (dialer, mut listener) = pair(GENEROUS, slow).await;

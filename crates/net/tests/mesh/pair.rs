@@ -32,8 +32,7 @@ pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfi
         me,
         key: key(me.0 as u8),
         peers: (0..3).map(peer).collect(),
-        limits: vec![PerChannel::from_fn(|_| limits); 3],
-        mirror_limits: PerChannel::from_fn(|_| limits),
+        limits: PerChannel::from_fn(|_| limits),
         queued_bytes: usize::MAX,
     }
 }

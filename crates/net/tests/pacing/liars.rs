@@ -8,6 +8,7 @@ use tidelog_net::pacing::{Action, Pacing, Stamp};
 
 use crate::cluster::Direction::{Down, Up};
 use crate::cluster::*;
+use crate::network::MBPS;
 
 const LIES: [(&str, Lie); 19] = [
     ("no queue anywhere", |it, _| {
@@ -71,12 +72,12 @@ fn no_lie_does_much_harm(direction: Direction) {
 
 #[test]
 fn lying_sources_neither_slow_the_others_nor_hide_a_queue() {
-    with_each_seed(|| no_lie_does_much_harm(Down));
+    no_lie_does_much_harm(Down);
 }
 
 #[test]
 fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
-    with_each_seed(|| no_lie_does_much_harm(Up));
+    no_lie_does_much_harm(Up);
 }
 
 #[test]
@@ -91,7 +92,7 @@ fn liars_and_one_honest_peer_with_heavy_loss_do_not_make_a_link_look_full() {
         }
         pacing.poll(ms(50) * tick, |_| true, &mut actions);
     }
-    assert!(pacing.bandwidth().downlink >= before);
+    assert_eq!(pacing.bandwidth().downlink, before);
 }
 
 fn any_count(rng: &mut ChaCha8Rng) -> u32 {
@@ -133,8 +134,9 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
             let estimates = pacing.bandwidth();
             let mut rates = vec![estimates.uplink, estimates.downlink, pacing.download_budget()];
             for action in actions.drain(..) {
-                if let Action::Limit(_, rate) = action {
-                    rates.push(rate);
+                if let Action::Limit { chunks, bulk, .. } = action {
+                    assert!(chunks >= MBPS, "seed {seed}: chunks at {chunks}");
+                    rates.push(bulk);
                 }
             }
             assert!(rates.iter().all(|it| (1e3..1e12).contains(it)), "seed {seed}: {rates:?}");

@@ -5,85 +5,66 @@ use crate::cluster::*;
 
 #[test]
 fn downloads_take_what_chunks_leave() {
-    with_each_seed(|| {
-        for direction in [Down, Up] {
-            let mut cluster = Cluster::through(7, direction, 20.0);
-            cluster.load = Some(Load { direction, share: 0.4, is_seen: true });
-            cluster.watch(direction, 6);
-            let seen = cluster.watch(direction, 5);
-            assert!(
-                (0.5 - (1.0 - WITHOUT_SLACK)..0.62).contains(&seen.share)
-                    && seen.median_queue_ms < 60,
-                "{seen:?}"
-            );
-        }
-    });
+    for direction in [Down, Up] {
+        let mut cluster = Cluster::through(7, direction, 20.0);
+        cluster.load = Some(Load { direction, share: 0.4, is_seen: true });
+        cluster.watch(direction, 6);
+        let seen = cluster.watch(direction, 5);
+        assert!((0.5..0.62).contains(&seen.share) && seen.median_queue_ms < 60, "{seen:?}");
+    }
 }
 
 #[test]
 fn downloads_give_way_to_chunks_that_want_all_of_a_link_but_never_stop() {
-    with_each_seed(|| {
-        for direction in [Down, Up] {
-            let mut cluster = Cluster::through(7, direction, 10.0);
-            cluster.watch(direction, 1);
-            cluster.load = Some(Load { direction, share: 1.2, is_seen: true });
-            cluster.watch(direction, 10);
-            for _ in 0..4 {
-                let seen = cluster.watch(direction, 5);
-                assert!((0.005..0.08).contains(&seen.share), "{seen:?}");
-            }
+    for direction in [Down, Up] {
+        let mut cluster = Cluster::through(7, direction, 10.0);
+        cluster.watch(direction, 1);
+        cluster.load = Some(Load { direction, share: 1.2, is_seen: true });
+        cluster.watch(direction, 10);
+        for _ in 0..4 {
+            let seen = cluster.watch(direction, 5);
+            assert!((0.005..0.08).contains(&seen.share), "{seen:?}");
         }
-    });
+    }
 }
 
 #[test]
 fn uploads_take_what_another_program_leaves() {
-    with_each_seed(|| {
-        let mut cluster = Cluster::through(7, Up, 20.0);
-        cluster.load = Some(Load { direction: Up, share: 0.4, is_seen: false });
-        cluster.watch(Up, 6);
-        let seen = cluster.watch(Up, 5);
-        assert!(
-            (0.5 - (1.0 - WITHOUT_SLACK)..0.62).contains(&seen.share) && seen.median_queue_ms < 60,
-            "{seen:?}"
-        );
-    });
+    let mut cluster = Cluster::through(7, Up, 20.0);
+    cluster.load = Some(Load { direction: Up, share: 0.4, is_seen: false });
+    cluster.watch(Up, 6);
+    let seen = cluster.watch(Up, 5);
+    assert!((0.5..0.62).contains(&seen.share) && seen.median_queue_ms < 60, "{seen:?}");
 }
 
 #[test]
 fn readers_that_keep_up_go_first_and_the_others_still_progress() {
-    with_each_seed(|| {
-        let mut cluster = Cluster::new(7);
-        cluster.link(Up).mbps = 10.0;
-        (4..7).for_each(|laggard| cluster[laggard].keeps_up = false);
-        cluster.download_through(Up, 1..7);
-        cluster.watch(Up, 8);
-        let shares = cluster.watch(Up, 8).shares;
-        assert!(shares[1..4].iter().all(|share| *share > 0.2), "{shares:?}");
-        assert!(shares[4..].iter().all(|share| (0.02..0.07).contains(share)), "{shares:?}");
-    });
+    let mut cluster = Cluster::new(7);
+    cluster.link(Up).mbps = 10.0;
+    (4..7).for_each(|laggard| cluster[laggard].keeps_up = false);
+    cluster.download_through(Up, 1..7);
+    cluster.watch(Up, 8);
+    let shares = cluster.watch(Up, 8).shares;
+    assert!(shares[1..4].iter().all(|share| *share > 0.2), "{shares:?}");
+    assert!(shares[4..].iter().all(|share| (0.02..0.07).contains(share)), "{shares:?}");
 }
 
 #[test]
 fn sources_that_do_not_use_their_credit_cost_the_others_nothing() {
-    with_each_seed(|| {
-        let mut cluster = Cluster::new(7);
-        cluster.link(Down).mbps = 20.0;
-        cluster.download_through(Down, 1..3);
-        (3..7).for_each(|idle| cluster[0].pacing.expect(id(idle), 1 << 30));
-        cluster.watch(Down, 5);
-        let seen = cluster.watch(Down, 5);
-        assert!(seen.share > 0.9 * WITHOUT_SLACK && seen.median_queue_ms < 15, "{seen:?}");
-    });
+    let mut cluster = Cluster::new(7);
+    cluster.link(Down).mbps = 20.0;
+    cluster.download_through(Down, 1..3);
+    (3..7).for_each(|idle| cluster[0].pacing.expect(id(idle), 1 << 30));
+    cluster.watch(Down, 5);
+    let seen = cluster.watch(Down, 5);
+    assert!(seen.share > 0.9 && seen.median_queue_ms < 60, "{seen:?}");
 }
 
 #[test]
 fn a_reader_with_a_slow_downlink_does_not_slow_the_others() {
-    with_each_seed(|| {
-        let mut cluster = Cluster::through(7, Up, 50.0);
-        cluster[1].down.mbps = 2.0;
-        cluster.watch(Up, 6);
-        let seen = cluster.watch(Up, 5);
-        assert!(seen.share > 0.9 * WITHOUT_SLACK && seen.median_queue_ms < 15, "{seen:?}");
-    });
+    let mut cluster = Cluster::through(7, Up, 50.0);
+    cluster[1].down.mbps = 2.0;
+    cluster.watch(Up, 6);
+    let seen = cluster.watch(Up, 5);
+    assert!(seen.share > 0.9 && seen.median_queue_ms < 60, "{seen:?}");
 }

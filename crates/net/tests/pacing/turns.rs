@@ -107,10 +107,6 @@ fn a_download_goes_on_whichever_end_sees_the_new_connection_first() {
 #[test]
 fn a_download_goes_on_when_its_counts_wrap() {
     let (mut pair, mut total) = (Pair::new(), 0);
-    // The rates of both ends must first grow to more than a round needs.
-    (0..256).for_each(|tag| pair.source.upload(id(READER), answer(tag, true)));
-    pair.reader.expect(id(SOURCE), 256 * 32 * PART_BYTES);
-    pair.run(8000);
     while total < 5_u64 << 30 {
         (0..64).for_each(|tag| pair.source.upload(id(READER), answer(tag, true)));
         assert_eq!(pair.ask_for_parts(64 * 32), 64 * 32, "after {total} bytes");
@@ -119,59 +115,19 @@ fn a_download_goes_on_when_its_counts_wrap() {
 }
 
 #[test]
-fn a_burst_of_votes_is_spread_out() {
+fn a_burst_of_votes_is_spread_out_and_chunks_wait_for_it() {
     let (mut pacing, now) = (Pacing::new(128), ms(1000));
-    // 1.25 MB take a link of 100 Mbps 100 ms.
-    let starts: Vec<_> = (0..100).map(|_| pacing.book(now, 12_500)).collect();
+    // 2.5 MB take a link of 200 Mbps 100 ms.
+    let starts: Vec<_> = (0..100).map(|_| pacing.book(now, 25_000, false)).collect();
     assert!(starts[0] <= now && (ms(60)..ms(100)).contains(&(starts[99] - now)), "{starts:?}");
+    assert!(pacing.book(now, 1000, true) > starts[99]);
 }
 
 #[test]
 fn a_vote_does_not_wait_for_chunks() {
     let (mut pacing, now) = (Pacing::new(128), ms(1000));
-    (0..100).for_each(|_| pacing.on_sent(now, id(1), 1_000_000, Channel::Chunks));
-    assert!(pacing.book(now, 100) <= now);
-}
-
-/// The lowest estimate of a busy downlink, when from second 2 on each stamp is read 300 ms late. Either
-/// the process `is_stalled` for that long and then reads them all, or the link holds them up.
-fn lowest_estimate(is_stalled: bool) -> f64 {
-    let (mut pacing, mut lowest) = (Pacing::new(4), f64::INFINITY);
-    for step in 1..300 {
-        let now = ms(10 * if is_stalled && (200..230).contains(&step) { 230 } else { step });
-        let sent = ms(10 * step) - ms(if !is_stalled && step >= 200 { 300 } else { 0 });
-        let stamp = Stamp { sent_us: sent.as_micros() as u32, ..Stamp::decode(&[0; _]) };
-        for peer in (1..4).map(id) {
-            pacing.on_stamp(now, peer, stamp);
-            pacing.on_received(now, peer, 20_000, Channel::Bulk, true);
-        }
-        pacing.poll(now, |_| true, &mut Vec::new());
-        lowest = lowest.min(pacing.bandwidth().downlink);
-    }
-    lowest
-}
-
-#[test]
-fn a_stalled_processor_does_not_pass_for_a_full_link() {
-    let first = Pacing::new(4).bandwidth().downlink;
-    assert!(lowest_estimate(true) >= first && lowest_estimate(false) < first / 2.0);
-}
-
-#[test]
-fn an_uplink_that_was_cut_off_gets_its_rate_back_at_once() {
-    let (mut pacing, mut before) = (Pacing::new(4), 0.0);
-    for step in 1..820 {
-        let (now, is_cut_off) = (ms(10 * step), (300..800).contains(&step));
-        let calm =
-            Stamp { sent_us: now.as_micros() as u32, echo_us: Some(0), ..Stamp::decode(&[0; _]) };
-        for peer in (1..4).map(id).filter(|_| !is_cut_off) {
-            pacing.on_sent(now, peer, 10_000, Channel::Chunks);
-            pacing.on_stamp(now, peer, Stamp { received: u32::MAX, ..calm });
-        }
-        pacing.poll(now, |_| true, &mut Vec::new());
-        before = if step < 300 { pacing.bandwidth().uplink } else { before };
-    }
-    assert!(pacing.bandwidth().uplink >= before, "{:?}", pacing.bandwidth());
+    (0..100).for_each(|_| _ = pacing.book(now, 1_000_000, true));
+    assert!(pacing.book(now, 100, false) <= now);
 }
 
 #[test]
@@ -188,7 +144,7 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
         (1..32).for_each(|reader| _ = source.on_stamp(now, id(reader), Stamp { sent_us, ..eager }));
         source.poll(now, |_| true, &mut actions);
         for action in actions {
-            if let Action::Limit(to, bulk) = action {
+            if let Action::Limit { to, bulk, .. } = action {
                 limits[to.index()] = bulk;
             }
         }

@@ -25,17 +25,16 @@ fn wrong(problem: impl Into<String>, remedy: impl Into<String>) -> Checked {
 pub(super) fn settings(file: &NodeFile) -> Checked {
     listen(file.listen)?;
     limits(file.limits)?;
+    if file.vote_only && file.limits.whole_log_mb.is_none() {
+        return wrong(
+            "`vote_only` is set, and `limits.whole_log_mb` is not",
+            "set that too, say to 1024: after a lost disk it may have to download the log, and \
+             the budget thins what it downloads",
+        );
+    }
     archive(&file.archive)?;
     timers(file.ordering)?;
     file.port.check(file.listen.clients)
-}
-
-/// What makes no sense at a mirror.
-pub(super) fn mirror(file: &NodeFile) -> Checked {
-    if file.vote_only {
-        return wrong("`vote_only` is set, and a mirror has no vote", "take it out");
-    }
-    Ok(())
 }
 
 fn listen(Listen { peers, clients }: Listen) -> Checked {

@@ -15,8 +15,8 @@ use std::sync::Arc;
 pub use file::{Archive, Limits, Listen, NodeFile};
 pub use secret::{read_secret, write_secret};
 use tidelog_core::{
-    Cluster, FileError, Keyring, MirrorKey, MirrorKeyring, SecretKeys, Signer, ValidatorId,
-    Verifier, is_host_and_port, read_toml,
+    Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
+    read_toml,
 };
 use tidelog_store::{BucketArchive, Disk, FolderArchive, Settings};
 
@@ -27,17 +27,8 @@ pub struct Config {
     pub(crate) file: NodeFile,
     /// With the addresses of `[dial]` in place.
     pub(crate) cluster: Cluster,
-    /// The seed of its Ed25519 key.
-    pub(crate) signing: [u8; 32],
-    pub(crate) keyring: Arc<dyn Signer>,
-}
-
-/// What a key file holds, which also says whether the node is a validator or a mirror.
-#[derive(serde::Deserialize)]
-#[serde(untagged)]
-enum KeyFile {
-    Validator(SecretKeys),
-    Mirror(MirrorKey),
+    pub(crate) secrets: SecretKeys,
+    pub(crate) keyring: Arc<Keyring>,
 }
 
 impl Config {
@@ -58,53 +49,17 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         redirect(&mut cluster, &file, path)?;
-        let (signing, keyring): (_, Arc<dyn Signer>) = match read_secret(&file.key)? {
-            KeyFile::Validator(secrets) => {
-                let keyring =
-                    Keyring::new(cluster.committee.clone(), &secrets).map_err(|error| {
-                        let remedy = format!(
-                            "make `key` and `cluster` in {} belong together",
-                            path.display()
-                        );
-                        FileError::new(&file.key, error, remedy)
-                    })?;
-                (secrets.signing, Arc::new(keyring))
-            }
-            KeyFile::Mirror(key) => {
-                check::mirror(&file)
-                    .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?;
-                let keyring = MirrorKeyring::new(&cluster, &key).ok_or_else(|| {
-                    let problem = format!("no `[[mirror]]` has the key in {}", file.key.display());
-                    let remedy = "add the table that `tidelog mirror new` wrote to mirror.toml";
-                    FileError::new(&file.cluster, problem, remedy)
-                })?;
-                (key.signing, Arc::new(keyring))
-            }
-        };
+        let secrets = read_secret(&file.key)?;
+        let keyring = Keyring::new(cluster.committee.clone(), &secrets).map_err(|error| {
+            let remedy = format!("make `key` and `cluster` in {} belong together", path.display());
+            FileError::new(&file.key, error, remedy)
+        })?;
         check::addresses(&cluster, keyring.id())
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
-        let config = Self { path: path.to_owned(), file, cluster, signing, keyring };
+        let config =
+            Self { path: path.to_owned(), file, cluster, secrets, keyring: Arc::new(keyring) };
         config.check_chunk_budget()?;
         Ok(config)
-    }
-
-    /// Whether the key is a mirror's.
-    pub fn is_mirror(&self) -> bool {
-        self.cluster.mirror(self.id()).is_some()
-    }
-
-    /// Whoever means to start a mirror must not start a second copy of a validator by mistake.
-    pub(crate) fn check_role(&self, is_mirror: bool) -> Result<(), FileError> {
-        match (self.is_mirror(), is_mirror) {
-            (true, false) => {
-                Err(self.refuse("`key` is a mirror's", "run it with `tidelog mirror`"))
-            }
-            (false, true) => {
-                Err(self
-                    .refuse("`key` is a validator's", "make a mirror with `tidelog mirror new`"))
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Nobody votes for a batch beyond the quota, so its lane would stand still behind it.
@@ -127,7 +82,7 @@ impl Config {
     fn check_chunk_budget(&self) -> Result<(), FileError> {
         let (settings, quota) =
             (self.store_settings(), self.cluster.committee.rules().largest_quota());
-        if self.is_mirror() || settings.has_room_for(quota) {
+        if settings.has_room_for(quota) {
             return Ok(());
         }
         let (given, least) = (self.file.limits.chunk_store_mb, settings.least_chunk_budget(quota));
@@ -174,8 +129,8 @@ impl Config {
     }
 
     /// What this validator signs with.
-    pub fn keyring(&self) -> &dyn Signer {
-        &*self.keyring
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// The data folder.
@@ -225,10 +180,7 @@ fn anchor(file: &mut NodeFile, folder: &Path) {
 fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), FileError> {
     let last = cluster.addresses.len() - 1;
     for (id, address) in &file.dial {
-        let peer = id.parse().ok().and_then(|id: usize| {
-            let mirror = cluster.mirrors.iter_mut().find(|mirror| mirror.id.index() == id);
-            cluster.addresses.get_mut(id).or(mirror.map(|mirror| &mut mirror.addresses))
-        });
+        let peer = id.parse().ok().and_then(|id: usize| cluster.addresses.get_mut(id));
         let peer = peer.ok_or_else(|| {
             let problem = format!("`dial.{id}` names no validator");
             FileError::new(path, problem, format!("use an id from 0 to {last}"))

@@ -3,14 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use tidelog_core::{
-    Addresses, Cluster, CommitteeError, FileError, Mirror, MirrorKey, Operator, Rules, SecretKeys,
-    ValidatorId, deal,
+    Addresses, Cluster, CommitteeError, FileError, Operator, Rules, SecretKeys, ValidatorId, deal,
 };
 
-use super::folder::{create_mirror, create_validator, write_file};
+use super::folder::{create_validator, write_file};
 use crate::config::NodeFile;
 
 /// A new cluster with every validator's secrets.
@@ -18,8 +17,6 @@ pub struct Dealt {
     /// Its public half.
     pub cluster: Cluster,
     secrets: Vec<SecretKeys>,
-    mirror_keys: Vec<MirrorKey>,
-    rng: ChaCha20Rng,
 }
 
 impl Dealt {
@@ -30,31 +27,13 @@ impl Dealt {
         rules: Rules,
         seed: [u8; 32],
     ) -> Result<Self, CommitteeError> {
-        let mut rng = ChaCha20Rng::from_seed(seed);
-        let (committee, secrets) = deal(addresses.len(), rules, &mut rng)?;
+        let (committee, secrets) = deal(addresses.len(), rules, &mut ChaCha20Rng::from_seed(seed))?;
         let named = |id| Operator { name: format!("node-{id}"), contact: String::new() };
         let operators = (0..addresses.len()).map(named).collect();
         Ok(Self {
-            cluster: Cluster {
-                committee: Arc::new(committee),
-                addresses,
-                operators,
-                mirrors: Vec::new(),
-            },
+            cluster: Cluster { committee: Arc::new(committee), addresses, operators },
             secrets,
-            mirror_keys: Vec::new(),
-            rng,
         })
-    }
-
-    /// Adds a mirror at `addresses`, with the next number. Its key follows from the seed as well.
-    pub fn add_mirror(&mut self, addresses: Addresses) -> ValidatorId {
-        let id = ValidatorId((self.secrets.len() + self.mirror_keys.len()) as u16);
-        let key = MirrorKey { signing: self.rng.random() };
-        let operator = Operator { name: format!("mirror-{id}"), contact: String::new() };
-        self.cluster.mirrors.push(Mirror { id, signing_key: key.public(), addresses, operator });
-        self.mirror_keys.push(key);
-        id
     }
 
     /// Writes the cluster file.
@@ -63,7 +42,7 @@ impl Dealt {
     }
 
     /// Makes `folder` validator `id`, with its keys, its genesis record and `file` as its
-    /// `node.toml`, whose path is returned. If `id` is a mirror's, it makes that mirror.
+    /// `node.toml`, whose path is returned.
     ///
     /// # Panics
     /// If `id` is not of this cluster.
@@ -73,9 +52,6 @@ impl Dealt {
         folder: &Path,
         file: &NodeFile,
     ) -> Result<PathBuf, FileError> {
-        match self.secrets.get(id.index()) {
-            Some(secrets) => create_validator(folder, file, &self.cluster.committee, id, secrets),
-            None => create_mirror(folder, file, &self.mirror_keys[id.index() - self.secrets.len()]),
-        }
+        create_validator(folder, file, &self.cluster.committee, id, &self.secrets[id.index()])
     }
 }

@@ -1,11 +1,11 @@
-//! Writing the folder of a new validator or mirror.
+//! Writing a new validator's folder.
 
 use crate::config::{NodeFile, write_secret};
 use crate::ordering;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tidelog_core::{Committee, FileError, MirrorKey, SecretKeys, ValidatorId, Verifier};
+use tidelog_core::{Committee, FileError, SecretKeys, ValidatorId, Verifier};
 use tidelog_store::{FolderDisk, Settings};
 
 /// Makes `folder` a validator that has never run, and returns the path of its `node.toml`. That
@@ -18,6 +18,7 @@ pub fn create_validator(
     id: ValidatorId,
     secrets: &SecretKeys,
 ) -> Result<PathBuf, FileError> {
+    let path = folder.join("node.toml");
     fs::create_dir_all(folder).map_err(|error| cannot_write(folder, error))?;
     write_secret(&folder.join(&file.key), secrets)?;
     let data = folder.join(&file.data);
@@ -25,22 +26,6 @@ pub fn create_validator(
     FolderDisk::open(&data)
         .and_then(|disk| ordering::create(Arc::new(disk), &settings))
         .map_err(|error| cannot_write(&data, error))?;
-    write_node_file(folder, file)
-}
-
-/// The same for a mirror. It promises nothing, and so needs no genesis record.
-pub fn create_mirror(
-    folder: &Path,
-    file: &NodeFile,
-    key: &MirrorKey,
-) -> Result<PathBuf, FileError> {
-    fs::create_dir_all(folder).map_err(|error| cannot_write(folder, error))?;
-    write_secret(&folder.join(&file.key), key)?;
-    write_node_file(folder, file)
-}
-
-fn write_node_file(folder: &Path, file: &NodeFile) -> Result<PathBuf, FileError> {
-    let path = folder.join("node.toml");
     let text = toml::to_string(file).map_err(|error| cannot_write(&path, error))?;
     write_file(&path, format!("# docs/operations.md describes every key.\n{text}"))?;
     Ok(path)

@@ -139,7 +139,6 @@ impl Driver {
     }
 
     fn hear(&mut self, event: Event) {
-        let _charge = self.peers.charge_for(&event);
         match event {
             Event::Connected { peer, .. } => self.handle(Input::Connected(peer)),
             Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
@@ -157,20 +156,15 @@ impl Driver {
         self.orderer.handle(self.start.elapsed(), input);
     }
 
-    /// Tells the orderer of the links and of unclean batches, and posts its summary on the status board.
-    /// If the last is still fresh, returns when the next is due instead.
+    /// Tells the orderer of the links, and posts its summary on the status board. If the last is still
+    /// fresh, returns when the next is due instead.
     fn summarise(&mut self) -> Duration {
         let now = self.start.elapsed();
-        if now < self.next_summary
-            && matches!(self.state, VotingState::Voting | VotingState::Mirroring)
-        {
+        if now < self.next_summary && self.state == VotingState::Voting {
             return self.next_summary;
         }
         let Bandwidth { uplink, downlinks, .. } = self.mesh.bandwidth();
         self.handle(Input::Bandwidth { uplink, downlinks });
-        while let Some(header) = self.reading.next_unclean() {
-            self.handle(Input::Unclean(header));
-        }
         let summary = self.orderer.summary();
         if summary.state == VotingState::Voting && self.state != VotingState::Voting {
             tracing::info!(block = summary.block.0, "voting");

@@ -5,11 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header};
-use tidelog_protocol::{Feed, Follower, Orderer, Ordering, Setup, Storage, Unreadable, Write};
+use tidelog_protocol::{Orderer, Setup, Storage, Unreadable, Write};
 use tidelog_store::{Commit, Disk, FolderArchive, Found, Result, Settings, Store};
-
-/// An orderer or a follower, and the newest block.
-type Opened = (Box<dyn Ordering>, Option<Arc<FullBlock>>);
 
 /// Writes the genesis record of a validator that has never signed anything (rule K2). Never call it
 /// to replace a lost disk.
@@ -23,27 +20,19 @@ pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
 
 /// The orderer that goes on from what was `found` in `store`, or recovers if that is nothing. With it
 /// comes the newest block for retrieval, since a commit that failed may have left one unannounced.
-/// A mirror gets a follower instead. After an error, reopen the store and try again.
+/// After an error, reopen the store and try again.
 pub fn open(
     store: &Arc<Store>,
     found: Found,
     setup: &Setup,
     now: Duration,
-) -> Result<Opened, Unreadable> {
+) -> Result<(Orderer, Option<Arc<FullBlock>>), Unreadable> {
     let records = match found {
         Found::Intact(records) => records,
         Found::Empty | Found::Damaged => Default::default(),
     };
     let newest = store.blocks().newest().map_err(unreadable)?;
-    let Setup { verifier, signer, seed, .. } = setup.clone();
-    let (thresholds, stored) = (verifier.thresholds(), || Box::new(Stored(store.clone())));
-    if thresholds.is_mirror(signer.id()) {
-        let follower = Follower::new(verifier, signer.id(), stored(), newest.clone());
-        return Ok((Box::new(follower), newest));
-    }
-    let orderer = Orderer::new(setup, now, records.into_values(), stored())?;
-    let block = newest.as_ref().map(|full| full.block);
-    Ok((Box::new(Feed::new(orderer, thresholds, signer, stored(), block, seed)), newest))
+    Ok((Orderer::new(setup, now, records.into_values(), Box::new(Stored(store.clone())))?, newest))
 }
 
 /// Adds one of a step's writes to `commit`.
@@ -55,7 +44,6 @@ pub fn stage(commit: &mut Commit, write: Write) {
         Write::Block(block) => commit.put_block(block),
         Write::OwnBatch(header, bytes) => commit.put_own_batch(header.root, bytes),
         Write::Retire { root, slot } => commit.retire_own_batch(root, slot),
-        Write::TakeOverLosses(count) => commit.take_over_chunk_losses(count),
     }
 }
 

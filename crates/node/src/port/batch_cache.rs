@@ -1,5 +1,5 @@
 //! This validator's own batches, for making receipts. The newest are in memory, where all sessions
-//! share them with their pages and Merkle trees. Older ones come from the store, and at last from the log or the peers.
+//! share them with their pages and Merkle trees. Older ones come from the store, and at last from the log.
 
 use std::hash::RandomState;
 use std::num::NonZeroUsize;
@@ -12,7 +12,7 @@ use tidelog_core::{Batch, Digest, OrderProof, Pages};
 use tidelog_store::Store;
 
 use super::rejection::Rejection;
-use super::storage::off_runtime;
+use super::storage::{entry, off_runtime};
 use crate::reading::Reader;
 
 /// More than the default quota lets a lane have unordered, so that a busy lane's batches are still here
@@ -74,7 +74,7 @@ impl BatchCache {
         let stored = off_runtime(move || Batch::parse(store.own_batch(&root).ok()??)).await?;
         let batch = match stored {
             Some(batch) => batch,
-            None => self.log.rebuild(order.slot).await?.batch.ok_or_else(Rejection::away)?,
+            None => entry(&self.log, order.slot).await?.batch.ok_or_else(Rejection::away)?,
         };
         // It is kept, because a client that has reconnected retries one batch in many groups.
         let (thresholds, coded) = (self.store.thresholds(), batch.clone());

@@ -1,13 +1,11 @@
 //! The `[port]` table of `node.toml`.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Quota};
-use tidelog_listener::Credential;
 
 /// TLS and the list of clients. Without them, the port is open to all and must be on loopback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,9 +37,6 @@ pub struct ClientEntry {
     pub submit_bytes_per_s: Option<u64>,
     /// The same for the number of transactions.
     pub submit_transactions_per_s: Option<u64>,
-    /// Its part of a lane that is full, against those of the other clients that want more. The
-    /// default is 1.
-    pub weight: Option<NonZeroU32>,
     /// Reads, and receipts of positions, are slowed to this rate. Proofs count too.
     pub read_bytes_per_s: Option<u64>,
     /// How many requests and streams it may have open. The default is 256.
@@ -49,10 +44,6 @@ pub struct ClientEntry {
 }
 
 impl ClientEntry {
-    pub(super) fn credential(&self) -> Result<Credential, (&'static str, &'static str)> {
-        Credential::listed(self.token_sha256, self.certificate_sha256)
-    }
-
     /// The same, with a rate of submission even if it names none. One client then cannot take all of
     /// the `lane`'s quota from the others, or fill the log at that rate, unless it is meant to.
     pub(super) fn with_default_rates(&self, lane: Quota) -> Self {
@@ -101,13 +92,21 @@ impl PortConfig {
                  127.0.0.1",
             );
         }
-        let mut seen = HashSet::new();
+        let mut seen = BTreeSet::new();
         for client in &self.clients {
             let about = |what: &str| format!("`port.clients` entry \"{}\" {what}", client.name);
-            let credential = client.credential();
-            let credential = credential.map_err(|(what, remedy)| (about(what), remedy.into()))?;
-            if !seen.insert(credential) {
+            let mut proofs = client.token_sha256.iter().chain(&client.certificate_sha256);
+            if proofs.clone().count() != 1 {
+                let remedy = "give it either `token_sha256` or `certificate_sha256`";
+                return wrong(about("needs exactly one way to be recognised"), remedy);
+            }
+            if !proofs.all(|proof| seen.insert(proof)) {
                 return wrong(about("has the credential of an earlier one"), "give it its own");
+            }
+            // What `sha256sum` prints when the variable or the file before it was missing.
+            if seen.contains(&Digest::of(b"")) || seen.contains(&Digest::of(b"\n")) {
+                let remedy = "hash the token or certificate again, and check that it is there";
+                return wrong(about("has the hash of an empty credential"), remedy);
             }
             if client.certificate_sha256.is_some() && !tls {
                 let remedy = "set `port.certificate` and `port.key`";

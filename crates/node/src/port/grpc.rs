@@ -1,31 +1,35 @@
 //! The gRPC service of `proto/tidelog/v1/tidelog.proto`, with standard health and reflection.
+//!
+//! Its methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
+//! largest message so far, for as long as the stream lasts, and nothing could be charged for those.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use bytes::{BufMut, Bytes};
 use futures::future::ready;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
-use tidelog_api::{
-    AttestRequest, Attestations, DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest,
-    StatusRequest,
-};
+use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
-use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 
 use super::Right;
-use super::attest::attestations;
 use super::head::head;
-use super::permit::Permit;
+use super::listener::Permit;
+use super::messages::{Messages, PREFIX_BYTES, decode};
 use super::position_receipt;
 use super::read_stream::ReadStream;
 use super::rejection::Rejection;
@@ -34,6 +38,8 @@ use super::shared::Shared;
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
+/// For every request but a submission.
+const SMALL_REQUEST_BYTES: usize = 1024;
 const HEALTH_EVERY: Duration = Duration::from_millis(500);
 
 pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
@@ -62,7 +68,6 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("Submit"), post(submit))
         .route(&method("GetHead"), post(get_head))
         .route(&method("Read"), post(read))
-        .route(&method("Attest"), post(attest))
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("GetStatus"), post(get_status))
         .route(&method("GetOverview"), post(get_overview))
@@ -88,7 +93,7 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
     if services.submissions.is_closed() {
         return Err(Rejection::away().into());
     }
-    let requests = permit.messages(request.into_body());
+    let requests = Messages::new(request.into_body(), permit.clone());
     let (answers, mut receiver) = mpsc::channel(ANSWERS);
     let session = Session { shared, services, permit, answers };
     tokio::spawn(async move {
@@ -132,22 +137,14 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
     })))
 }
 
-async fn attest(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
-    let permit = Permit::of(request.extensions())?.require(Right::Read)?;
-    let AttestRequest { from } = only_message(request, &permit).await?;
-    let signed = attestations(&*shared.services()?, &permit, Slot(from)).await?;
-    let attestations = signed.into_iter().map(Into::into).collect();
-    Ok(respond(stream::once(ready(Ok(Attestations { attestations })))))
-}
-
 async fn get_receipt(
     State(shared): State<Arc<Shared>>,
     request: Request,
 ) -> Result<Response, Failed> {
     let permit = Permit::of(request.extensions())?.require(Right::Read)?;
-    let ReceiptRequest { slot, index, compact } = only_message(request, &permit).await?;
+    let ReceiptRequest { slot, index } = only_message(request, &permit).await?;
     let position = Position { slot: Slot(slot), index };
-    let receipt = position_receipt::receipt(&shared, &permit, position, compact).await?;
+    let receipt = position_receipt::receipt(&shared, &permit, position).await?;
     Ok(respond(stream::once(ready(Ok(Receipt::from(receipt))))))
 }
 
@@ -175,14 +172,39 @@ async fn only_message<T: Message + Default>(
     request: Request,
     permit: &Permit,
 ) -> Result<T, Rejection> {
-    Ok(grpc::only_message(permit.messages(request.into_body())).await?)
+    let mut messages = Messages::new(request.into_body(), permit.clone());
+    match (messages.next(SMALL_REQUEST_BYTES).await?, messages.next(0).await?) {
+        (Some(message), None) => decode(message),
+        _ => Err(Rejection::Invalid("this method takes exactly one message".into())),
+    }
 }
 
 /// Sends `messages` up to the first error, and then the status.
 fn respond<T: Message>(
     messages: impl Stream<Item = Result<T, Rejection>> + Send + 'static,
 ) -> Response {
-    grpc::respond(messages)
+    let frames = stream::unfold(Some(Box::pin(messages)), async |messages| {
+        let mut messages = messages?;
+        let status = match messages.next().await {
+            Some(Ok(message)) => return Some((Frame::data(encode(&message)), Some(messages))),
+            Some(Err(why)) => why.into(),
+            None => tonic::Status::ok(""),
+        };
+        let mut trailers = HeaderMap::new();
+        status.add_header(&mut trailers).expect("its message is percent-encoded");
+        Some((Frame::trailers(trailers), None))
+    });
+    let body = Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)));
+    ([(header::CONTENT_TYPE, "application/grpc")], body).into_response()
+}
+
+fn encode(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+    bytes.put_u8(0);
+    bytes.put_u32(length as u32);
+    message.encode(&mut bytes).expect("a vector has room");
+    bytes.into()
 }
 
 /// A rejection before the first message.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
-use tidelog_api::{Member, Overview};
+use tidelog_api::Overview;
 
 /// Says what the validator has heard of the others.
 pub type OverviewSource = Arc<dyn Fn() -> Overview + Send + Sync>;
@@ -20,35 +20,15 @@ impl fmt::Debug for Members {
     }
 }
 
-/// What mirrors say of themselves. A cluster without mirrors has none of these.
-fn encode_mirrors(mirrors: &[Member], encoder: &mut DescriptorEncoder) -> fmt::Result {
-    if mirrors.is_empty() {
-        return Ok(());
-    }
-    let mut family = |name, help, value: fn(&Member) -> f64| {
-        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-        mirrors.iter().try_for_each(|mirror| {
-            let labels = [("mirror", &*mirror.id.to_string()), ("name", &mirror.name)];
-            family.encode_family(&labels)?.encode_gauge(&value(mirror))
-        })
-    };
-    family("mirror_heard", "1 if it is connected and not silent.", |mirror| {
-        mirror.fresh_status().is_some().into()
-    })?;
-    family("mirror_lag_seconds", "How far it says that it is behind the log.", |mirror| {
-        mirror.fresh_status().map_or(0.0, |status| status.lag_ms as f64 / 1e3)
-    })
-}
-
 impl Collector for Members {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let overview = (self.0)();
-        let Overview { members, mirrors, .. } = &overview;
-        let Some(own) = overview.own_status() else { return Ok(()) };
-        encode_mirrors(mirrors, &mut encoder)?;
+        let Overview { validator, members, .. } = (self.0)();
+        let Some(own) = members.get(validator as usize).and_then(|it| it.status.as_ref()) else {
+            return Ok(());
+        };
         let mut family = |name, help, value: &dyn Fn(u32) -> f64| {
             let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
-            (0..).zip(members).try_for_each(|(id, member)| {
+            (0..).zip(&members).try_for_each(|(id, member)| {
                 let labels = [("validator", &*id.to_string()), ("name", &member.name)];
                 family.encode_family(&labels)?.encode_gauge(&value(id))
             })

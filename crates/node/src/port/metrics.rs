@@ -29,7 +29,6 @@ pub struct Metrics {
     pub page_receipts: Counter,
     pub page_proof_bytes: Counter,
     pub topic_indexed_bytes: Counter,
-    pub receipt_coded_bytes: Counter,
     pub compact_receipts: Counter,
     pub save_seconds: WeightedHistogram,
     stage_seconds: Labelled<WeightedHistogram>,
@@ -40,7 +39,7 @@ pub struct Metrics {
 type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
 
 impl Metrics {
-    pub fn new(status: StatusSource, overview: OverviewSource, server: Box<dyn Collector>) -> Self {
+    pub fn new(status: StatusSource, overview: OverviewSource) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
         let (page_proof_bytes, topic_indexed_bytes) = (Counter::default(), Counter::default());
         let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
@@ -50,7 +49,6 @@ impl Metrics {
         STAGES.iter().for_each(|stage| drop(stage_seconds.get_or_create(&[("stage", *stage)])));
 
         let mut registry = Registry::with_prefix("tidelog");
-        registry.register_collector(server);
         registry.register_collector(Box::new(Snapshot(status)));
         registry.register_collector(Box::new(Members(overview)));
         let help = "Transactions submitted here: accepted, refused, or recognised as a retry";
@@ -58,11 +56,8 @@ impl Metrics {
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
         let help = "Bytes of pages, paths and fingerprints that were streamed in page receipts";
         registry.register("page_proof_bytes", help, page_proof_bytes.clone());
-        let help = "Bytes of the log that were read for readers of topics";
+        let help = "Bytes of batches that were indexed for readers of topics";
         registry.register("topic_indexed_bytes", help, topic_indexed_bytes.clone());
-        let receipt_coded_bytes = Counter::default();
-        let help = "Bytes of batches that were coded again, for the receipts of positions";
-        registry.register("receipt_coded_bytes", help, receipt_coded_bytes.clone());
         let help = "From the arrival of a transaction to the order acks of its batch";
         registry.register("save_seconds", help, save_seconds.clone());
         let help =
@@ -83,7 +78,6 @@ impl Metrics {
             page_receipts: kind("pages"),
             page_proof_bytes,
             topic_indexed_bytes,
-            receipt_coded_bytes,
             compact_receipts: kind("compact"),
             save_seconds,
             stage_seconds,
@@ -137,9 +131,7 @@ impl Collector for Snapshot {
         let status = (self.0)();
         let help = "1 for what the validator is doing, and 0 for the other states.";
         let mut states = encoder.encode_descriptor("state", help, None, MetricType::Gauge)?;
-        for state in
-            [State::Starting, State::Voting, State::Recovering, State::Halted, State::Mirroring]
-        {
+        for state in [State::Starting, State::Voting, State::Recovering, State::Halted] {
             let value = i64::from(state == status.state());
             states.encode_family(&[("state", state.name())])?.encode_gauge(&value)?;
         }
@@ -149,6 +141,7 @@ impl Collector for Snapshot {
             ("block", "The newest block that it knows.", status.block as f64),
             ("ordered_slots", "Slots that it knows the order of.", status.ordered as f64),
             ("retrieved_slots", "Slots that it has retrieved.", status.retrieved as f64),
+            ("released_slots", "Slots that a quorum has retrieved.", status.released as f64),
             ("lag_seconds", "Age of the oldest batch not retrieved.", seconds(status.lag_ms)),
             ("vote_only", "1 if it does not download the log.", status.vote_only.into()),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),

@@ -7,26 +7,24 @@
 //!                                   └─────▶ order_proofs ─▶ order_acks ─▶ the orderer
 //! ```
 //!
-//! The listener is the crate `tidelog_listener`, which also bounds what a caller can tie up. `access` tells it
-//! who the clients are, and `permit` has their rights and rates.
+//! `listener` also bounds what a caller can tie up, with the charges of `budget`.
 //!
 //! The port outlives the validator's state: when that is reopened from disk, a new [`Backend`] is
 //! attached, and in between clients are told to come back.
 
-mod access;
-mod attest;
 mod batch_cache;
-mod coded_slots;
+mod budget;
 mod config;
 mod error;
 mod grpc;
 mod head;
 mod http;
+mod listener;
 mod member_metrics;
+mod messages;
 mod metrics;
 mod order_acks;
 mod order_proofs;
-mod permit;
 mod position_receipt;
 mod read_stream;
 mod receipts;
@@ -41,9 +39,9 @@ mod timing;
 mod topic_indexes;
 mod topic_read;
 
-pub use self::access::connection_limit;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;
+pub use self::listener::connection_limit;
 pub use self::member_metrics::OverviewSource;
 pub use self::metrics::StatusSource;
 pub use self::server::{Backend, Port};

@@ -15,7 +15,7 @@ use tidelog_protocol::Input;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 
-use super::permit::Permit;
+use super::listener::Permit;
 use super::rejection::Rejection;
 
 /// How many blocks' acks are remembered.

@@ -6,19 +6,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{
-    Ack, Block, BlockNumber, ChainLink, ChainProof, FullBlock, Header, OrderProof, Slot,
-};
+use tidelog_core::{Ack, Block, BlockNumber, ChainLink, ChainProof, FullBlock, OrderProof, Slot};
 use tidelog_store::Store;
 
+use super::listener::Permit;
 use super::order_acks::OrderAcks;
-use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 
 /// A chain ends with the block that takes it to this many blocks or slots.
-pub const CHAIN_BLOCKS: usize = 256;
-pub const CHAIN_SLOTS: u64 = 8192;
+const CHAIN_BLOCKS: usize = 256;
+const CHAIN_SLOTS: u64 = 8192;
 /// The acks on a block are in by the time that this many have followed it, as a rule.
 const SETTLED_BLOCKS: u64 = 4;
 /// How often a block is looked for that is damaged or unreadable, and so being fetched again.
@@ -55,11 +53,6 @@ pub struct OrderProofs {
 }
 
 impl OrderProofs {
-    /// The header at `slot`, once that is ordered here.
-    pub async fn header(&self, slot: Slot) -> Result<Header, Rejection> {
-        self.find(move |store| block_of(store, slot)?.0.header(slot).copied()).await
-    }
-
     /// The proof of the header at one ordered slot.
     pub async fn slot(&self, slot: Slot, permit: &Permit) -> Result<OrderProof, Rejection> {
         let (full, newest) = self.find(move |store| block_of(store, slot)).await?;

@@ -14,20 +14,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use tidelog_api::{BarrierProof, Page, ReadRequest, SIGNERS_ADVICE, SlotContent};
-use tidelog_core::{Batch, ChainProof, MAX_BATCH_BYTES, Slot, SlotProof};
+use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
+use tidelog_core::{Batch, Body, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::attest::whole_block;
+use super::budget::Charge;
 use super::head;
+use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
-use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::storage::{require_log, retrieved, wait_until_retrieved};
 use super::topic_read::Found;
-use tidelog_listener::Charge;
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 const PAGE_BYTES: usize = 512 << 10;
@@ -42,8 +41,6 @@ const LISTED_BYTES: usize = 256;
 /// A reader of a topic that has caught up gets no more than one page in this time, since each has acks and
 /// a path, which can outweigh the payments of a few slots.
 const TOPIC_PAGE_EVERY: Duration = Duration::from_millis(100);
-/// A reader of a topic is told when a checkpoint takes longer than this, which is before it gives up on silence.
-const LATE_CHECKPOINT: Duration = Duration::from_secs(2);
 /// With more lag than this, a current read is refused without sending a barrier.
 const FAR_BEHIND: Duration = Duration::from_secs(8);
 /// How long a request may wait for a barrier or a proof, unless it follows.
@@ -60,10 +57,6 @@ pub struct ReadStream {
     /// Whether the reader named that end, so that it is waited for.
     named_end: bool,
     topic: Option<Bytes>,
-    /// Whether its reader has signers of its own.
-    attested: bool,
-    /// Whether it has been told that the next page waits for a checkpoint.
-    told: bool,
     /// When the next page of that topic may be made.
     due: Instant,
     remaining: u64,
@@ -94,8 +87,6 @@ impl ReadStream {
             },
             named_end: request.until > 0,
             topic: request.topic.clone(),
-            attested: request.attested && request.proofs,
-            told: false,
             due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
             first: true,
@@ -107,8 +98,7 @@ impl ReadStream {
         })
     }
 
-    /// The next page, with the charge for building an answer from it. Only the first may be empty, and one
-    /// that says that the next awaits a checkpoint.
+    /// The next page, with the charge for building an answer from it. Only the first may be empty.
     pub async fn next(&mut self) -> Result<Option<(Page, Charge)>, Rejection> {
         self.page(true).await
     }
@@ -129,12 +119,10 @@ impl ReadStream {
             Some(topic) => self.topic_page(&topic, wait).await?,
             None => self.whole_page(wait).await?,
         };
-        let is_idle =
-            self.next == from && !filled.as_ref().is_some_and(|it| it.0.awaits_checkpoint);
-        if is_idle && !over {
+        if self.next == from && !over {
             self.remaining = 0;
         }
-        if is_idle && !first {
+        if self.next == from && !first {
             return Ok(None);
         }
         let (page, charge) =
@@ -156,39 +144,17 @@ impl ReadStream {
         wait: bool,
     ) -> Result<Option<(Page, Charge)>, Rejection> {
         sleep_until(self.due).await;
-        let until =
-            if self.attested { self.servable().await? } else { self.retrieved_until().await? };
-        let (range, listed) = (self.next..until, self.listed_bytes());
-        let Some(mut charge) = self.charge(FETCH_BYTES + listed, wait).await else {
-            return Ok(None);
-        };
+        let range = self.next..self.retrieved_until().await?;
+        let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
         let (services, permit) = (&self.services, &self.permit);
         let found = Found::gather(services, permit, topic, range.clone(), self.remaining).await?;
-        charge.shrink_to(3 * found.bytes + listed);
+        charge.shrink_to(3 * found.bytes);
         let (end, payments) = (found.end(), found.payments);
         if end == range.end {
             self.due = Instant::now() + TOPIC_PAGE_EVERY;
         }
-        let page = if self.attested {
-            let chain = self.chain().await?;
-            let attested = found.for_signers(&self.services, chain).await?;
-            Page { attested: Some(attested.into()), ..Page::default() }
-        } else if self.proofs {
-            if !self.told
-                && timeout(LATE_CHECKPOINT, services.log.prove(end.minus(1))).await.is_err()
-            {
-                self.told = true;
-                charge.shrink_to(0);
-                return Ok(Some((Page { awaits_checkpoint: true, ..Page::default() }, charge)));
-            }
-            let unsigned = |_| {
-                Rejection::Unavailable(format!(
-                    "slot {} waits for signers: {SIGNERS_ADVICE}",
-                    self.next
-                ))
-            };
-            let proven = self.in_time(found.prove(services)).await.map_err(unsigned)??;
-            self.told = false;
+        let page = if self.proofs {
+            let proven = self.in_time(found.prove(services)).await??;
             Page { topic: Some(proven.into()), ..Page::default() }
         } else {
             Page { matches: found.matches(), ..Page::default() }
@@ -206,14 +172,14 @@ impl ReadStream {
     /// The entries of the next page. If there are none, the read is over.
     async fn fetch(&mut self, wait: bool) -> Result<Option<(Vec<Entry>, Charge)>, Rejection> {
         let until = self.servable().await?;
-        let listed = self.listed_bytes();
+        let listed = self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0);
         let mut allowed = FETCH_BYTES;
         loop {
             let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
             let mut entries = self.services.log.read(self.next, PAGE_BYTES).await?;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
-            let needed = entries.iter().map(weight).sum::<usize>() + listed;
+            let needed = entries.iter().map(weight).sum::<usize>() + LISTED_BYTES * listed as usize;
             if charge.try_resize(needed) {
                 return Ok(Some((entries, charge)));
             }
@@ -243,23 +209,20 @@ impl ReadStream {
         Ok(slots)
     }
 
-    /// What the chain that is yet to be sent will take.
-    fn listed_bytes(&self) -> usize {
-        LISTED_BYTES
-            * self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0) as usize
-    }
-
-    /// The last chain, if it is yet to be sent.
-    async fn chain(&mut self) -> Result<Option<ChainProof>, Rejection> {
-        match self.unsent.take() {
-            Some(span) => self.services.order.chain(span).await.map(Some),
-            None => Ok(None),
-        }
-    }
-
     async fn proven(&mut self, entry: &Entry) -> Result<SlotContent, Rejection> {
-        let chain = self.chain().await?;
-        let proof = Some((&SlotProof { chain, header: entry.header, body: entry.body() }).into());
+        let chain = match self.unsent.take() {
+            Some(span) => Some(self.services.order.chain(span).await?),
+            None => None,
+        };
+        let body = match entry.body() {
+            Some(body) => body,
+            None => {
+                let log = self.in_time(self.services.log.prove(entry.slot())).await??;
+                let batch = entry.batch.clone().unwrap_or_default();
+                Body::Checkpoint { log, batch: batch.bytes().clone() }
+            }
+        };
+        let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }
 
@@ -271,19 +234,13 @@ impl ReadStream {
 
     /// Waits until the next slot can be served, and returns the first that cannot.
     async fn servable(&mut self) -> Result<Slot, Rejection> {
-        let mut until = self.retrieved_until().await?;
+        let until = self.retrieved_until().await?;
         if !self.proofs {
             return Ok(until);
         }
-        let mut transactions = self.remaining;
-        if self.topic.is_some() {
-            // Signers attest to whole blocks, and the limit counts only the topic's transactions.
-            let whole = self.in_time(whole_block(&self.services, self.next)).await??;
-            (until, transactions) = (until.min(whole), u64::MAX);
-        }
         if self.next >= self.chained {
             let (from, follow) = (self.next, self.end.is_none());
-            let wanted = Wanted { from, until, transactions, follow };
+            let wanted = Wanted { from, until, transactions: self.remaining, follow };
             let span = self.in_time(self.services.order.span(wanted, &self.permit)).await??;
             (self.chained, self.unsent) = (span.end(), Some(span));
         }

@@ -1,25 +1,23 @@
 //! Opens the port, and connects it to the validator behind it.
 
-use super::coded_slots::CodedSlots;
 use super::config::PortConfig;
 use super::error::PortError;
+use super::listener::{AccessList, Listener};
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_acks::OrderAcks;
 use super::order_proofs::OrderProofs;
-use super::permit::Client;
 use super::receipts::Receipts;
 use super::shared::{Services, Shared};
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use super::{access, grpc, http};
+use super::{grpc, http};
 use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tidelog_core::{Quota, Signer};
-use tidelog_listener::{AccessList, Listener, ServerMetrics};
+use tidelog_core::Quota;
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
 use tokio::sync::mpsc;
@@ -35,14 +33,12 @@ pub struct Backend {
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
-    /// For attestations, and nothing else.
-    pub signer: Arc<dyn Signer>,
 }
 
 /// The open port. Dropping it closes every connection.
 pub struct Port {
     shared: Arc<Shared>,
-    access: Arc<AccessList<Client>>,
+    access: Arc<AccessList>,
     address: SocketAddr,
     _tasks: JoinSet<()>,
 }
@@ -59,24 +55,19 @@ impl Port {
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
-        let access = AccessList::new(access::load(config, quota)?, connections)?;
-        let listener = Listener::open(address, access.clone())?;
-        let server = Box::new(ServerMetrics(access.clone()));
+        let listener = Listener::open(address, config, connections, quota).await?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
-            metrics: Arc::new(Metrics::new(status.clone(), overview.clone(), server)),
+            metrics: Arc::new(Metrics::new(status.clone(), overview.clone())),
             status,
             overview,
             quota,
             tamper,
         });
-        let (address, metrics, mut tasks) =
-            (listener.address, shared.metrics.clone(), JoinSet::new());
+        let (address, access, mut tasks) =
+            (listener.address, listener.access.clone(), JoinSet::new());
         let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
-        let routes = routes.fallback(http::no_such_route);
-        tasks.spawn(
-            async move { match listener.serve(routes, |it| metrics.count_bytes(it)).await {} },
-        );
+        tasks.spawn(listener.serve(routes.fallback(http::no_such_route), shared.metrics.clone()));
         Ok(Self { shared, access, address, _tasks: tasks })
     }
 
@@ -88,7 +79,7 @@ impl Port {
     pub fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let checked = config.check(self.address);
         checked.map_err(|(problem, remedy)| PortError::Setting { problem, remedy })?;
-        Ok(self.access.replace(access::load(config, self.shared.quota)?)?)
+        self.access.replace(config)
     }
 
     /// Fails if clients would reject the port's certificate at this moment.
@@ -104,7 +95,7 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, log, store, signer } = backend;
+        let Backend { inputs, events, log, store } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
@@ -115,17 +106,10 @@ impl Port {
             receipts.clone(),
             acks,
             self.shared.metrics.clone(),
-            self.shared.overview.clone(),
+            self.shared.status.clone(),
         );
         let topics = TopicIndexes::new(log.clone(), self.shared.metrics.clone());
-        *self.shared.services.write() = Some(Arc::new(Services {
-            submissions,
-            receipts,
-            log,
-            order,
-            topics,
-            coded: CodedSlots::new(),
-            signer,
-        }));
+        *self.shared.services.write() =
+            Some(Arc::new(Services { submissions, receipts, log, order, topics }));
     }
 }

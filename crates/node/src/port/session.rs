@@ -12,21 +12,20 @@ use futures::stream::{self, FuturesUnordered};
 use prost::Message;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
-    MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptKind, ReceiptWish, Refused,
-    SavedCompact, SavedPages, SubmitRequest, SubmitResponse,
+    MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptWish, Refused, SavedCompact,
+    SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::{Digest, Quota};
 use tokio::sync::mpsc;
 
 use super::Right;
-use super::permit::Permit;
+use super::budget::Charge;
+use super::listener::Permit;
+use super::messages::{Messages, decode};
 use super::receipts::ReadyReceipts;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::submissions::{Mailbox, Notice, Place};
-use tidelog_listener::Charge;
-use tidelog_listener::Messages;
-use tidelog_listener::grpc::decode;
 
 /// The orderer takes or refuses a group as a whole, so larger ones are cut up.
 const GROUP_BYTES: u64 = 64 << 10;
@@ -43,17 +42,14 @@ pub struct Session {
 impl Session {
     /// Serves until the client has sent its last request and all are answered.
     pub async fn serve(&self, requests: Messages) -> Result<(), Rejection> {
-        if self.services.log.stores().is_mirror() {
-            return Err(Rejection::Unavailable(tidelog_protocol::Refusal::Mirror.to_string()));
-        }
         // As a stream, a message that is half read survives being interrupted by a notice.
         let mut requests = pin!(stream::try_unfold(requests, async |mut requests| {
             Ok::<_, Rejection>(requests.next(MAX_REQUEST_BYTES).await?.map(|it| (it, requests)))
         }));
-        let (mailbox, mut notices) = Mailbox::new(&self.permit);
+        let (mailbox, mut notices) = Mailbox::new();
         let mut mailbox = Some(mailbox);
         let mut pending = FuturesUnordered::new();
-        let mut wish = ReceiptWish { kind: ReceiptKind::Pages.into() };
+        let mut wish = ReceiptWish::default();
         let mut windows = self.services.submissions.windows();
         loop {
             tokio::select! {

@@ -1,6 +1,5 @@
 //! What the handlers of all requests share.
 
-use super::coded_slots::CodedSlots;
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_proofs::OrderProofs;
@@ -13,7 +12,7 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use tidelog_api::State;
-use tidelog_core::{Quota, Signer};
+use tidelog_core::Quota;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
 pub struct Services {
@@ -22,8 +21,6 @@ pub struct Services {
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
-    pub coded: CodedSlots,
-    pub signer: Arc<dyn Signer>,
 }
 
 /// What all connections share.
@@ -42,12 +39,12 @@ impl Shared {
         self.services.read().clone().ok_or_else(Rejection::away)
     }
 
-    /// Whether the validator is voting, or the mirror following, and making progress, or why not.
+    /// Whether the validator is voting and making progress, or why not.
     pub fn readiness(&self) -> Result<(), Rejection> {
         let status = (self.status)();
         let why = match status.state() {
-            State::Voting | State::Mirroring if !status.is_stalled() => return Ok(()),
-            State::Voting | State::Mirroring => {
+            State::Voting if !status.is_stalled() => return Ok(()),
+            State::Voting => {
                 format!("the log has not moved here for {} s", status.stalled_ms / 1000)
             }
             state if status.detail.is_empty() => format!("this validator is {}", state.name()),

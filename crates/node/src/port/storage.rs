@@ -1,10 +1,17 @@
 //! How handlers wait for the log and the disk without holding up other connections.
 
 use tidelog_core::Slot;
+use tidelog_protocol::retrieval::Entry;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::rejection::Rejection;
 use crate::reading::Reader;
+
+/// What the log holds at `slot`, once that is retrieved.
+pub async fn entry(log: &Reader, slot: Slot) -> Result<Entry, Rejection> {
+    wait_until_retrieved(log, slot).await?;
+    log.read(slot, 1).await?.into_iter().next().ok_or_else(Rejection::away)
+}
 
 pub fn retrieved(log: &Reader) -> Slot {
     *log.retrieved().borrow()

@@ -1,42 +1,38 @@
-//! Finding what retrieved slots list under a topic, and sharing the disk among those who ask.
+//! The topic indexes of retrieved slots, made when a reader first wants them.
 //!
-//! As a rule a slot has an outline on the disk, and then only that and the topic's own payments are read.
-//! A few threads do that, for which clients take turns.
+//! Making one takes the whole batch, however little of it the reader is sent, so the reader's link
+//! is no limit on this work. These are:
 //!
-//! A slot that has moved to the archive has none, and nor has a liar's batch with too many topics. Its index is made
-//! from the whole batch, however little of it the reader is sent, so the reader's link is no limit on that work.
-//! It gets one thread, which rests for as long as it has worked. That leaves half of the disk's time to the writes
-//! that saving waits for. The indexes of the highest such slots are kept, and made on a thread of their own. So all
-//! who follow the log share one pass over a liar's batches, and no reader of old slots can push those out.
+//! - The indexes of the highest slots that anybody has asked for are kept. So all who follow the log
+//!   share one pass over it, on one thread, and no reader of old slots can push those out.
+//! - Older slots are indexed on one more thread, for which clients take turns. It rests for as long as it
+//!   has worked, which leaves half of the disk's time to the writes that saving waits for.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidelog_core::{Leaf, Slot, TopicIndex, TopicSlot};
+use tidelog_core::{Leaf, Slot, TopicIndex};
 use tidelog_protocol::retrieval::Entry;
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard, Semaphore};
+use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until};
 
+use super::listener::Permit;
 use super::metrics::Metrics;
-use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 use crate::reading::Reader;
 
-/// How many threads read by outlines.
-const THREADS: usize = 4;
-/// What is kept, with the batches.
+/// What is kept, with the batches. That is over a second of the log at 150,000 transactions a second.
 const KEPT_BYTES: usize = 64 << 20;
-/// How much of the log is read in one turn, or else one slot.
+/// How much of the log is indexed in one turn, or else one batch.
 const TURN_BYTES: usize = 1 << 20;
 /// What a slot weighs beyond its batch and its index.
 const SLOT_BYTES: usize = 1024;
 
-struct Indexed {
-    leaf: Leaf,
-    index: TopicIndex,
+pub struct Indexed {
+    pub leaf: Leaf,
+    pub index: TopicIndex,
     bytes: usize,
 }
 
@@ -78,7 +74,6 @@ type Turn = OwnedMutexGuard<Instant>;
 pub struct TopicIndexes {
     log: Reader,
     metrics: Arc<Metrics>,
-    threads: Arc<Semaphore>,
     kept: Mutex<Kept>,
     new: Arc<Queue<Instant>>,
     old: Arc<Queue<Instant>>,
@@ -87,50 +82,11 @@ pub struct TopicIndexes {
 impl TopicIndexes {
     pub fn new(log: Reader, metrics: Arc<Metrics>) -> Self {
         let queue = || Arc::new(Queue::new(Instant::now()));
-        let threads = Arc::new(Semaphore::new(THREADS));
-        Self { log, metrics, threads, kept: Mutex::default(), new: queue(), old: queue() }
+        Self { log, metrics, kept: Mutex::default(), new: queue(), old: queue() }
     }
 
-    /// What the first one or more of `slots` list under `topic`. They must be retrieved. It stops
-    /// soon after it has found `enough` bytes of payments.
-    pub async fn find(
-        &self,
-        (topic, slots): (&[u8], Range<Slot>),
-        enough: usize,
-        permit: &Permit,
-    ) -> Result<Vec<TopicSlot>, Rejection> {
-        let thread = {
-            let _place = permit.turn().await;
-            self.threads.clone().acquire_owned().await.map_err(|_| Rejection::away())?
-        };
-        let (log, metrics, wanted) = (self.log.clone(), self.metrics.clone(), topic.to_vec());
-        let by_outlines = move || {
-            let (_thread, mut found, mut read, mut listed) = (thread, Vec::new(), 0, 0);
-            for slot in (slots.start.0..slots.end.0).map(Slot) {
-                let Some((it, bytes)) = log.stores().store().log().topic(slot, &wanted) else {
-                    break;
-                };
-                metrics.topic_indexed_bytes.inc_by(bytes as u64);
-                read += bytes + SLOT_BYTES;
-                listed += it.payments(slot).map(|(_, payment)| payment.len()).sum::<usize>();
-                found.push(it);
-                if read >= TURN_BYTES || listed >= enough {
-                    break;
-                }
-            }
-            found
-        };
-        let found = off_runtime(by_outlines).await?;
-        if !found.is_empty() {
-            return Ok(found);
-        }
-        let indexed = self.get(slots.start, permit).await?;
-        let narrow = |it: &Arc<Indexed>| TopicSlot::new(&it.leaf, &it.index, topic);
-        Ok(indexed.iter().map(narrow).collect())
-    }
-
-    /// The indexes of one or more slots from `from` on, made from their batches.
-    async fn get(&self, from: Slot, permit: &Permit) -> Result<Vec<Arc<Indexed>>, Rejection> {
+    /// The indexes of one or more slots from `from` on, which must be retrieved.
+    pub async fn get(&self, from: Slot, permit: &Permit) -> Result<Vec<Arc<Indexed>>, Rejection> {
         loop {
             let (kept, is_old) = self.look_up(from);
             if let Some(indexed) = kept {

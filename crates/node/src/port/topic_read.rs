@@ -1,20 +1,17 @@
-//! One page of a read by topic (rules E7 and E9).
+//! One page of a read by topic (rule E7).
 //!
-//! With proofs, a page accounts for every slot that it covers, and waits for a checkpoint over them, unless
-//! the reader has signers of its own. Without, it has only the payments, and waits for nobody.
+//! With proofs, a page accounts for every slot that it covers, and waits for a checkpoint over them.
+//! Without, it has only the payments, and waits for nobody.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_api::Match;
-use tidelog_core::{
-    AttestedPage, ChainProof, CheckpointProof, Position, Slot, TopicPage, TopicSlot, merkle,
-};
+use tidelog_core::{CheckpointProof, Position, Slot, TopicPage, TopicSlot, merkle};
 use tokio::time::Instant;
 
-use super::attest::{block_of, leaves, unreadable};
-use super::permit::Permit;
+use super::listener::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::storage::off_runtime;
@@ -47,9 +44,8 @@ impl Found {
         let mut found = Self { first: range.start, slots: Vec::new(), payments: 0, bytes: 0 };
         let deadline = Instant::now() + PAGE_TIME;
         loop {
-            let (rest, room) = (found.end()..range.end, PAGE_BYTES - found.bytes);
-            for slot in services.topics.find((topic, rest), room, permit).await? {
-                found.push(slot);
+            for indexed in services.topics.get(found.end(), permit).await? {
+                found.push(TopicSlot::new(&indexed.leaf, &indexed.index, topic));
                 if found.end() >= range.end || found.payments >= limit || found.bytes >= PAGE_BYTES
                 {
                     return Ok(found);
@@ -85,29 +81,6 @@ impl Found {
             transaction: transaction.clone(),
         };
         slots.flat_map(|(slot, it)| it.payments(slot)).map(write).collect()
-    }
-
-    /// The page for a reader with signers. All blocks of these slots must be wholly retrieved.
-    pub async fn for_signers(
-        self,
-        services: &Services,
-        chain: Option<ChainProof>,
-    ) -> Result<AttestedPage, Rejection> {
-        let (store, first, end) = (services.order.store.clone(), self.first, self.end());
-        // The reader has all leaves of the blocks in between.
-        let paths = move || {
-            let mut blocks = vec![block_of(&store, first)?, block_of(&store, end.minus(1))?];
-            blocks.dedup();
-            let mut path = Vec::new();
-            for block in blocks {
-                let place = |slot: Slot| slot.min(block.end_slot()).minus(block.first_slot.0).0;
-                let range = place(first) as usize..place(end) as usize;
-                path.extend(leaves(&store, &block)?.range_path(range));
-            }
-            Some(path)
-        };
-        let path = off_runtime(paths).await?.ok_or_else(unreadable)?;
-        Ok(AttestedPage { chain, slots: self.slots, path })
     }
 
     /// Waits until f + 1 validators have retrieved these slots.

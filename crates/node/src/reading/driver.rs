@@ -3,13 +3,12 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, codec};
+use tidelog_core::{FullBlock, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Inbox, Mesh, Urgency};
 use tidelog_protocol::Retrieving;
-use tidelog_protocol::retrieval::{self, Input, Transfer};
+use tidelog_protocol::retrieval::{Input, Transfer};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -28,7 +27,6 @@ pub(super) struct Driver {
     pub inbox: Inbox,
     pub blocks: watch::Receiver<Option<Arc<FullBlock>>>,
     pub requests: mpsc::Receiver<Input>,
-    pub found_unclean: crossbeam_channel::Sender<Header>,
     /// Before `workers`, so that they find it closed and leave their queued tasks undone.
     pub outcomes: mpsc::UnboundedReceiver<Input>,
     pub workers: Workers,
@@ -47,36 +45,27 @@ impl Driver {
         self.blocks.mark_changed();
         loop {
             let first = tokio::select! {
-                           biased;
-                           _ = &mut stopped => return,
-                           Ok(()) = self.blocks.changed() => {
-                               self.blocks.borrow_and_update().clone().map(Input::Block)
-                           }
-                           Some(outcome) = self.outcomes.recv() => Some(outcome),
-                           event = self.inbox.recv() => {
-            self.hear(start.elapsed(), event);
-            None
-            }
-                           Some(request) = self.requests.recv() => Some(request),
-                           () = sleep_until(start + self.retriever.deadline()) => None,
-                       };
-            let now = start.elapsed();
-            self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
-            first.into_iter().for_each(|input| self.retriever.handle(now, input));
-            for _ in 0..BURST {
-                let Some(event) = self.inbox.try_recv() else { break };
-                self.hear(now, event);
-            }
+                biased;
+                _ = &mut stopped => return,
+                Ok(()) = self.blocks.changed() => {
+                    self.blocks.borrow_and_update().clone().map(Input::Block)
+                }
+                Some(outcome) = self.outcomes.recv() => Some(outcome),
+                event = self.inbox.recv() => input(event),
+                Some(request) = self.requests.recv() => Some(request),
+                () = sleep_until(start + self.retriever.deadline()) => None,
+            };
+            let messages = std::iter::from_fn(|| self.inbox.try_recv()).take(BURST);
             let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
+            let now = start.elapsed();
+            self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
+            for input in first.into_iter().chain(messages.filter_map(input)) {
+                self.retriever.handle(now, input);
+            }
             outcomes.chain(requests).for_each(|input| self.retriever.handle(now, input));
             self.step(start);
         }
-    }
-
-    fn hear(&mut self, now: Duration, event: Event) {
-        let _charge = self.inbox.charge_for(&event);
-        input(event).into_iter().for_each(|input| self.retriever.handle(now, input));
     }
 
     fn step(&mut self, start: Instant) {
@@ -87,12 +76,9 @@ impl Driver {
         }
         drop(outbox);
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
-        step.jobs.into_iter().for_each(|job| self.workers.give(job));
+        step.tasks.into_iter().for_each(|task| self.workers.give(task));
         for event in step.events {
-            if let retrieval::Event::Retrieved(entries) = &event {
-                let unclean = entries.iter().filter(|entry| entry.is_unclean());
-                unclean.for_each(|entry| _ = self.found_unclean.try_send(entry.header));
-            }
+            self.stores.note(&event);
             self.shared.publish(event);
         }
         let behind_since = self.retriever.behind_since().map(|since| (start + since).into_std());

@@ -1,7 +1,8 @@
-//! Retrieval's view of the stores: its quick reads and its tasks.
+//! Retrieval's view of the stores: its quick reads, its tasks, and what its events mean to them.
 //!
 //! A read that fails is passed on as "not now", after which retrieval, a peer or a reader looks
-//! elsewhere or asks again. Nothing is concluded from it, and only the stores say what is lost. They also raise the alarm.
+//! elsewhere or asks again. Nothing is concluded from it: only a leaf that was read makes a batch
+//! invalid, and only the stores say what is lost. They also raise the alarm.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -9,13 +10,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Slot,
-    Thresholds, ValidatorId, codec,
+    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
+    Thresholds, ValidatorId, codec, merkle,
 };
 use tidelog_protocol::Summary;
-use tidelog_protocol::retrieval::{Certified, Entry, Evidence, Outcome, Storage, Task};
+use tidelog_protocol::retrieval::{
+    Certified, Entry, Event, Evidence, Input, Outcome, Storage, Task,
+};
 use tidelog_protocol::wire::retrieval::{ANSWER_BYTES, Answer, Form, Holding, Question};
-use tidelog_store::{Held, LogEntry, Share, Store};
+use tidelog_store::{Held, Judged, LogEntry, Store};
+
+use super::vote_only::VoteOnly;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
@@ -25,50 +30,38 @@ pub struct LogStores {
     thresholds: Thresholds,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
-    vote_only: bool,
+    vote_only: Option<VoteOnly>,
 }
 
 impl LogStores {
     /// The stores of validator `me`.
     pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
-        Self { store, me, thresholds, failing: Arc::default(), vote_only: false }
+        Self { store, me, thresholds, failing: Arc::default(), vote_only: None }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
     #[must_use]
     pub fn with_vote_only(self, vote_only: bool) -> Self {
-        Self { vote_only, ..self }
+        Self { vote_only: vote_only.then(VoteOnly::default), ..self }
     }
 
-    /// Whether the validator leaves the log to others.
+    /// Whether the validator downloads only what it must restore.
     pub fn is_vote_only(&self) -> bool {
-        self.vote_only
-    }
-
-    /// Whether they are a mirror's, which has no chunks and thins nothing (rule U4).
-    pub fn is_mirror(&self) -> bool {
-        self.thresholds.is_mirror(self.me)
+        self.vote_only.is_some()
     }
 
     /// Takes note of how far ordering says that a loss of chunks reaches.
     pub fn note_summary(&self, summary: &Summary) {
-        if summary.restore_to <= summary.ordered {
-            self.store.restore_to(summary.restore_to);
-        }
+        self.vote_only.iter().for_each(|vote_only| vote_only.note(summary));
     }
 
-    /// For how many slots it may owe a chunk that it cannot produce (rule S7). The stores can be a
-    /// moment ahead of `summary` and `retrieved`, which must not make it pass for restored.
+    /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
+    /// can be a moment ahead of `retrieved`, which must not fall short of what is called restored.
     pub fn unrestored(&self, summary: &Summary, retrieved: Slot) -> u64 {
-        if self.is_mirror() {
-            return 0;
-        }
         let health = self.store.health();
-        // Ordering has yet to hear of the newest loss, or to learn how far it reaches, or the stores have.
-        let is_open = self.store.chunk_losses() > summary.chunk_losses
-            || summary.restore_to > summary.ordered.min(health.restore_to);
-        let unlisted = if is_open { summary.restore_to.minus(retrieved.0).0.max(1) } else { 0 };
-        unlisted.max(health.lost_slots(retrieved))
+        let released = self.is_vote_only() && VoteOnly::is_released(summary, &self.store);
+        let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
+        voted.max(health.lost_slots(retrieved))
     }
 
     /// The stores themselves.
@@ -76,17 +69,15 @@ impl LogStores {
         &self.store
     }
 
-    /// Does `task`.
-    pub fn perform(&self, task: Task) -> Outcome {
-        match task {
+    /// Does `task`, and returns what retrieval must be told.
+    pub fn perform(&self, task: Task) -> Input {
+        Input::Done(match task {
             Task::Serve(peer, question) => {
                 Outcome::Served(peer, self.answer(question).unwrap_or(Answer::Nothing))
             }
             Task::LookUp(wanted) => {
-                let look_up = |(slot, header)| {
-                    self.look_up(slot, &header).into_iter().map(move |holding| (slot, holding))
-                };
-                Outcome::LookedUp(wanted.into_iter().flat_map(look_up).collect())
+                let look_up = |(slot, header)| (slot, self.look_up(slot, &header));
+                Outcome::LookedUp(wanted.into_iter().map(look_up).collect())
             }
             Task::Judge(gathered) => {
                 let verdicts = gathered.into_iter().map(|it| it.judge(self.me, self.thresholds));
@@ -97,29 +88,30 @@ impl LogStores {
                 self.repair(&entries);
                 Outcome::Repaired(entries.iter().map(Entry::slot).collect())
             }
-            Task::Keep(chunks) => {
-                self.wrote(self.store.restore(chunks.into_iter().map(|(slot, header, chunk)| {
-                    (slot, Share::own(header, self.me, chunk.into_chunk()))
-                })));
-                Outcome::Kept
-            }
             Task::Backfill(blocks) => {
                 Outcome::Backfilled(self.wrote(self.store.blocks().backfill(&blocks)))
             }
+        })
+    }
+
+    /// Tells the stores what they need to know of `event`. It waits for no disk.
+    pub fn note(&self, event: &Event) {
+        if let Event::Released(slots) = event {
+            self.store.release(*slots);
         }
     }
 
     /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
-    /// [`Input::Recall`](tidelog_protocol::retrieval::Input::Recall) brings it back.
+    /// [`Input::Recall`] brings it back.
     pub fn read(&self, slot: Slot) -> Option<Entry> {
-        let Held::Whole(LogEntry { leaf, header, bytes, chunks, outline, .. }) =
+        let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks }) =
             or_later(self.store.log().read(slot))?
         else {
             return None;
         };
         let batch = leaf.contents.map(|_| Batch::framed(&header, bytes)).transpose().ok()?;
         let evidence = (!chunks.is_empty()).then_some(Evidence { slot, header, chunks });
-        Some(Entry { header, leaf, batch, outline, evidence, downloaded: 0 })
+        Some(Entry { header, leaf, batch, recoding, evidence, downloaded: 0 })
     }
 
     /// The proof of `slot`, if `certified` covers it and lies within the whole log.
@@ -139,7 +131,7 @@ impl LogStores {
                     room = room.checked_sub(form.weight(self.thresholds, &header))?;
                     match form {
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
-                        _ => self.chunk(form, slot, &header),
+                        _ => Some(self.chunk(form, slot, &header)),
                     }
                 };
                 let holdings = slots.into_iter().map(holding);
@@ -165,55 +157,57 @@ impl LogStores {
         })
     }
 
-    /// Keeps the promise of rule S1: the chunk as it is stored, or else coded again from the batch, or
-    /// else the next of the k that it keeps of an unclean batch (rule R6).
-    fn chunk(&self, form: Form, slot: Slot, header: &Header) -> Option<Holding> {
-        let (owner, n) = (form.owner(self.me), self.thresholds.n);
-        if !self.thresholds.contains(owner) {
-            return None;
+    /// Keeps the promise of rule S1: the chunk as it was stored, or else coded again from the batch.
+    /// Of an unclean batch, it gives its verdict instead of coding (rule R6).
+    fn chunk(&self, form: Form, slot: Slot, header: &Header) -> Holding {
+        let owner = form.owner(self.me);
+        let stored = (owner == self.me).then(|| or_later(self.store.chunk(header, slot))).flatten();
+        let stored =
+            if form == Form::Unclean { stored } else { stored.map(Chunk::without_row_path) };
+        // The usual request is answered without a look at the log.
+        let is_usual = form == Form::Chunk && stored.is_some();
+        let log = self.store.log();
+        match (if is_usual { None } else { or_later(log.judged(slot)) }, stored) {
+            (Some(Judged::Invalid), stored) => return Holding::Invalid(stored),
+            (Some(Judged::Mended), stored) => {
+                let recoding = (form == Form::Unclean).then(|| or_later(log.recoding(slot)));
+                return Holding::Mended(stored, recoding.flatten());
+            }
+            (_, Some(chunk)) => return Holding::Chunk(chunk),
+            (_, None) => {}
         }
-        if let Form::Coded(_) = form {
-            let encoding = Encoding::of(self.thresholds, &self.whole(slot, header)?);
-            // A clean batch may have false fingerprints, and the asker would take them for a lie of ours.
-            let has_prints = encoding.commitment().prints == header.prints;
-            let chunk = encoding.chunk(owner);
-            // A copy, so that an answer does not keep all n chunks of each batch in memory.
-            let data = Bytes::copy_from_slice(&chunk.data);
-            return has_prints.then_some(Holding::Chunk(Chunk { data, ..chunk }));
-        }
-        let mut kept = self.store.chunks(header, slot).unwrap_or_default();
-        let has_k = kept.len() > 1;
-        kept.retain(|(holder, _)| has_k || *holder == owner);
-        let next = kept.into_iter().min_by_key(|(it, _)| (it.index() + n - owner.index()) % n);
-        if let Some((holder, chunk)) = next {
-            let chunk = if form.has_both_paths() { chunk } else { chunk.without_row_path() };
-            return Some(if holder == owner {
-                Holding::Chunk(chunk)
-            } else {
-                Holding::Other(holder, chunk)
-            });
-        }
-        let bytes = matches!(form, Form::ChunkOf(_)).then(|| self.whole(slot, header))??;
-        Some(Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner)))
+        let may_code = matches!(form, Form::ChunkOf(_)) && self.thresholds.contains(owner);
+        let Some(bytes) = may_code.then(|| self.whole(slot, header)).flatten() else {
+            return Holding::Missing;
+        };
+        Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
     }
 
     /// The batch, unless it is known to be unclean.
     fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {
         match or_later(self.store.log().read(slot)) {
-            Some(Held::Whole(LogEntry { bytes, chunks, .. })) => chunks.is_empty().then_some(bytes),
+            Some(Held::Whole(LogEntry { leaf, recoding, bytes, .. })) => {
+                (leaf.contents.is_some() && recoding.is_none()).then_some(bytes)
+            }
             _ => (header.lane == self.me).then(|| or_later(self.store.own_batch(&header.root)))?,
         }
     }
 
-    /// All that it has of a batch, and at least that it has nothing.
-    fn look_up(&self, slot: Slot, header: &Header) -> Vec<Holding> {
-        if let Some(bytes) = self.whole(slot, header) {
-            return vec![Holding::Whole(bytes)];
+    fn look_up(&self, slot: Slot, header: &Header) -> Holding {
+        if self.has_judged_invalid(slot, header) {
+            return Holding::Invalid(None);
         }
-        let kept = self.store.chunks(header, slot).unwrap_or_default().into_iter();
-        kept.map(|(holder, chunk)| Holding::Other(holder, chunk))
-            .chain([Holding::Missing])
-            .collect()
+        let whole = self.whole(slot, header).map(Holding::Whole);
+        whole.unwrap_or_else(|| self.chunk(Form::Unclean, slot, header))
+    }
+
+    /// Asks the log's tree, which still knows when the entry is thinned or damaged (rule R8).
+    fn has_judged_invalid(&self, slot: Slot, header: &Header) -> bool {
+        let (log, size) = (self.store.log(), slot.next());
+        or_later(log.path(slot, size)).zip(or_later(log.root(size))).is_some_and(|(path, root)| {
+            let leaf = Leaf { slot, header: header.digest(), contents: None };
+            merkle::root_from_path(leaf.hash(), slot.0, size.0, &path) == Some(root)
+        })
     }
 
     fn append(&self, entries: &[Entry]) -> Slot {
@@ -232,13 +226,11 @@ impl LogStores {
 
     fn repair(&self, entries: &[Entry]) {
         let log = self.store.log();
-        let (mut damaged, beyond): (Vec<_>, Vec<_>) =
-            entries.iter().map(log_entry).partition(|entry| entry.leaf.slot < log.len());
-        if !beyond.is_empty() {
-            self.wrote(self.store.restore_from(&beyond));
+        if log.first_damaged().is_none() {
+            return;
         }
-        let has_damage = log.first_damaged().is_some();
-        damaged.retain(|entry| has_damage && log.needs_repair(entry.leaf.slot));
+        let damaged = entries.iter().filter(|entry| log.needs_repair(entry.slot()));
+        let damaged: Vec<_> = damaged.map(log_entry).collect();
         if !damaged.is_empty() && self.wrote(log.repair(&damaged)) {
             tracing::info!(slots = damaged.len(), "repaired the whole log from peers");
         }
@@ -265,11 +257,10 @@ fn log_entry(entry: &Entry) -> LogEntry {
     let chunks = entry.evidence.as_ref().map(|it| it.chunks.clone()).unwrap_or_default();
     LogEntry {
         leaf: entry.leaf,
-        mended: entry.batch.is_some() && entry.is_unclean(),
+        recoding: entry.recoding.clone(),
         header: entry.header,
         bytes,
         chunks,
-        outline: entry.outline.clone(),
     }
 }
 
@@ -286,27 +277,16 @@ impl Storage for LogStores {
         self.store.blocks().first_gap()
     }
 
-    fn durable(&self) -> Slot {
-        self.store.log().len()
-    }
-
-    fn damaged(&self, most: usize) -> Vec<Range<Slot>> {
-        self.store.log().damaged_runs(most)
-    }
-
-    fn owed(&self, from: Slot) -> Option<Range<Slot>> {
-        self.store.to_restore(from)
+    fn first_damaged(&self) -> Option<Range<Slot>> {
+        self.store.log().first_damaged()
     }
 
     fn first_whole(&self) -> Slot {
-        if self.is_mirror() { Slot(0) } else { self.store.log().thinned_below() }
+        self.store.log().thinned_below()
     }
 
     fn download_end(&self) -> Slot {
-        match self.vote_only {
-            true => Slot(0),
-            false => self.store.log().download_limit().unwrap_or(Slot(u64::MAX)),
-        }
+        self.vote_only.as_ref().map_or(Slot(u64::MAX), |it| it.download_end(&self.store))
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {

@@ -16,13 +16,14 @@
 mod driver;
 mod log_stores;
 mod reader;
+mod vote_only;
 mod workers;
 
 use std::io;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use tidelog_core::{FullBlock, Header, Signer, Verifier};
+use tidelog_core::{FullBlock, Signer, Verifier};
 use tidelog_net::{Inbox, Mesh};
 pub use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::{Retriever, Retrieving, Summary};
@@ -37,8 +38,6 @@ use self::workers::Workers;
 
 /// How many requests of readers may wait for the state machine. A reader repeats one that is dropped.
 const READER_REQUESTS: usize = 1024;
-/// How many unclean batches may wait for ordering to charge them. Any more go free.
-const UNCHARGED: usize = 1024;
 
 /// What reading is made of.
 pub struct Setup {
@@ -52,7 +51,7 @@ pub struct Setup {
     pub mesh: Mesh,
     /// What arrives on the Bulk channel.
     pub inbox: Inbox,
-    /// Whether it leaves the log to others (rule S8).
+    /// Whether it downloads only what it must restore (rule S8).
     pub vote_only: bool,
 }
 
@@ -71,7 +70,7 @@ pub fn start(
     let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
     let stores =
         LogStores::new(store.clone(), signer.id(), verifier.thresholds()).with_vote_only(vote_only);
-    let retriever = wrap(Retriever::new(verifier, signer, store.log().len(), rand::random()));
+    let retriever = wrap(Retriever::new(verifier, signer, store.log().len()));
 
     let (request, requests) = mpsc::channel(READER_REQUESTS);
     let (done, outcomes) = mpsc::unbounded_channel();
@@ -79,8 +78,7 @@ pub fn start(
     let (newest, blocks) = watch::channel(None);
     let shared = Arc::new(Shared::new(stores.clone(), request));
     let workers = Workers::start(&stores, &done)?;
-    let (found_unclean, unclean) = crossbeam_channel::bounded(UNCHARGED);
-    let inlet = Inlet { newest, stores: stores.clone(), unclean };
+    let inlet = Inlet { newest, stores: stores.clone() };
     let driver = Driver {
         retriever,
         stores,
@@ -91,7 +89,6 @@ pub fn start(
         blocks,
         outcomes,
         requests,
-        found_unclean,
     };
     Ok(Reading { reader: Reader::new(shared), inlet, driver: Some((stop, driver.spawn(stopped)?)) })
 }
@@ -123,18 +120,12 @@ impl Drop for Reading {
 pub struct Inlet {
     newest: watch::Sender<Option<Arc<FullBlock>>>,
     stores: LogStores,
-    unclean: crossbeam_channel::Receiver<Header>,
 }
 
 impl Inlet {
     /// This block is decided and durable. Only the newest is passed on, as the rest are in the store.
     pub fn block(&self, full: Arc<FullBlock>) {
         self.newest.send_replace(Some(full));
-    }
-
-    /// A batch that reading has found mended or invalid, and of which ordering has not heard.
-    pub fn next_unclean(&self) -> Option<Header> {
-        self.unclean.try_recv().ok()
     }
 
     /// This is how ordering stands now.

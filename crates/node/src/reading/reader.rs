@@ -20,9 +20,8 @@ use super::log_stores::LogStores;
 
 /// The newest entries stay in memory, where followers and receipts want them.
 const RECENT_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
-/// Room for all that retrieval recalls at once, with the chunks of unclean batches, so that nothing is
-/// pushed out before it is read.
-const RECALLED_BYTES: NonZero<usize> = NonZero::new(80 << 20).unwrap();
+/// Room for all that retrieval recalls at once, so that nothing is pushed out before it is read.
+const RECALLED_BYTES: NonZero<usize> = NonZero::new(48 << 20).unwrap();
 /// What an entry weighs beyond its batch.
 const ENTRY_BYTES: usize = 1024;
 /// How many proofs from peers are kept.
@@ -114,10 +113,13 @@ impl Shared {
                 return;
             }
             Event::Recalled(entries) => {
-                entries.into_iter().for_each(|entry| remember(&mut state.recalled, entry));
+                // With their evidence, they might not fit.
+                let bare = entries.into_iter().map(|entry| Entry { evidence: None, ..entry });
+                bare.for_each(|entry| remember(&mut state.recalled, entry));
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
+            Event::Released(_) => return,
         }
         self.news.send_replace(());
     }
@@ -193,29 +195,7 @@ impl Reader {
         }
     }
 
-    /// The entry at any `slot`, if it is in memory or on the local disk.
-    pub async fn held(&self, slot: Slot) -> Result<Option<Entry>, Stopped> {
-        let in_memory = self.0.state.lock().entry(slot);
-        if in_memory.is_some() || slot >= *self.0.retrieved.borrow() {
-            return Ok(in_memory);
-        }
-        self.on_disk(move |stores| stores.read(slot)).await
-    }
-
-    /// The entry at any ordered `slot`. If it is not [held](Self::held), that one batch is rebuilt from peers,
-    /// however little of the log is retrieved here (rule P10).
-    pub async fn rebuild(&self, slot: Slot) -> Result<Entry, Stopped> {
-        let mut news = self.0.news.subscribe();
-        loop {
-            if let Some(entry) = self.held(slot).await? {
-                return Ok(entry);
-            }
-            self.request(Input::Rebuild(slot))?;
-            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
-        }
-    }
-
-    /// As many of the entries from `from` on as are in memory or on the local disk, which may be none. It blocks.
+    /// As many of those as are in memory or on the local disk, which may be none. It blocks.
     pub fn at_hand(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
         let end = *self.0.retrieved.borrow();
         run(from..end, max_bytes, |slot| {

@@ -1,15 +1,11 @@
 //! The threads that wait for disks and the archive, or hash, so that the state machine never does.
 
 use std::io;
-use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use parking_lot::Mutex;
-use tidelog_core::ValidatorId;
-use tidelog_net::Turns;
-use tidelog_protocol::retrieval::{Input, Job, Task};
+use tidelog_protocol::retrieval::{Input, Task};
 use tidelog_store::Maintenance;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -24,35 +20,24 @@ const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The queues are bounded by retrieval itself: by its download buffer, and by one task a peer.
 pub(super) struct Workers {
-    keeping: Pool,
-    serving: Pool,
+    keeping: Sender<Task>,
+    serving: Sender<Task>,
     /// Nothing is sent on it. Closing it stops the maintenance threads.
     _maintenance: Sender<()>,
     /// Last, so that the queues are closed before the threads are waited for.
     _threads: Threads,
 }
 
-/// The jobs for some threads, by the peer for which each is done. One answer can cost a thousand
-/// times as much as another, so peers take turns by the time that theirs have taken.
-type Jobs = Mutex<Turns<Option<ValidatorId>, Job>>;
-
-struct Pool {
-    jobs: Arc<Jobs>,
-    /// Wakes one thread for each job.
-    bell: Sender<()>,
-}
-
 impl Workers {
     pub fn start(stores: &LogStores, done: &UnboundedSender<Input>) -> io::Result<Self> {
         let mut threads = Threads(Vec::new());
         let mut pool = |name: &str, size: usize| {
-            let (jobs, (bell, rung)) = (Arc::<Jobs>::default(), crossbeam_channel::unbounded());
+            let (queue, tasks) = crossbeam_channel::unbounded();
             for _ in 0..size {
-                let (jobs, rung, stores, done) =
-                    (jobs.clone(), rung.clone(), stores.clone(), done.clone());
-                threads.spawn(name, move || work(&jobs, &rung, &stores, &done))?;
+                let (tasks, stores, done) = (tasks.clone(), stores.clone(), done.clone());
+                threads.spawn(name, move || work(&tasks, &stores, &done))?;
             }
-            io::Result::Ok(Pool { jobs, bell })
+            io::Result::Ok(queue)
         };
         let (keeping, serving) =
             (pool("keeping", KEEPING_THREADS)?, pool("serving", SERVING_THREADS)?);
@@ -64,32 +49,19 @@ impl Workers {
         Ok(Self { keeping, serving, _maintenance: maintenance, _threads: threads })
     }
 
-    pub fn give(&self, job: Job) {
-        let (pool, peer) = match job.task() {
-            Task::Serve(peer, _) => (&self.serving, Some(*peer)),
-            Task::LookUp(_) => (&self.serving, None),
-            Task::Judge(_)
-            | Task::Append(_)
-            | Task::Repair(_)
-            | Task::Keep(_)
-            | Task::Backfill(_) => (&self.keeping, None),
+    pub fn give(&self, task: Task) {
+        let queue = match task {
+            Task::Serve(..) | Task::LookUp(_) => &self.serving,
+            Task::Judge(_) | Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => &self.keeping,
         };
-        pool.jobs.lock().push(peer, job);
         // The workers outlive their queue.
-        let _ = pool.bell.send(());
+        let _ = queue.send(task);
     }
 }
 
-fn work(jobs: &Jobs, rung: &Receiver<()>, stores: &LogStores, done: &UnboundedSender<Input>) {
-    for () in rung {
-        let (peer, job) = jobs.lock().pop().expect("the bell rings once for each job");
-        let began = Instant::now();
-        let outcome = job.run(|task| stores.perform(task));
-        // The validator's own jobs are free, and so go ahead of those of any peer that has had some time.
-        if peer.is_some() {
-            jobs.lock().charge(peer, began.elapsed());
-        }
-        if done.send(outcome).is_err() {
+fn work(tasks: &Receiver<Task>, stores: &LogStores, done: &UnboundedSender<Input>) {
+    for task in tasks {
+        if done.send(stores.perform(task)).is_err() {
             break;
         }
     }

@@ -92,6 +92,12 @@ fn each_mistake_is_refused_with_its_file_and_its_key() {
             "view_timeout_ms`",
         ),
         ("node/node.toml", "[limits]", slow_batches, "`ordering.batch_interval_ms`"),
+        (
+            "node/node.toml",
+            "[listen]",
+            "vote_only = true\n[listen]",
+            "`limits.whole_log_mb` is not",
+        ),
         ("node/node.toml", "= 1024", "= 1", "`limits.chunk_store_mb`"),
         ("node/node.toml", "[archive]", "[archive]\nbucket = '/mnt'", "`archive.bucket`"),
         ("node/node.toml", "[limits]", "[dial]\n4 = 'vpn:1'\n[limits]", "`dial.4`"),

@@ -1,8 +1,8 @@
 //! Who signs which checkpoint, and what that proves.
 
-use tidelog_core::Slot;
+use tidelog_core::{Checkpoint, Digest, Signature, Slot, ValidatorId};
 use tidelog_protocol::retrieval::Input;
-use tidelog_protocol::wire::retrieval::Answer;
+use tidelog_protocol::wire::retrieval::{Answer, Message};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -67,6 +67,25 @@ fn a_validator_that_lags_gets_the_proof_of_a_slot_from_its_peers() {
     let proof = &cluster[0].proofs[&Slot(13)];
     assert_eq!(proof.verify(&*cluster.committee), Ok(()));
     assert_eq!(proof.leaf.header, cluster.log[13].0.digest());
+}
+
+#[test]
+fn chunks_are_released_by_q_signers_and_no_fewer() {
+    let mut cluster = Cluster::new(7);
+    (4..7).for_each(|index| cluster[index].manner = Manner::Away);
+    cluster.grow(1, 1000).run_for(seconds(10));
+    assert!(cluster[0].certified.is_some());
+    assert_eq!(cluster[0].released, Slot(0));
+
+    let checkpoint = cluster[0].certified.as_ref().unwrap().checkpoint;
+    for (from, root) in [(5, checkpoint.root), (6, Digest::ZERO)] {
+        let envelope = Message::Ack(Checkpoint { root, ..checkpoint }, Signature([1; 64])).into();
+        cluster.tell(0, Input::Message { from: ValidatorId(from), envelope });
+    }
+    assert_eq!(cluster.run_for(seconds(1))[0].released, Slot(0), "forged acks counted");
+
+    cluster.bring_back(4).run_for(seconds(3));
+    assert_eq!(cluster[0].released, cluster.end());
 }
 
 #[test]

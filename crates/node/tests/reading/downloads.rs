@@ -26,11 +26,9 @@ fn garble(answer: &mut Answer) {
     }
 }
 
-fn give_empty_chunks(answer: &mut Answer) {
+fn call_everything_invalid(answer: &mut Answer) {
     match answer {
-        Answer::Holdings(holdings) => {
-            holdings.fill(Holding::Other(ValidatorId(1), Default::default()))
-        }
+        Answer::Holdings(holdings) => holdings.fill(Holding::Invalid(None)),
         other => garble(other),
     }
 }
@@ -115,7 +113,7 @@ fn the_last_k_honest_holders_are_found() {
 
 #[test]
 fn bad_holders_next_door_cost_a_moment_once() {
-    let lies = [Manner::Lying(garble), Manner::Lying(give_empty_chunks)];
+    let lies = [Manner::Lying(garble), Manner::Lying(call_everything_invalid)];
     for manner in [Manner::Silent, Manner::Trickling, Manner::Away].into_iter().chain(lies) {
         let mut cluster = Cluster::new(16);
         [4, 8, 12, 5, 9].into_iter().for_each(|index| cluster[index].manner = manner);

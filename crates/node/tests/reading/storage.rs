@@ -50,37 +50,19 @@ fn the_first_slot_is_read_after_all_have_thinned_it_and_f_are_gone() {
     cluster.tell(0, Input::Recall(Slot(0))).run_for(seconds(5)).assert_has_log(0);
 }
 
-/// Validator 0 has been away while an invalid batch was ordered, read, and evicted from the chunk stores.
-fn with_laggard_behind_an_invalid_batch() -> Cluster {
+#[test]
+fn a_laggard_learns_that_a_batch_is_invalid_after_its_chunks_were_released() {
     let mut cluster = small_stores(None);
     cluster[0].manner = Manner::Away;
     let invalid = cluster.disperse_garbage(1);
     cluster.grow(40, 12_000).run_for(seconds(5));
-    let header = cluster.log[invalid.0 as usize].0;
-    assert!((0..7).all(|index| !cluster[index].store().has_chunk(&header)));
-    cluster
+    assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
+
+    cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
 }
 
 #[test]
-fn a_laggard_finds_a_batch_invalid_within_seconds_after_all_have_evicted_its_chunks() {
-    with_laggard_behind_an_invalid_batch().bring_back(0).run_for(seconds(5)).assert_has_log(0);
-}
-
-#[test]
-fn a_laggard_finds_a_batch_invalid_by_the_k_chunks_that_one_other_keeps() {
-    let mut cluster = with_laggard_behind_an_invalid_batch();
-    let give_nothing = Manner::Lying(|answer| {
-        if let Answer::Holdings(holdings) = answer {
-            holdings.fill(Holding::Missing);
-        }
-    });
-    [1, 3, 4, 5, 6].into_iter().for_each(|index| cluster[index].manner = give_nothing);
-    // In each pass, everybody is asked three times for its own chunk first.
-    cluster.bring_back(0).run_for(seconds(30)).assert_has_log(0);
-}
-
-#[test]
-fn voters_keep_the_chunks_of_an_invalid_batch_also_once_they_have_read_it() {
+fn voters_keep_the_chunks_of_an_invalid_batch_until_they_are_released() {
     let mut cluster = small_stores(None);
     // Two of the quorum vote and vanish, and one of the three that remain reads nothing.
     cluster.voters = vec![2, 3, 4];
@@ -110,23 +92,6 @@ fn damage_is_never_served_and_is_repaired_from_peers() {
     cluster.assert_has_log(0);
     assert_eq!(cluster[0].store().blocks().first_gap(), None);
     assert!(cluster[0].store().health().damaged_files.len() >= 2);
-}
-
-#[test]
-fn damage_in_many_places_is_repaired_all_at_once() {
-    let mut cluster = Cluster::with_stores(4, |settings| settings.segment_bytes = 20_000);
-    cluster.grow(240, 3_000).run_for(seconds(2));
-    let files = cluster[0].disk.files();
-    let segments = Vec::from_iter(files.keys().filter(|path| path.starts_with("log/0")));
-    segments[..30].iter().for_each(|path| cluster[0].disk.flip_bit(path, 8 * 300));
-    cluster[0].restart();
-    (0..cluster.end().0).for_each(|slot| _ = cluster[0].stores.read(Slot(slot)));
-    assert!(cluster[0].store().log().damaged_runs(30).len() >= 20);
-
-    cluster.bring_back(0).run_for(seconds(5));
-    assert_eq!(cluster[0].store().log().first_damaged(), None);
-    cluster[0].recalled.clear();
-    cluster.assert_has_log(0);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::records::Records;
 use super::view_changes::ViewChanges;
 use super::voter::Voter;
 use crate::backoff::Backoff;
-use crate::context::{AGGREGATE_REQUESTS, Context};
+use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
     AgreementMessage, Cut, ElectedCertificate, Leaders, OwnProposal, Proposal, Record, ViewChange,
@@ -233,7 +233,7 @@ impl Instance {
         // be verified if this validator's own allows the same.
         let dictated = proposal.new_view.as_ref().and_then(ViewChangeCertificate::dictated);
         if dictated != self.dictated() {
-            if !cx.admits(proposer, AGGREGATE_REQUESTS) {
+            if !cx.admits(proposer, 10) {
                 return;
             }
             let opens =
@@ -275,7 +275,7 @@ impl Instance {
         if !self.state.stopped {
             self.current.voter.retry(cx, lanes, &mut self.records);
         }
-        if self.current.resend.due(&cx.env) {
+        if self.current.resend.due(&mut cx.env) {
             self.resend(cx, &cx.env.everyone());
         }
         None
@@ -288,12 +288,15 @@ impl Instance {
             && self.leader().is_none_or(|it| it == cx.me())
     }
 
-    /// Its own proposal, if that has early tips and waits for lock votes (rule V5).
-    pub fn early_proposer(&mut self) -> Option<&mut Proposer> {
-        self.current
-            .proposer
-            .as_mut()
-            .filter(|it| !self.state.stopped && it.early_since().is_some())
+    /// Since when its own proposal with early tips has been waiting for lock votes (rule V5).
+    pub fn early_since(&self) -> Option<Duration> {
+        self.current.proposer.as_ref().filter(|_| !self.state.stopped)?.early_since()
+    }
+
+    /// Helps such a proposal on with the certificates, if they have all come.
+    pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+        let waiting = self.current.proposer.iter_mut().filter(|it| it.early_since().is_some());
+        waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes));
     }
 
     /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
@@ -318,7 +321,7 @@ impl Instance {
                 (cut.digest(), Some((cut, certificates)))
             }
         };
-        tracing::debug!(instance = %self.number, view = %self.view(), early = early.len(), "proposing");
+        tracing::debug!(instance = %self.number, view = %self.view(), "proposing");
         let proposal = OwnProposal { ballot: self.ballot(cx.me(), cut), fresh };
         self.records.add(cx, &Record::Proposal(proposal.clone()));
         let proposer = self.current.proposer.insert(Proposer::new(cx, proposal));

@@ -1,7 +1,7 @@
 //! A validator as a proposer in one view: its proposal, then its lock certificate, and then its
 //! commit certificate (rules A2 to A4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidelog_core::{Ballot, Statement, Tip, ValidatorId, ValidatorSet, Vote};
@@ -10,16 +10,14 @@ use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::tally::Tally;
 use crate::wire::{
-    AgreementMessage, AvailabilityCertificate, OwnProposal, Proposal, QuorumCertificate,
-    ViewChangeCertificate, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, DispersalMessage, OwnProposal, Proposal,
+    QuorumCertificate, ViewChangeCertificate, ViewMessage,
 };
 
 pub(super) struct Proposer {
     pub proposal: OwnProposal,
     /// The tips that it has proposed without their certificates (rule V5).
     early: Vec<Tip>,
-    /// Who has asked about those, and about which lanes.
-    unanswered: BTreeMap<ValidatorId, ValidatorSet>,
     proposed_at: Duration,
     lock_votes: Tally,
     lock_certificate: Option<QuorumCertificate>,
@@ -32,7 +30,6 @@ impl Proposer {
         let fresh = proposal.fresh.iter();
         Self {
             early: fresh.flat_map(|(cut, shown)| uncertified(&cut.tips, shown)).collect(),
-            unanswered: BTreeMap::new(),
             proposed_at: cx.now(),
             lock_votes: Tally::new(Statement::Lock(proposal.ballot)),
             commit_votes: Tally::new(Statement::Commit(proposal.ballot)),
@@ -47,30 +44,15 @@ impl Proposer {
         (self.lock_certificate.is_none() && !self.early.is_empty()).then_some(self.proposed_at)
     }
 
-    /// The lanes whose early tips still have no certificate.
-    pub fn uncertified_lanes(&self, lanes: &Lanes) -> ValidatorSet {
-        let lacks = |tip: &&Tip| !lanes.is_ordered(tip) && !lanes.is_claimed(tip);
-        self.early.iter().filter(lacks).map(|tip| tip.lane).collect()
-    }
-
-    /// If all its early tips now have certificates, shows those to whoever has asked and not voted.
+    /// Once all its early tips have certificates, sends those to the validators that have not voted.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
         self.early.retain(|tip| !lanes.is_ordered(tip));
         let (_, certificates) = lanes.certified(cx, &self.early_lanes());
-        if uncertified(&self.early, &certificates).next().is_some() {
-            return;
-        }
-        let Some((_, shown)) = &mut self.proposal.fresh else { return };
-        let early = std::mem::take(&mut self.early);
-        let is_needed = |it: &AvailabilityCertificate| {
-            let tip = it.header.tip();
-            early.iter().any(|early| early.lane == tip.lane && tip.id() <= early.id())
-        };
-        shown.retain(|it| !is_needed(it));
-        shown.extend(certificates.into_iter().filter(is_needed));
-        for (voter, lanes) in std::mem::take(&mut self.unanswered) {
-            if !self.lock_votes.has(voter) {
-                self.on_want_cut(cx, voter, &lanes);
+        if uncertified(&self.early, &certificates).next().is_none() {
+            self.early.clear();
+            let to = self.lock_votes.missing(&cx.env.everyone());
+            for certificate in certificates {
+                cx.send_now(to.iter(), DispersalMessage::Certified(certificate));
             }
         }
     }
@@ -108,14 +90,11 @@ impl Proposer {
         cx.send_to(to, self.message(body));
     }
 
-    pub fn on_want_cut(&mut self, cx: &mut Context, voter: ValidatorId, lanes: &ValidatorSet) {
+    pub fn on_want_cut(&self, cx: &mut Context, voter: ValidatorId, lanes: &ValidatorSet) {
         let Some((cut, certificates)) = &self.proposal.fresh else { return };
         // For an early tip it has nothing to show, and the voter's chunk is most likely on its way.
         let early = self.early_lanes();
         let can_help = lanes.is_empty() || lanes.iter().any(|lane| !early.contains(lane));
-        if lanes.iter().any(|lane| early.contains(lane)) {
-            self.unanswered.insert(voter, lanes.clone());
-        }
         if can_help && cx.admits(voter, 1) {
             let asked = certificates.iter().filter(|it| lanes.contains(it.header.lane));
             cx.answer(voter, self.message(ViewMessage::Cut(cut.clone(), asked.cloned().collect())));

@@ -2,21 +2,16 @@
 //! (rules A2 and A3). Each is on disk before it leaves, and a repeated request gets it again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tidelog_core::{Ballot, Digest, Statement, ValidatorId, ValidatorSet, Vote};
 
 use super::records::Records;
-use crate::context::{AGGREGATE_REQUESTS, Context};
+use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
     AgreementMessage, AvailabilityCertificate, CompactCut, Cut, QuorumCertificate, Record,
     ViewMessage,
 };
-
-/// What a voter lacks is most likely on its way from the lane's owner, so it waits this long before it
-/// asks the proposer. The answers to all who ask at once would be most of a leader's traffic.
-const ASK_AFTER: Duration = Duration::from_millis(90);
 
 #[derive(Default)]
 pub(super) struct Voter {
@@ -38,8 +33,6 @@ struct Waiting {
     cut: Option<Cut>,
     /// Whether it had no batch at all for some tip, at the last try.
     has_unknown_tip: bool,
-    /// When to ask the proposer, unless it has been asked.
-    ask_at: Option<Duration>,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -100,8 +93,8 @@ impl Voter {
         self.repeat_lock_vote(cx, &ballot);
     }
 
-    /// Votes for a fresh cut if it can vouch for every tip, and otherwise soon asks the proposer for
-    /// the certificates that it lacks.
+    /// Votes for a fresh cut if it can vouch for every tip, and otherwise asks the proposer for the
+    /// certificates that it lacks.
     pub fn on_fresh_cut(
         &mut self,
         cx: &mut Context,
@@ -111,10 +104,11 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let ask_at = known.as_ref().and_then(|it| it.ask_at).or(Some(cx.now() + ASK_AFTER));
-        let cut = known.and_then(|it| it.cut);
-        let proposal = Waiting { ballot, compact, cut, has_unknown_tip: false, ask_at };
-        self.try_to_vote(cx, lanes, records, proposal);
+        let proposal =
+            known.unwrap_or(Waiting { ballot, compact, cut: None, has_unknown_tip: false });
+        if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
+            reply(cx, &ballot, ViewMessage::WantCut(lacking));
+        }
     }
 
     /// Takes a proposer's answer to `WantCut`.
@@ -128,18 +122,15 @@ impl Voter {
     ) {
         let Some(proposal) = self.waiting.get_mut(&proposer) else { return };
         let ballot = proposal.ballot;
-        if cut.digest() != ballot.cut || !cx.admits(proposer, 0) {
+        if cut.digest() != ballot.cut {
             return;
         }
         let Some(lacking) = lanes.unvouched(cx, ballot.instance, &cut.tips, &certificates) else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
         if lacking.is_empty() {
-            return self.vote(cx, records, ballot, Some(cut));
-        }
-        // An answer that does not settle the matter can be sent again and again.
-        cx.admits(proposer, AGGREGATE_REQUESTS);
-        if proposal.cut.replace(cut).is_none() {
+            self.vote(cx, records, ballot, Some(cut));
+        } else if proposal.cut.replace(cut).is_none() {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }
@@ -149,20 +140,16 @@ impl Voter {
     /// A leader does not answer a question about early tips alone (rule V5). So if those have come
     /// and something else turns out to be lacking, it asks again.
     pub fn retry(&mut self, cx: &mut Context, lanes: &mut Lanes, records: &mut Records) {
-        let has_news = std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version();
-        for mut proposal in std::mem::take(&mut self.waiting).into_values() {
-            let ballot = proposal.ballot;
-            let is_due = proposal.ask_at.take_if(|at| cx.env.reached(*at)).is_some();
-            if !has_news && !is_due {
-                self.waiting.insert(ballot.proposer, proposal);
-                continue;
-            }
-            let had_no_answer =
-                proposal.has_unknown_tip && proposal.cut.is_none() && proposal.ask_at.is_none();
-            if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal)
-                && (is_due || (had_no_answer && !self.waiting[&ballot.proposer].has_unknown_tip))
-            {
-                reply(cx, &ballot, ViewMessage::WantCut(lacking));
+        if std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version() {
+            for proposal in std::mem::take(&mut self.waiting).into_values() {
+                let ballot = proposal.ballot;
+                let had_no_answer = proposal.has_unknown_tip && proposal.cut.is_none();
+                if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal)
+                    && had_no_answer
+                    && !self.waiting[&ballot.proposer].has_unknown_tip
+                {
+                    reply(cx, &ballot, ViewMessage::WantCut(lacking));
+                }
             }
         }
     }

@@ -11,7 +11,6 @@ use tidelog_core::{BlockNumber, Digest, FullBlock, Tip, ValidatorId, ValidatorSe
 
 use super::instance::Instance;
 use super::leaders::leaders;
-use super::proposer::Proposer;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{
@@ -177,32 +176,20 @@ impl Agreement {
         self.instance(cx, number).propose(cx, lanes, early, leader);
     }
 
-    fn oldest_early_proposer(&mut self) -> Option<&mut Proposer> {
-        let open = self.instances.iter_mut().filter(|it| !self.decided.contains(it.0));
-        let open = open.filter(|it| self.open.contains(it.0));
-        open.filter_map(|it| it.1.early_proposer()).min_by_key(|it| it.early_since())
+    /// Since when an own proposal with early tips has been waiting for lock votes (rule V5).
+    pub fn early_since(&self) -> Option<Duration> {
+        self.undecided().iter().filter_map(|it| self.instances.get(it)?.early_since()).min()
     }
 
-    /// Since when an own proposal with early tips has been waiting for lock votes, and the lanes in
-    /// it that still lack certificates (rule V5).
-    pub fn early_wait(&mut self, lanes: &Lanes) -> Option<(Duration, ValidatorSet)> {
-        let proposer = self.oldest_early_proposer()?;
-        Some((proposer.early_since()?, proposer.uncertified_lanes(lanes)))
-    }
-
-    /// Helps that proposal on with the certificates.
+    /// Helps such proposals on with the certificates, if they have all come.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
-        if let Some(proposer) = self.oldest_early_proposer() {
-            proposer.certify_early_tips(cx, lanes);
-            // A certificate may have proved false, or a later proposal may be late too.
-            cx.env.wake_at(cx.now());
-        }
+        self.instances.values_mut().for_each(|it| it.certify_early_tips(cx, lanes));
     }
 
     /// Leaves the views of all such proposals, which makes everybody leave them.
     pub fn withdraw(&mut self, cx: &mut Context) {
         for number in self.undecided() {
-            if self.instances.get_mut(&number).and_then(Instance::early_proposer).is_some() {
+            if self.instances.get(&number).is_some_and(|it| it.early_since().is_some()) {
                 tracing::info!(instance = %number, "withdrawing a proposal: a batch in it has no certificate");
                 self.instance(cx, number).leave_view(cx, true);
             }

@@ -53,30 +53,41 @@ impl Disperser {
         self.batches.retain(|id, _| *id > last);
     }
 
-    /// Sends `peer` its chunk.
-    pub fn offer(&mut self, cx: &mut Context, id: BatchId, peer: ValidatorId) {
+    /// Sends `peer` its chunk, and returns the bytes of the chunk and its paths.
+    pub fn offer(&mut self, cx: &mut Context, id: BatchId, peer: ValidatorId) -> usize {
         let Some(Dispersing { signed, bytes, encoding, rounds, .. }) = self.batches.get_mut(&id)
         else {
-            return;
+            return 0;
         };
         let chunk =
             encoding.get_or_insert_with(|| Encoding::of(cx.thresholds(), bytes)).chunk(peer);
         let as_of = rounds.open_to(&self.fences, peer).next().unwrap_or(self.fences.newest());
+        let size =
+            chunk.data.len() + size_of_val(&chunk.path[..]) + size_of_val(&chunk.row_path[..]);
         cx.send(peer, DispersalMessage::Offer(Box::new(Offer { signed: *signed, chunk, as_of })));
+        size
     }
 
-    /// Asks those that have their chunk for every vote of theirs that is missing.
-    pub fn ask_again(&mut self, cx: &mut Context, id: BatchId) {
-        let Some(Dispersing { rounds, .. }) = self.batches.get_mut(&id) else { return };
+    /// Asks those that have their chunk for every vote of theirs that is missing. Returns the other
+    /// peers, which need an offer.
+    pub fn ask_again(&mut self, cx: &mut Context, id: BatchId) -> ValidatorSet {
+        let mut silent = ValidatorSet::default();
+        let Some(Dispersing { rounds, .. }) = self.batches.get_mut(&id) else { return silent };
         rounds.admit_everybody(&self.fences);
-        for peer in cx.thresholds().validators().filter(|peer| rounds.has_vote(*peer)) {
-            for as_of in rounds.open_to(&self.fences, peer) {
-                cx.send(peer, DispersalMessage::WantVote(id, as_of));
+        for peer in cx.thresholds().validators() {
+            if rounds.has_vote(peer) {
+                for as_of in rounds.open_to(&self.fences, peer) {
+                    cx.send(peer, DispersalMessage::WantVote(id, as_of));
+                }
+            } else {
+                silent.insert(peer);
             }
         }
-        if !rounds.has_vote(cx.me()) {
+        if silent.contains(cx.me()) {
+            silent.remove(cx.me());
             self.offer(cx, id, cx.me());
         }
+        silent
     }
 
     /// Takes a vote, and says whether that gives the batch a certificate to

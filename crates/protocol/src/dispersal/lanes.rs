@@ -9,7 +9,7 @@ use tidelog_core::{
 
 use super::certificates::{Certificates, unordered_parent};
 use super::voter::Voter;
-use crate::context::{AGGREGATE_REQUESTS, Context};
+use crate::context::Context;
 use crate::wire::{AvailabilityCertificate, DispersalMessage, Offer, Record, SignedHeader};
 
 /// How many of its last ordered tips a lane remembers, for compact cuts that are a little behind.
@@ -121,7 +121,7 @@ impl Lanes {
         self.version += u64::from(certificates.add(certificate, verify || from == cx.me()));
         // The lane's quota bounds what is news, and a leader must take all that is forwarded (V3).
         if verify && !(relayed && certificates.of(&tip).is_some()) {
-            cx.admits(from, AGGREGATE_REQUESTS);
+            cx.admits(from, 2);
         }
     }
 
@@ -150,10 +150,6 @@ impl Lanes {
                 .flat_map(|it| it.certificates.all())
                 .all(|held| held.certificate.counts(cx.thresholds(), &block.fences))
         );
-    }
-
-    pub fn on_unclean(&mut self, cx: &Context, header: &Header) {
-        self.lanes[header.lane.index()].voter.on_unclean(cx.now(), header);
     }
 
     /// Forgets the votes whose chunks it no longer `has`, and says how many those were.
@@ -194,11 +190,6 @@ impl Lanes {
     /// Whether its lane is ordered as far as `tip`.
     pub fn is_ordered(&self, tip: &Tip) -> bool {
         tip.id() <= self.lanes[tip.lane.index()].voter.ordered.id()
-    }
-
-    /// Whether `tip` and all that is unordered before it are claimed to have certificates.
-    pub fn is_claimed(&self, tip: &Tip) -> bool {
-        self.lanes[tip.lane.index()].certificates.chain().any(|held| held.tip == *tip)
     }
 
     /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.

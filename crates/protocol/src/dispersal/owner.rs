@@ -92,7 +92,7 @@ impl Owner {
         let sealed = unordered.values().next_back().map(|it| it.signed.header.tip());
         let tip = sealed.into_iter().chain([head.tips[cx.me().index()]]).max_by_key(Tip::id);
         let mut owner = Self {
-            pending: PendingQueue::new(cx.env.own_quota()),
+            pending: PendingQueue::default(),
             disperser: Disperser::new(head.fences.clone()),
             unordered,
             generation,
@@ -238,7 +238,7 @@ impl Owner {
         cx: &mut Context,
         head: &FullBlock,
         blocks_wanted: bool,
-        limit: impl FnOnce(&Env, usize) -> Option<usize>,
+        limit: impl FnOnce(&mut Env, usize) -> Option<usize>,
     ) -> Option<Launch> {
         if let Some(header) = self.relaunch(cx) {
             return Some(Launch::Resumed(header));
@@ -260,7 +260,7 @@ impl Owner {
         if self.live().count() >= quota.unordered_batches() || least > room {
             return None;
         }
-        let limit = limit(&cx.env, self.pending.bytes())?;
+        let limit = limit(&mut cx.env, self.pending.bytes())?;
         let contents = match void.and_then(|id| self.unordered.remove(&id)) {
             Some(Sealed { signed, batch, barrier, .. }) => {
                 cx.delete(Key::OwnBatch(signed.header.id()));

@@ -58,8 +58,8 @@ impl Voter {
             ordered,
             votes: BTreeMap::new(),
             waiting: VecDeque::new(),
-            voted_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, VOTED_BURST),
-            ordered_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, ORDERED_BURST),
+            voted_rates: QuotaLimiter::new(quota, 1.0, VOTED_BURST),
+            ordered_rates: QuotaLimiter::new(quota, 1.0, ORDERED_BURST),
             accused: false,
         }
     }
@@ -91,14 +91,6 @@ impl Voter {
         self.ordered = ordered;
         while let Some(entry) = self.votes.first_entry().filter(|it| *it.key() <= ordered.id()) {
             cx.delete(Key::LaneVote(ordered.lane, entry.remove_entry().0));
-        }
-    }
-
-    /// Charges the lane for an ordered batch that has turned out unclean. A reader that goes over
-    /// old history finds many at once, so the debt is kept short enough for a repaired owner to return.
-    pub fn on_unclean(&mut self, now: Duration, header: &Header) {
-        if self.ordered_rates.ready_at() < now + ORDERED_BURST {
-            self.ordered_rates.spend_on_unclean(now, header);
         }
     }
 

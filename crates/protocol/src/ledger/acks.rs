@@ -123,7 +123,7 @@ impl Acks {
             if complete {
                 let proofs = slots.iter().filter_map(|slot| block.prove(*slot, acks.clone()));
                 proofs.for_each(|proof| cx.emit(Event::Saved(proof)));
-            } else if ask_again.due(&cx.env) {
+            } else if ask_again.due(&mut cx.env) {
                 let silent = cx
                     .thresholds()
                     .validators()

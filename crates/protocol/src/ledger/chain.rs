@@ -279,7 +279,7 @@ impl Ledger {
         cx: &mut Context,
         lanes: &Lanes,
         agreement: &Agreement,
-        sources: impl FnOnce(&Env, bool) -> Option<Vec<ValidatorId>>,
+        sources: impl FnOnce(&mut Env, bool) -> Option<Vec<ValidatorId>>,
     ) -> Vec<Arc<FullBlock>> {
         let (head, next) = (self.head().clone(), self.number().next());
         let assembled = self.pending.get_mut(&next).and_then(|pending| {
@@ -289,7 +289,7 @@ impl Ledger {
             }
             let assembly = pending.assemble(&head, lanes);
             let ask = |request| {
-                if let Some(sources) = sources(&cx.env, pending.cut.is_some()) {
+                if let Some(sources) = sources(&mut cx.env, pending.cut.is_some()) {
                     cx.send_now(sources.into_iter().chain([ballot.proposer]), request);
                 }
             };

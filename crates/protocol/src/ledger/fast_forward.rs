@@ -75,7 +75,7 @@ impl FastForward {
 
     /// The blocks to apply, once f + 1 acks prove the last of them.
     pub fn drive(&mut self, cx: &mut Context) -> Option<Vec<FullBlock>> {
-        if self.ask_again.due(&cx.env) {
+        if self.ask_again.due(&mut cx.env) {
             let silent = cx.thresholds().validators().filter(|peer| !self.acks.contains_key(peer));
             cx.send_now(silent, LedgerMessage::WantAck(self.target));
         }

@@ -17,10 +17,11 @@ pub(super) fn catch_up(cx: &mut Context, policy: &mut Policy, ledger: &mut Ledge
         cluster_block: ledger.cluster_block(cx),
         newest: ledger.newest_of_each(),
     };
-    let sources = policy.catch_up(&cx.env, &lag);
-    cx.send_now(sources.of_decisions, LedgerMessage::WantDecisions(head.next()));
-    cx.send_now(sources.of_proofs, LedgerMessage::WantProofs(head.next()));
-    if let Some((target, sources)) = sources.of_fast_forward {
+    let sources = policy.sources_of_decisions(&mut cx.env, &lag);
+    cx.send_now(sources, LedgerMessage::WantDecisions(head.next()));
+    let sources = policy.sources_of_proofs(&mut cx.env, &lag);
+    cx.send_now(sources, LedgerMessage::WantProofs(head.next()));
+    if let Some((target, sources)) = policy.fast_forward(&mut cx.env, &lag) {
         ledger.fast_forward(cx, target, sources);
     }
 }

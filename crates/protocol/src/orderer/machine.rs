@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::RngExt;
 use tidelog_core::{BlockNumber, FullBlock, Signer, ValidatorId, ValidatorSet, Verifier, codec};
 
 use super::catch_up::catch_up;
@@ -16,20 +15,18 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::{Lanes, Owner};
 use crate::ledger::Ledger;
-use crate::policy::{News, Policy, Tuning};
+use crate::policy::{Policy, Tuning};
 use crate::recovery::{Change, Recovery};
 use crate::step::{
     Event, Input, Ordering, Refusal, Step, Storage, Summary, Ticket, Unreadable, VotingState, Write,
 };
 use crate::wire::{
-    Decision, DispersalMessage, Fits, LinkMessage, Message, Record, RecoveryMessage,
+    Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
 /// this long without a block that orders any of its batches.
 const RESEND_AFTER: Duration = Duration::from_secs(2);
-/// Sending a peer everything again counts as this many of its requests.
-const RESEND_REQUESTS: usize = 20;
 /// An idle validator with no timer set is still polled this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(60);
 /// One poll passes over the parts again while they have work for each other. Far fewer passes than
@@ -58,8 +55,6 @@ pub struct Orderer {
     lanes: Lanes,
     agreement: Agreement,
     ledger: Ledger,
-    /// The peers that may have missed something, and wait for the budget to be sent it again.
-    missed: ValidatorSet,
     resend_ack: Backoff,
     resend_certificates: Backoff,
     /// When it last applied a block or had nothing to order.
@@ -89,15 +84,13 @@ impl Orderer {
         let records: Vec<_> = decoded.into_iter().flatten().collect();
         let (ledger, blocks_intact) = Ledger::new(&cx, &records, storage)?;
         let recent = ledger.recent();
-        let seed = cx.env.rng.random();
         Ok(Self {
-            policy: Policy::new(&cx.env, setup.tuning, seed),
+            policy: Policy::new(&cx.env, setup.tuning),
             owner: Owner::new(&mut cx, &records, ledger.head(), ledger.storage())?,
             recovery: Recovery::new(&mut cx, &records, records_intact && blocks_intact),
             lanes: Lanes::new(&cx, &records, &recent),
             agreement: Agreement::new(&cx, &records, &recent),
             ledger,
-            missed: ValidatorSet::default(),
             resend_ack: Backoff::new(now, RESEND_AFTER),
             resend_certificates: Backoff::new(now, RESEND_AFTER),
             unstalled_at: now,
@@ -120,18 +113,20 @@ impl Orderer {
     }
 
     fn receive(&mut self, from: ValidatorId, message: Message) {
-        let Self { cx, recovery, lanes, agreement, ledger, .. } = self;
+        let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
         match message {
             Message::Recovery(message) => self.on_recovery_message(from, message),
-            Message::Link(LinkMessage::Ping(nonce, _)) if cx.admits(from, 1) => {
-                cx.send_now([from], LinkMessage::Pong { nonce })
-            }
-            Message::Link(_) | Message::Mirror(_) => {}
+            Message::Link(message) => self.on_link_message(from, message),
             // Until it knows its horizon, it takes no part in anything else (rule K4).
             _ if recovery.horizon().is_none() => {}
             Message::Dispersal(message) => self.on_dispersal_message(from, message),
             Message::Agreement(message) => agreement.handle(cx, lanes, from, message),
-            Message::Ledger(message) => ledger.handle(cx, lanes, agreement, from, message),
+            Message::Ledger(message) => {
+                if matches!(message, LedgerMessage::WantAck(_)) {
+                    policy.on_ack_wanted(&cx.env, from);
+                }
+                ledger.handle(cx, lanes, agreement, from, message)
+            }
         }
     }
 
@@ -148,6 +143,21 @@ impl Orderer {
         }
     }
 
+    fn on_link_message(&mut self, from: ValidatorId, message: LinkMessage) {
+        match message {
+            LinkMessage::Ping(nonce, report) => {
+                self.policy.on_report(from, report);
+                if self.cx.admits(from, 1) {
+                    self.cx.send_now([from], LinkMessage::Pong { nonce });
+                }
+            }
+            LinkMessage::Pong { nonce } => {
+                self.policy.on_pong(&self.cx.env, from, nonce);
+            }
+            LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
+        }
+    }
+
     fn on_dispersal_message(&mut self, from: ValidatorId, message: DispersalMessage) {
         let Self { cx, owner, lanes, ledger, .. } = self;
         match message {
@@ -161,14 +171,9 @@ impl Orderer {
         }
     }
 
-    /// Sends `peer` all that it may have missed and still needs (rule A10), as soon as its budget allows.
+    /// Sends `peer` all that it may have missed and still needs (rule A10).
     fn resend_to(&mut self, peer: ValidatorId) {
         let (cx, to) = (&mut self.cx, ValidatorSet::from_iter([peer]));
-        if !cx.admits_or_wakes(peer, RESEND_REQUESTS) {
-            self.missed.insert(peer);
-            return;
-        }
-        self.missed.remove(peer);
         self.recovery.ask(cx, &to);
         if self.recovery.horizon().is_some() {
             // A validator that has just begun asks this of itself, and then tells everybody.
@@ -176,7 +181,7 @@ impl Orderer {
             self.ledger.send_newest(cx, to.clone());
             self.lanes.resend(cx, to.clone());
             self.agreement.resend(cx, &to);
-            self.policy.tell(&cx.env, News::Connected(peer));
+            self.policy.on_offers_lost(&self.owner.disperser, peer);
         }
     }
 
@@ -191,7 +196,6 @@ impl Orderer {
     }
 
     fn drive(&mut self) {
-        self.missed.clone().iter().for_each(|peer| self.resend_to(peer));
         self.recovery.drive(&mut self.cx, &mut self.lanes, &self.ledger);
         let Some(horizon) = self.recovery.horizon() else { return };
         self.apply_blocks();
@@ -211,18 +215,22 @@ impl Orderer {
         Views { cx, policy, lanes, agreement, ledger }.drive(horizon);
 
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
-        for message in policy.broadcasts(&cx.env, head, busy, fit_to_lead) {
-            cx.send_now(cx.thresholds().validators(), message);
+        if let Some((nonce, report)) = policy.ping(&mut cx.env, busy, fit_to_lead) {
+            // A complaint that was lost is repeated with the pings.
+            let complaint = policy.complaint(&mut cx.env, head, true).map(LinkMessage::Complaint);
+            for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
+                cx.send_now(cx.thresholds().validators(), message);
+            }
         }
         if !busy {
             self.unstalled_at = cx.now();
         }
-        if self.resend_ack.due(&cx.env) {
+        if self.resend_ack.due(&mut cx.env) {
             ledger.send_newest(cx, cx.env.everyone());
         }
         if !owner.has_unordered() {
             self.resend_certificates = Backoff::new(cx.now(), RESEND_AFTER);
-        } else if self.resend_certificates.due(&cx.env) {
+        } else if self.resend_certificates.due(&mut cx.env) {
             lanes.resend(cx, cx.env.everyone());
         }
     }
@@ -230,10 +238,10 @@ impl Orderer {
     fn apply_blocks(&mut self) {
         loop {
             let Self { cx, policy, lanes, agreement, ledger, .. } = self;
-            let sources = |env: &_, has_cut| policy.sources_of_block(env, has_cut);
+            let sources = |env: &mut _, has_cut| policy.sources_of_block(env, has_cut);
             let blocks = ledger.advance(cx, lanes, agreement, sources);
             blocks.iter().for_each(|block| self.on_block(block));
-            let due = self.policy.acks_due(&self.cx.env);
+            let due = self.policy.acks_due(&mut self.cx.env);
             self.ledger.send_newest(&mut self.cx, due);
             if blocks.is_empty() {
                 return;
@@ -249,12 +257,12 @@ impl Orderer {
             self.resend_certificates = Backoff::new(self.cx.now(), RESEND_AFTER);
         }
         self.recovery.on_block(&mut self.cx, block);
-        let has_fence = self.own_lane().on_block(block);
+        self.own_lane().on_block(block);
         self.lanes.on_block(&mut self.cx, block);
         self.agreement.on_block(&mut self.cx, number, decision.as_ref());
         let proposer = decision.map(|it| it.proof.ballot().proposer.0);
         tracing::debug!(block = %number, proposer, slots = block.headers.len(), "ordered");
-        self.policy.tell(&self.cx.env, News::Block { block, has_fence });
+        self.policy.on_block(&self.cx.env, block);
     }
 }
 
@@ -264,28 +272,26 @@ impl Ordering for Orderer {
         cx.env.now = now;
         match input {
             Input::Message { from, message } if from != cx.me() && cx.env.listens_to(from) => {
-                if !message.fits(cx.thresholds()) {
-                    return cx.env.ignore(from, "a malformed message");
+                match message.fits(cx.thresholds()) {
+                    true => self.receive(from, message),
+                    false => cx.env.ignore(from, "a malformed message"),
                 }
-                self.policy.tell(&cx.env, News::Heard(from, &message));
-                self.receive(from, message)
             }
             Input::Connected(peer) if peer != cx.me() && cx.thresholds().contains(peer) => {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
             Input::Bandwidth { uplink, downlinks } => {
-                self.policy.tell(&cx.env, News::Bandwidth { uplink, downlinks: &downlinks })
+                self.policy.on_bandwidth(&cx.env, uplink, &downlinks)
             }
             Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
-                it.policy.tell(&it.cx.env, News::Submitted(&transactions));
-                let room = it.policy.queue_limits(&it.cx.env).bytes;
+                it.policy.on_submitted(&transactions);
+                let room = it.policy.queue_bytes(&it.cx.env);
                 it.owner.pending.submit(now, ticket, session, transactions, room)
             }),
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))
             }
-            Input::Unclean(header) => self.lanes.on_unclean(cx, &header),
             Input::Prove { slot, block } => {
                 if let Some(block) = self.ledger.block(block).filter(|it| it.block.contains(slot)) {
                     self.ledger.prove(cx, &block, slot);
@@ -301,9 +307,9 @@ impl Ordering for Orderer {
             while let Some(message) = self.cx.next_loopback() {
                 self.receive(self.cx.me(), message);
             }
-            self.cx.env.sleep_until(now + LONGEST_SLEEP);
+            self.cx.env.deadline = now + LONGEST_SLEEP;
             self.drive();
-            if !self.cx.has_loopback() && self.cx.env.deadline() > now {
+            if !self.cx.has_loopback() && self.cx.env.deadline > now {
                 break;
             }
         }
@@ -312,7 +318,7 @@ impl Ordering for Orderer {
     }
 
     fn deadline(&self) -> Duration {
-        self.cx.env.deadline()
+        self.cx.env.deadline
     }
 
     fn summary(&self) -> Summary {
@@ -323,12 +329,11 @@ impl Ordering for Orderer {
             block: self.head(),
             ordered: head.block.end_slot(),
             restore_to: self.recovery.restore_to(&self.ledger),
-            chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),
             generation: self.owner.generation(),
             height: head.tips[env.me.index()].height,
             queued_bytes: self.owner.pending.bytes(),
-            queue_limit_bytes: self.policy.queue_limits(env).bytes,
+            queue_limit_bytes: self.policy.queue_bytes(env),
             unordered_chunk_bytes: self.lanes.chunk_bytes(&self.cx),
             stalled: env.now.saturating_sub(self.unstalled_at),
             accused: self.lanes.accused(),

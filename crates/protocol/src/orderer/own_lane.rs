@@ -8,7 +8,7 @@ use tidelog_core::{BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
 use crate::context::Context;
 use crate::dispersal::{Disperser, Launch, Owner};
 use crate::ledger::Ledger;
-use crate::policy::{Dispersal, News, Policy, Votes};
+use crate::policy::{Policy, Votes};
 use crate::step::{Event, Refusal};
 
 /// How many skipped blocks one poll searches for own batches, and how soon the search goes on.
@@ -38,19 +38,21 @@ pub(super) struct OwnLane<'a> {
 
 impl OwnLane<'_> {
     pub fn on_vote(&mut self, voter: ValidatorId, id: BatchId, as_of: BlockNumber, vote: Vote) {
+        self.policy.on_vote(&self.cx.env, voter, id);
         if self.owner.disperser.on_vote(self.cx, voter, (id, as_of), vote) {
             self.announce(id);
+            self.policy.on_certified(&self.cx.env, id);
         }
     }
 
-    /// Says whether the block has fenced anybody.
-    pub fn on_block(&mut self, block: &Arc<FullBlock>) -> bool {
+    pub fn on_block(&mut self, block: &Arc<FullBlock>) {
         self.owner.on_ordered_tip(self.cx, block.tips[self.cx.me().index()]);
-        let certified = self.owner.disperser.on_fences(self.cx, &block.fences);
-        certified.iter().flatten().for_each(|id| self.announce(*id));
+        if let Some(certified) = self.owner.disperser.on_fences(self.cx, &block.fences) {
+            self.policy.on_fence(&self.cx.env);
+            certified.into_iter().for_each(|id| self.announce(id));
+        }
         self.settle(block);
         self.owner.note_passed(self.cx, block);
-        certified.is_some()
     }
 
     /// Seals and disperses what is due, and refuses what has waited too long. If `blocks_wanted`,
@@ -60,13 +62,15 @@ impl OwnLane<'_> {
         self.send_offers();
         while self.policy.has_room(&self.owner.disperser) {
             let Self { cx, policy, owner, ledger } = self;
-            let limit = |env: &_, queued| policy.batch_to_seal(env, queued);
+            let limit = |env: &mut _, queued| policy.batch_to_seal(env, queued);
             let Some(launch) = owner.launch_next(cx, ledger.head(), blocks_wanted, limit) else {
                 break;
             };
+            if let Launch::Sealed(header) = &launch {
+                policy.on_sealed(&cx.env, header);
+            }
             if let Launch::Sealed(header) | Launch::Resumed(header) = &launch {
-                let is_new = matches!(launch, Launch::Sealed(_));
-                policy.tell(&cx.env, News::Launched { header, is_new });
+                policy.on_launched(&mut cx.env, &owner.disperser, header);
             }
             self.send_offers();
         }
@@ -75,11 +79,13 @@ impl OwnLane<'_> {
 
     fn send_offers(&mut self) {
         let Self { cx, policy, owner: Owner { disperser, .. }, .. } = self;
-        while let Some(dispersal) = policy.next_dispersal(&cx.env, disperser) {
-            match dispersal {
-                Dispersal::Offer(id, to) => disperser.offer(cx, id, to),
-                Dispersal::AskAgain(id) => disperser.ask_again(cx, id),
-            }
+        for id in policy.overdue_batches(&mut cx.env, disperser) {
+            let silent = disperser.ask_again(cx, id);
+            policy.on_silent(&cx.env, id, &silent);
+        }
+        while let Some(offer) = policy.next_offer(&mut cx.env, disperser) {
+            let bytes = disperser.offer(cx, offer.id, offer.to);
+            policy.on_offered(&mut cx.env, offer, bytes);
         }
     }
 
@@ -90,14 +96,14 @@ impl OwnLane<'_> {
     /// Refuses the submissions that are better off at another validator (rule D5).
     fn shed(&mut self) {
         let Self { cx, policy, owner: Owner { pending, .. }, .. } = self;
-        let limits = policy.queue_limits(&cx.env);
-        while let Some(ticket) =
-            pending.shed(cx.now().saturating_sub(limits.wait), 2 * limits.bytes)
-        {
+        let longest_wait = policy.longest_wait(&cx.env, pending.bytes());
+        let (stale, room) =
+            (cx.now().saturating_sub(longest_wait), 2 * policy.queue_bytes(&cx.env));
+        while let Some(ticket) = pending.shed(stale, room) {
             cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
         }
         if let Some(oldest) = pending.oldest() {
-            cx.env.wake_at(oldest + limits.wait + Duration::from_millis(10));
+            cx.env.wake_at(oldest + longest_wait + Duration::from_millis(10));
         }
     }
 

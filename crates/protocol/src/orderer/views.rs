@@ -1,14 +1,14 @@
 //! Agreement, with the policy's choices of when to propose and when to give up on a leader
 //! (rules V2 to V5).
 
-use tidelog_core::{BlockNumber, ValidatorSet, View};
+use tidelog_core::{BlockNumber, Tip, ValidatorSet, View};
 
 use crate::agreement::Agreement;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
-use crate::policy::{OpenView, Policy, Remedy, Situation};
-use crate::wire::DispersalMessage;
+use crate::policy::{OpenView, Policy};
+use crate::wire::{DispersalMessage, LinkMessage};
 
 pub(super) struct Views<'a> {
     pub cx: &'a mut Context,
@@ -22,13 +22,14 @@ impl Views<'_> {
     /// Does what is due in every open instance, and hands their decisions to the ledger.
     pub fn drive(&mut self, horizon: BlockNumber) {
         self.agreement.open(self.cx, horizon);
-        let has_leaders = self.cx.rules().has_leader(View(0));
-        let early = if has_leaders { self.watch_leaders() } else { ValidatorSet::default() };
+        if self.cx.rules().leader_views > 0 {
+            self.watch_leaders();
+        }
         loop {
             for decision in self.agreement.drive(self.cx, self.lanes) {
                 self.ledger.decide(self.cx, decision);
             }
-            self.propose(&early);
+            self.propose();
             if !self.agreement.retry_early(self.cx, self.lanes) {
                 return;
             }
@@ -36,46 +37,52 @@ impl Views<'_> {
     }
 
     /// Forwards late certificates to the leaders, and gives up on those that have had their time.
-    /// Returns the lanes that this validator may propose beyond their certificates.
-    fn watch_leaders(&mut self) -> ValidatorSet {
+    fn watch_leaders(&mut self) {
         let Self { cx, policy, lanes, agreement, ledger } = self;
+        let certified: Vec<Tip> = lanes.claimed().copied().collect();
         let open = |instance| {
             let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
             OpenView { instance, view, leaders }
         };
         let views: Vec<_> = agreement.undecided().into_iter().map(open).collect();
-        let uncertified =
-            cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
-        let situation = Situation {
-            head: ledger.head().block.number,
-            views: &views,
-            leaders: agreement.leaders().values().copied().collect(),
-            certified: &Vec::from_iter(lanes.claimed().copied()),
-            uncertified: &Vec::from_iter(uncertified),
-            early_wait: agreement.early_wait(lanes),
-        };
-        let advice = policy.watch_leaders(&cx.env, situation);
-        agreement.abandoned = advice.abandoned;
-        match advice.remedy {
-            Some(Remedy::Certify) => agreement.certify_early_tips(cx, lanes),
-            Some(Remedy::Withdraw) => agreement.withdraw(cx),
-            None => {}
+        let leaders = agreement.leaders().values().flatten().copied().collect();
+        let head = ledger.head().block.number;
+        agreement.abandoned = policy.watch_leaders(&mut cx.env, head, &views, leaders, &certified);
+        if let Some(complaint) = policy.complaint(&mut cx.env, head, false) {
+            cx.send_now(cx.thresholds().validators(), LinkMessage::Complaint(complaint));
         }
-        if !advice.late.is_empty() {
+        if agreement.early_since().is_some_and(|since| policy.votes_are_late(&mut cx.env, since)) {
+            agreement.certify_early_tips(cx, lanes);
+        }
+        if agreement.early_since().is_some_and(|since| policy.withdraws(&mut cx.env, since)) {
+            agreement.withdraw(cx);
+        }
+        let late = policy.lanes_to_forward(&mut cx.env);
+        if !late.is_empty() {
             let first = agreement.leaders().values().map(|leaders| leaders[0]);
             let current = views.iter().filter_map(|it| agreement.view(cx, it.instance).1);
             let to: Vec<_> = first.chain(current).collect();
-            for certificate in lanes.certified(cx, &advice.late).1 {
+            for certificate in lanes.certified(cx, &late).1 {
                 cx.send_now(to.iter().copied(), DispersalMessage::Certified(certificate));
             }
         }
-        advice.early
+    }
+
+    /// The lanes that it may propose beyond their certificates. Everybody keeps track of them, since
+    /// anybody may be named leader.
+    fn early_lanes(&mut self) -> ValidatorSet {
+        let Self { cx, policy, lanes, .. } = self;
+        if !cx.rules().has_leader(View(0)) {
+            return ValidatorSet::default();
+        }
+        let lowest = cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
+        policy.early_lanes(&cx.env, &Vec::from_iter(lowest))
     }
 
     /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
     /// the policy's pace, and only if it has a batch that it has not yet proposed.
-    fn propose(&mut self, early: &ValidatorSet) {
-        let none = ValidatorSet::default();
+    fn propose(&mut self) {
+        let (early, none) = (self.early_lanes(), ValidatorSet::default());
         let Self { cx, policy, lanes, agreement, .. } = self;
         for (place, number) in agreement.undecided().into_iter().enumerate() {
             if !agreement.may_propose(cx, number) {
@@ -91,15 +98,15 @@ impl Views<'_> {
                 }
                 _ => true,
             };
-            let early = if view == View(0) { early } else { &none };
+            let early = if view == View(0) { &early } else { &none };
             let has_news = || {
                 let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
                 let mut tips = lanes.claimed().copied().chain(early);
                 begun || !tips.all(|tip| agreement.has_proposed(&tip))
             };
-            if (awaited || has_news())
-                && let Some(leader) = policy.propose(&cx.env, view, awaited)
-            {
+            if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
+                let incumbents = agreement.leaders().values().map(|it| it[0]).collect();
+                let leader = policy.nominate(&cx.env, view, &incumbents);
                 agreement.propose(cx, lanes, number, early, leader);
             } else {
                 lanes.verify_ahead(cx);

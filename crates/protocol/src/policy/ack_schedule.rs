@@ -47,7 +47,7 @@ impl AckSchedule {
     }
 
     /// The peers to send the ack on the newest block now.
-    pub fn take_due(&mut self, env: &Env) -> ValidatorSet {
+    pub fn take_due(&mut self, env: &mut Env) -> ValidatorSet {
         let mut due = ValidatorSet::default();
         if !self.next.is_some_and(|next| env.reached(next)) {
             return due;

@@ -12,7 +12,6 @@
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
-use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BlockNumber, ValidatorId};
 
 use super::links::Links;
@@ -32,17 +31,8 @@ pub(crate) struct Lag<'a> {
     pub newest: &'a [BlockNumber],
 }
 
-/// Whom a validator that is behind should ask now.
-pub(crate) struct Sources {
-    /// For the decisions after its head, and for only their proofs.
-    pub of_decisions: Vec<ValidatorId>,
-    pub of_proofs: Vec<ValidatorId>,
-    /// For a block to fast-forward to.
-    pub of_fast_forward: Option<(BlockNumber, Vec<ValidatorId>)>,
-}
-
+#[derive(Default)]
 pub(super) struct CatchUp {
-    rng: ChaCha8Rng,
     /// For the block after the head: whether its cut was known at the last request, and when to repeat.
     assembling: Option<(bool, Backoff)>,
     /// While a peer is ahead: when to ask for decisions.
@@ -67,11 +57,6 @@ impl Lag<'_> {
 }
 
 impl CatchUp {
-    pub fn new(rng: ChaCha8Rng) -> Self {
-        let (assembling, behind, answered_by, ask_for_proofs, fast_forward) = Default::default();
-        Self { rng, assembling, behind, answered_by, ask_for_proofs, fast_forward }
-    }
-
     pub fn on_block(&mut self, head: BlockNumber) {
         (self.assembling, self.behind, self.ask_for_proofs) = (None, None, None);
         self.fast_forward.take_if(|attempt| attempt.target <= head);
@@ -80,7 +65,7 @@ impl CatchUp {
     /// Whom to ask now for the next block's cut, or if it `has_cut`, for its headers.
     pub fn sources_of_block(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         links: &Links,
         has_cut: bool,
     ) -> Option<Vec<ValidatorId>> {
@@ -89,18 +74,16 @@ impl CatchUp {
         let again = Backoff::new(env.now, patience(links));
         let (_, again) = self.assembling.get_or_insert((has_cut, again));
         (again.due(env) || first)
-            .then(|| pick(&mut self.rng, env, links, env.thresholds.validators(), again.attempts))
+            .then(|| pick(env, links, env.thresholds.validators(), again.attempts))
     }
 
-    pub fn sources(&mut self, env: &Env, links: &Links, lag: &Lag) -> Sources {
-        Sources {
-            of_decisions: self.sources_of_decisions(env, links, lag),
-            of_proofs: self.sources_of_proofs(env, lag),
-            of_fast_forward: self.fast_forward(env, links, lag),
-        }
-    }
-
-    fn sources_of_decisions(&mut self, env: &Env, links: &Links, lag: &Lag) -> Vec<ValidatorId> {
+    /// Whom to ask now for the decisions after the head.
+    pub fn sources_of_decisions(
+        &mut self,
+        env: &mut Env,
+        links: &Links,
+        lag: &Lag,
+    ) -> Vec<ValidatorId> {
         let behind = self.behind.get_or_insert(Backoff::new(env.now, patience(links)));
         if self.assembling.is_some() && behind.attempts == 0 && env.reached(self.answered_by) {
             *behind = Backoff::at_once(env.now, patience(links));
@@ -109,22 +92,24 @@ impl CatchUp {
             return Vec::new();
         }
         self.answered_by = env.now + patience(links);
-        pick(&mut self.rng, env, links, lag.holders(lag.head.next()), behind.attempts - 1)
+        pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1)
     }
 
-    fn sources_of_proofs(&mut self, env: &Env, lag: &Lag) -> Vec<ValidatorId> {
+    /// Whom to ask now for the proofs of those decisions.
+    pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
         let next = env.now + GRACE;
         if lag.next_is_decided || !env.reached(*self.ask_for_proofs.get_or_insert(next)) {
             return Vec::new();
         }
         self.ask_for_proofs = Some(next);
         env.wake_at(next);
-        lag.holders(lag.head.next()).sample(&mut self.rng, env.thresholds.f + 1)
+        lag.holders(lag.head.next()).sample(&mut env.rng, env.thresholds.f + 1)
     }
 
-    fn fast_forward(
+    /// The block to fast-forward to and whom to ask for it, if an attempt should begin now.
+    pub fn fast_forward(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         links: &Links,
         lag: &Lag,
     ) -> Option<(BlockNumber, Vec<ValidatorId>)> {
@@ -138,8 +123,7 @@ impl CatchUp {
         let number = self.fast_forward.as_ref().map_or(0, |last| last.number.saturating_add(1));
         let give_up_at = env.now + FAST_FORWARD_TIMEOUT.saturating_mul(number.saturating_add(1));
         self.fast_forward = Some(Attempt { target, number, give_up_at });
-        let attempt = 1 + number.min(2) as usize;
-        Some((target, pick(&mut self.rng, env, links, lag.holders(target), attempt)))
+        Some((target, pick(env, links, lag.holders(target), 1 + number.min(2) as usize)))
     }
 }
 
@@ -151,8 +135,7 @@ fn patience(links: &Links) -> Duration {
 /// Whom to ask on an `attempt`: one of `candidates` at first, and twice as many each time. The first
 /// attempts spare the slowest, but draw from so many that most are honest.
 fn pick(
-    rng: &mut ChaCha8Rng,
-    env: &Env,
+    env: &mut Env,
     links: &Links,
     candidates: impl Iterator<Item = ValidatorId>,
     attempt: usize,
@@ -161,5 +144,5 @@ fn pick(
     let count = 1 << attempt.min(10);
     others.sort_by_key(|peer| links.round_trip_as_leader(env, *peer).unwrap_or(Duration::MAX));
     others.truncate(2 * env.thresholds.f + count);
-    others.into_iter().sample(rng, count)
+    others.into_iter().sample(&mut env.rng, count)
 }

@@ -66,7 +66,7 @@ impl Complaints {
     /// This validator's report, if it reaches beyond `head` and has grown or is wanted `again`.
     pub fn take_due(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         links: &Links,
         head: BlockNumber,
         again: bool,

@@ -1,132 +1,124 @@
-//! All that the orderer may tell the policy or ask of it. The policy is shown only shared references.
-//! Its answers are times, sizes and names of validators, and the rules are safe whatever they are.
+//! All that the orderer may tell the policy (`on_…`) or ask of it. The answers are times, sizes and
+//! names of validators, and the rules are safe whatever they are.
+
+use std::time::Duration;
 
 use bytes::Bytes;
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
-use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, ValidatorId, ValidatorSet, View};
+use tidelog_core::{BatchId, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View};
 
 use super::ack_schedule::AckSchedule;
-use super::batching::{Batching, QueueLimits};
-use super::catch_up::{CatchUp, Lag, Sources};
-use super::leaders::{Advice, Leadership, Situation};
+use super::batch_limit::BatchLimit;
+use super::batch_timer::BatchTimer;
+use super::catch_up::{CatchUp, Lag};
+use super::complaints::Complaints;
+use super::early_tips::EarlyTips;
+use super::leader_election::LeaderElection;
 use super::links::Links;
-use super::offers::{Dispersal, Offers, Votes};
+use super::offers::{Offers, PlannedOffer, Votes};
 use super::tuning::{Tuning, duration};
+use super::unordered::Unordered;
+use super::view_timer::ViewTimer;
 use crate::env::Env;
-use crate::wire::{DispersalMessage, LedgerMessage, LinkMessage, Message};
+use crate::wire::{Complaint, ComplaintReport, Decision, Leaders, RoundTrips};
 
 pub(crate) struct Policy {
     links: Links,
-    batching: Batching,
+    batch_timer: BatchTimer,
+    batch_limit: BatchLimit,
     offers: Offers,
-    leadership: Leadership,
+    view_timer: ViewTimer,
+    unordered: Unordered,
+    complaints: Complaints,
+    leader_election: LeaderElection,
+    early_tips: EarlyTips,
+    /// Who leads the instances to come. `None` if nobody does, and everybody proposes.
+    leaders: Option<ValidatorSet>,
     acks: AckSchedule,
     catch_up: CatchUp,
 }
 
-/// Something that has happened.
-pub(crate) enum News<'a> {
-    /// The mesh's estimates of the own uplink and the peers' downlinks, in bytes a second.
-    Bandwidth {
-        uplink: f64,
-        downlinks: &'a [Option<f64>],
-    },
-    /// What was under way to this peer may be lost.
-    Connected(ValidatorId),
-    /// A peer has sent this. Nothing in it has been verified.
-    Heard(ValidatorId, &'a Message),
-    Submitted(&'a [Bytes]),
-    /// An own batch has been sealed, or is taken up again, and needs offers.
-    Launched {
-        header: &'a Header,
-        is_new: bool,
-    },
-    /// There is a new head, which may have fenced somebody.
-    Block {
-        block: &'a FullBlock,
-        has_fence: bool,
-    },
+/// The view that an undecided instance is in.
+#[derive(Clone, Copy)]
+pub(crate) struct OpenView {
+    pub instance: BlockNumber,
+    pub view: View,
+    pub leaders: Leaders,
 }
 
 impl Policy {
-    pub fn new(env: &Env, tuning: Tuning, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    pub fn new(env: &Env, tuning: Tuning) -> Self {
         Self {
-            links: Links::new(env, ChaCha8Rng::from_rng(&mut rng)),
-            batching: Batching::new(env, duration(tuning.batch_interval_ms)),
-            offers: Offers::new(env, ChaCha8Rng::from_rng(&mut rng)),
-            leadership: Leadership::new(env, tuning),
+            links: Links::new(env),
+            batch_timer: BatchTimer::new(env, duration(tuning.batch_interval_ms)),
+            batch_limit: BatchLimit::default(),
+            offers: Offers::new(env),
+            view_timer: ViewTimer::new(tuning),
+            unordered: Unordered::new(env),
+            complaints: Complaints::new(env),
+            leader_election: LeaderElection::new(env),
+            early_tips: EarlyTips::new(env),
+            leaders: None,
             acks: AckSchedule::new(env),
-            catch_up: CatchUp::new(rng),
+            catch_up: CatchUp::default(),
         }
     }
 
-    pub fn tell(&mut self, env: &Env, news: News) {
-        match news {
-            News::Bandwidth { uplink, downlinks } => {
-                self.links.on_uplink_rate(env, uplink);
-                self.batching.uplink = uplink;
-                self.offers.uplink.set_rate(uplink);
-                self.offers.peers.on_downlinks(downlinks);
-            }
-            News::Connected(peer) => self.offers.on_connected(peer),
-            News::Heard(from, message) => self.on_message(env, from, message),
-            News::Submitted(transactions) => self.batching.on_submitted(transactions),
-            News::Launched { header, is_new } => {
-                if is_new {
-                    self.batching.on_sealed(env, header);
-                }
-                self.offers.on_launched(env, &self.links, header);
-            }
-            News::Block { block, has_fence } => {
-                if has_fence {
-                    self.offers.on_fence(env);
-                }
-                self.batching.on_block(env, block);
-                self.offers.peers.on_block(env, block);
-                self.leadership.on_block(env, block);
-                self.acks.on_block(env, block);
-                self.catch_up.on_block(block.block.number);
-            }
+    /// There is a new head.
+    pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
+        self.batch_timer.on_block(env, block);
+        self.offers.peers.on_block(env, block);
+        self.acks.on_block(env, block);
+        self.catch_up.on_block(block.block.number);
+        self.unordered.on_block(block);
+        if let Some(decision) = Decision::of(block) {
+            self.leader_election.on_block(env, decision.proof.certificate);
         }
     }
+}
 
-    fn on_message(&mut self, env: &Env, from: ValidatorId, message: &Message) {
-        self.links.on_heard(env, from);
-        match message {
-            Message::Link(LinkMessage::Ping(_, report)) => {
-                self.links.on_report(from, report.clone())
-            }
-            Message::Link(LinkMessage::Pong { nonce }) => self.links.on_pong(env, from, *nonce),
-            Message::Link(LinkMessage::Complaint(it)) => {
-                self.leadership.complaints.add(env, from, *it)
-            }
-            Message::Dispersal(DispersalMessage::Vote(id, ..)) => {
-                self.offers.peers.on_vote(from, *id)
-            }
-            Message::Ledger(LedgerMessage::WantAck(_)) => self.acks.on_request(env, from),
-            _ => {}
-        }
+/// Measuring the links.
+impl Policy {
+    /// The mesh's estimates of the own `uplink` and the peers' `downlinks`, in bytes a second.
+    pub fn on_bandwidth(&mut self, env: &Env, uplink: f64, downlinks: &[Option<f64>]) {
+        self.links.on_uplink_rate(env, uplink);
+        self.offers.uplink.set_rate(uplink);
+        self.offers.peers.on_downlinks(downlinks);
     }
 
-    /// The pings and complaints to send everybody now. Pings go on while the validator `is_busy`.
-    pub fn broadcasts(
+    /// The nonce and the report of a ping to everybody, if one is due.
+    pub fn ping(
         &mut self,
-        env: &Env,
-        head: BlockNumber,
-        is_busy: bool,
-        is_fit_to_lead: bool,
-    ) -> impl Iterator<Item = LinkMessage> + use<> {
-        let ping = self.links.ping(env, is_busy, is_fit_to_lead);
-        // A complaint that was lost is repeated with the pings.
-        let complaint = self.leadership.complaints.take_due(env, &self.links, head, ping.is_some());
-        let ping = ping.map(|(nonce, report)| LinkMessage::Ping(nonce, report));
-        complaint.map(LinkMessage::Complaint).into_iter().chain(ping)
+        env: &mut Env,
+        busy: bool,
+        fit_to_lead: bool,
+    ) -> Option<(u64, RoundTrips)> {
+        self.links.ping(env, busy, fit_to_lead)
     }
 
-    pub fn queue_limits(&self, env: &Env) -> QueueLimits {
-        self.batching.queue_limits(env)
+    pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
+        self.links.on_report(from, report);
+    }
+
+    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) {
+        self.links.on_pong(env, from, nonce);
+    }
+}
+
+/// The own lane: sealing batches.
+impl Policy {
+    pub fn on_submitted(&mut self, transactions: &[Bytes]) {
+        self.batch_limit.on_submitted(transactions);
+    }
+
+    /// How many submitted bytes may wait for a batch.
+    pub fn queue_bytes(&self, env: &Env) -> usize {
+        self.batch_limit.queue_bytes(env, &self.offers.uplink)
+    }
+
+    /// How long a submission may wait for a batch, while `queued` bytes do.
+    pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
+        let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
+        self.batch_timer.longest_wait(env, &self.links, queued, full)
     }
 
     /// Whether another batch could be dispersed at once.
@@ -135,42 +127,222 @@ impl Policy {
     }
 
     /// How many of the `queued` bytes a batch may take, if one should be sealed now.
-    pub fn batch_to_seal(&self, env: &Env, queued: usize) -> Option<usize> {
-        self.batching.batch_to_seal(env, &self.links, queued)
+    pub fn batch_to_seal(&self, env: &mut Env, queued: usize) -> Option<usize> {
+        let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
+        self.batch_timer.is_due(env, &self.links, queued, full).then_some(full)
     }
 
-    pub fn next_dispersal(&mut self, env: &Env, votes: &impl Votes) -> Option<Dispersal> {
-        self.offers.next(env, &self.links, votes)
+    pub fn on_sealed(&mut self, env: &Env, header: &Header) {
+        self.batch_timer.on_sealed(env, header);
+        self.batch_limit.on_sealed();
+    }
+}
+
+/// The own lane: dispersing batches.
+impl Policy {
+    pub fn on_launched(&mut self, env: &mut Env, votes: &impl Votes, header: &Header) {
+        self.offers.on_launched(env, &self.links, votes, header);
+    }
+
+    pub fn next_offer(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
+        self.offers.next(env, votes)
+    }
+
+    /// The offer has left, with a chunk and path of so many `bytes`.
+    pub fn on_offered(&mut self, env: &mut Env, offer: PlannedOffer, bytes: usize) {
+        self.offers.on_offered(env, &self.links, offer, bytes);
+    }
+
+    pub fn on_vote(&mut self, env: &Env, voter: ValidatorId, id: BatchId) {
+        self.offers.peers.on_vote(env, &self.links, voter, id);
+    }
+
+    /// The batches for which to ask everybody again now.
+    pub fn overdue_batches(&mut self, env: &mut Env, votes: &impl Votes) -> Vec<BatchId> {
+        self.offers.hedge(env, votes)
+    }
+
+    /// The `silent` peers have no vote on an overdue batch, and so may lack their chunk.
+    pub fn on_silent(&mut self, env: &Env, id: BatchId, silent: &ValidatorSet) {
+        self.offers.offer_again(env, id, silent);
+    }
+
+    /// The offers to `peer` that were under way may be lost.
+    pub fn on_offers_lost(&mut self, votes: &impl Votes, peer: ValidatorId) {
+        self.offers.on_connected(votes, peer);
+    }
+
+    pub fn on_fence(&mut self, env: &Env) {
+        self.offers.on_fence(env);
+    }
+
+    pub fn on_certified(&mut self, env: &Env, id: BatchId) {
+        if let Some(dispersed) = self.offers.on_certified(env, &self.links, id) {
+            self.batch_limit.learn(env, &self.links, dispersed);
+        }
     }
 
     /// Who is in no hurry for a batch's certificate: those that neither propose nor need it to vouch.
     pub fn can_wait_for_certificate(&self, id: BatchId) -> ValidatorSet {
-        self.offers.offered(id).iter().filter(|it| !self.leadership.may_propose(*it)).collect()
+        let can_wait = |id: &ValidatorId| self.leaders.as_ref().is_some_and(|it| !it.contains(*id));
+        self.offers.offered(id).iter().filter(can_wait).collect()
+    }
+}
+
+/// Agreement.
+impl Policy {
+    /// Whether a view that nobody waits for may start now.
+    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
+        self.view_timer.may_start(env, view)
     }
 
-    /// Judges the leaders of the open instances.
-    pub fn watch_leaders(&mut self, env: &Env, situation: Situation) -> Advice {
-        self.leadership.watch(env, &mut self.links, situation)
+    /// The lanes that a leader may propose beyond their certificates. `uncertified` has the lowest
+    /// such batch of each lane, by rising lane.
+    pub fn early_lanes(&mut self, env: &Env, uncertified: &[Tip]) -> ValidatorSet {
+        self.early_tips.lanes(env, uncertified, self.view_timer.timeout(env, &self.links))
     }
 
-    /// The leader to name in a proposal, if it is time to make one in `view`. It always is if the
-    /// proposal `is_awaited`.
-    pub fn propose(&mut self, env: &Env, view: View, is_awaited: bool) -> Option<ValidatorId> {
-        self.leadership.propose(env, &self.links, view, is_awaited)
+    /// Whether a proposal with early tips, which has lacked lock votes `since` then, needs help.
+    pub fn votes_are_late(&mut self, env: &mut Env, since: Duration) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.early_tips.are_late(env, since, timeout)
+    }
+
+    /// Whether to give such a proposal up, if there is no help.
+    pub fn withdraws(&mut self, env: &mut Env, since: Duration) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.early_tips.withdraws(env, since, timeout)
+    }
+
+    /// The leader to name in a proposal that is being made in `view`.
+    pub fn nominate(&mut self, env: &Env, view: View, incumbents: &ValidatorSet) -> ValidatorId {
+        self.view_timer.on_proposed(env, &self.links, view);
+        self.leader_election.nominate(env, &self.links, incumbents)
+    }
+
+    /// Judges the `leaders` of the coming instances, and returns the views to give no vote in.
+    /// `certified` has the tips of all lanes with unordered certificates, by rising lane.
+    pub fn watch_leaders(
+        &mut self,
+        env: &mut Env,
+        head: BlockNumber,
+        views: &[OpenView],
+        leaders: ValidatorSet,
+        certified: &[Tip],
+    ) -> Complaint {
+        self.leaders = Some(leaders);
+        for it in views.iter().filter(|it| it.view > View(0)) {
+            // A leader that withdraws in time is not at fault.
+            if self.complaints.covers(env, 0, it.instance) {
+                self.leader_election.on_failure(env, it.instance, it.leaders[0]);
+                self.early_tips.pause(env);
+            } else {
+                self.early_tips.on_withdrawn(env);
+            }
+        }
+        self.skip_unfit_leaders(env, views);
+        let next = views.first().filter(|it| !env.rules.has_leader(it.view));
+        self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
+        self.unordered.on_certified(env, certified);
+
+        let timeout = self.view_timer.timeout(env, &self.links);
+        let due = self.unordered.due(env, timeout);
+        let passed_over = self.complaints.covers(env, 0, head.next());
+        let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
+        // The last fit leader keeps the time of those after it, and is left only by refusing. If the
+        // network is what is slow, what follows it is slower still, and a complaint would last.
+        let is_fit = |view: &usize| views.first().is_none_or(|it| !self.is_unfit(env, it, *view));
+        let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
+        let expired = expired.min(last_fit.unwrap_or(1));
+        // The cuts of the W open instances may be locked already, and they name the next W leaders.
+        let last = head.plus(2 * env.window());
+        (0..expired).for_each(|view| self.complaints.make(env, view, last));
+        // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
+        match ViewTimer::refuses(env, timeout, due) {
+            true => Complaint::of_all(last),
+            false => self.complaints.upheld(env),
+        }
+    }
+
+    /// Complains at once of the views whose leaders are not worth waiting for.
+    fn skip_unfit_leaders(&mut self, env: &Env, views: &[OpenView]) {
+        for view in 0..env.rules.leader_views.into() {
+            // A complaint covers all earlier instances, so it must stop at the first fit leader.
+            let is_left = |it: &OpenView| it.view.0 as usize > view;
+            let over = views.iter().take_while(|it| is_left(it) || self.is_unfit(env, it, view));
+            // Most instances never come to their later views.
+            let is_reached = |it: &&OpenView| match view.checked_sub(it.view.0 as usize) {
+                Some(1..) => self.complaints.covers(env, view - 1, it.instance),
+                ahead => ahead.is_some(),
+            };
+            if let Some(last) = over.filter(is_reached).last() {
+                self.complaints.make(env, view, last.instance);
+            }
+        }
+    }
+
+    fn is_unfit(&self, env: &Env, open: &OpenView, view: usize) -> bool {
+        let leader = open.leaders[view];
+        // The rotation may come round to a leader that has failed before it is known to be silent.
+        (view > 0 && self.leader_election.is_banned(env, leader))
+            || self.links.has_gone_silent(env, leader)
+            || self.links.is_too_thin_to_lead(leader)
+    }
+
+    pub fn on_complaint(&mut self, env: &Env, from: ValidatorId, report: ComplaintReport) {
+        self.complaints.add(env, from, report);
+    }
+
+    /// What to complain of to everybody now. Unless it is wanted `again`, only what is new.
+    pub fn complaint(
+        &mut self,
+        env: &mut Env,
+        head: BlockNumber,
+        again: bool,
+    ) -> Option<ComplaintReport> {
+        self.complaints.take_due(env, &self.links, head, again)
+    }
+
+    /// The lanes whose certificates to forward to the leaders now.
+    pub fn lanes_to_forward(&mut self, env: &mut Env) -> ValidatorSet {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.unordered.lanes_to_forward(env, timeout)
+    }
+}
+
+/// Acks, and catching up.
+impl Policy {
+    /// A peer has asked for an order ack.
+    pub fn on_ack_wanted(&mut self, env: &Env, from: ValidatorId) {
+        self.acks.on_request(env, from);
     }
 
     /// Whom to send the ack on the newest block now.
-    pub fn acks_due(&mut self, env: &Env) -> ValidatorSet {
+    pub fn acks_due(&mut self, env: &mut Env) -> ValidatorSet {
         self.acks.take_due(env)
     }
 
     /// Whom to ask now for the next block's cut, or if it `has_cut`, for its headers.
-    pub fn sources_of_block(&mut self, env: &Env, has_cut: bool) -> Option<Vec<ValidatorId>> {
+    pub fn sources_of_block(&mut self, env: &mut Env, has_cut: bool) -> Option<Vec<ValidatorId>> {
         self.catch_up.sources_of_block(env, &self.links, has_cut)
     }
 
-    /// Whom to ask now for what this validator has missed, while a peer is ahead.
-    pub fn catch_up(&mut self, env: &Env, lag: &Lag) -> Sources {
-        self.catch_up.sources(env, &self.links, lag)
+    /// While a peer is ahead: whom to ask now for the decisions after the head.
+    pub fn sources_of_decisions(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
+        self.catch_up.sources_of_decisions(env, &self.links, lag)
+    }
+
+    /// The same for only the proofs of those decisions.
+    pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
+        self.catch_up.sources_of_proofs(env, lag)
+    }
+
+    /// While a peer is ahead: the block to fast-forward to now, if any, and whom to ask for it.
+    pub fn fast_forward(
+        &mut self,
+        env: &mut Env,
+        lag: &Lag,
+    ) -> Option<(BlockNumber, Vec<ValidatorId>)> {
+        self.catch_up.fast_forward(env, &self.links, lag)
     }
 }

@@ -12,8 +12,9 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Ban, BlockNumber, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet};
 
+use super::ban::Ban;
 use super::links::Links;
 use super::parameters::ordering::views::{MARGIN, MEMORY};
 use crate::env::Env;
@@ -21,8 +22,6 @@ use crate::wire::QuorumCertificate;
 
 pub(super) struct LeaderElection {
     bans: Vec<Ban>,
-    /// For each validator, the end of the instances in which it is passed over for a later view.
-    stalled_until: Vec<BlockNumber>,
     /// The newest instance whose first leader has failed, and when that was seen.
     failure: Option<(BlockNumber, Duration)>,
     /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
@@ -31,9 +30,7 @@ pub(super) struct LeaderElection {
 
 impl LeaderElection {
     pub fn new(env: &Env) -> Self {
-        let (bans, stalled_until) =
-            (vec![Ban::default(); env.thresholds.n], vec![BlockNumber(0); env.thresholds.n]);
-        Self { bans, stalled_until, failure: None, voters: None }
+        Self { bans: vec![Default::default(); env.thresholds.n], failure: None, voters: None }
     }
 
     /// Takes the commit certificate of a new head.
@@ -52,28 +49,18 @@ impl LeaderElection {
             return;
         }
         self.failure = Some((instance, env.now));
-        if let Some(length) = self.bans[leader.index()].impose(env.now, MEMORY) {
+        if let Some(length) = self.bans[leader.index()].impose(env) {
             tracing::info!(%leader, "passing over a leader for {} s: its view failed", length.as_secs());
         }
     }
 
-    /// A later view of `instance` has ended too. Its `leader` loses the rest of its turn.
-    pub fn on_later_failure(&mut self, env: &Env, instance: BlockNumber, leader: ValidatorId) {
-        let until = &mut self.stalled_until[leader.index()];
-        *until = instance.plus(2 * env.window()).max(*until);
+    pub fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {
+        self.bans[id.index()].holds(env)
     }
 
-    pub fn has_lately_failed(&self, env: &Env, id: ValidatorId, instance: BlockNumber) -> bool {
-        self.is_banned(env, id) || instance < self.stalled_until[id.index()]
-    }
-
-    fn is_banned(&self, env: &Env, id: ValidatorId) -> bool {
-        self.bans[id.index()].holds(env.now)
-    }
-
-    /// The leader to name: the first of the `incumbents` that is placed well enough, since several
-    /// leaders would bunch their blocks. This validator prefers itself to them for a while after a
-    /// failure, and until a block of its own has shown which peers give it their votes.
+    /// The first of the `incumbents` that is placed well enough. Several leaders would bunch their
+    /// blocks, and this makes them one. After a failure, this validator counts in their place. So it
+    /// does until it knows who votes for it.
     ///
     /// A newcomer must be within half the margin, or it would soon be out of it with a leader's load.
     /// It is not simply the best, whom liars can choose by their reports.
@@ -110,8 +97,7 @@ mod tests {
     #[test]
     fn a_leader_is_banned_once_for_each_failed_instance_however_long_that_lasts() {
         let (me, leader) = (ValidatorId(0), ValidatorId(1));
-        let rules = Rules::for_size(4);
-        let mut env = Env::new(me, Thresholds::of(4), rules, Duration::ZERO, 0);
+        let mut env = Env::new(me, Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
         let mut election = LeaderElection::new(&env);
         let mut is_banned_after = |instance, now| {
             env.now = now;

@@ -3,15 +3,11 @@
 //! A ping carries a nonce, so a peer can seem farther away than it is, and never nearer. How well a
 //! peer is placed is what the *others* have measured to it. The q-th lowest of their reports lies
 //! between two honest ones, whatever f liars say. Of itself a peer can only say that it is worse.
-//!
-//! Pings also show who has stopped. They are seconds apart in a large committee, so a leader that
-//! falls quiet while work waits for it brings the next one forward.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 use tidelog_core::ValidatorId;
 
 use super::parameters::ordering::links::*;
@@ -19,7 +15,6 @@ use crate::env::Env;
 use crate::wire::RoundTrips;
 
 pub(super) struct Links {
-    rng: ChaCha8Rng,
     links: Vec<Link>,
     /// The nonces of the pings that may still be answered, and when they left.
     pings: VecDeque<(u64, Duration)>,
@@ -28,19 +23,13 @@ pub(super) struct Links {
     /// How long its uplink takes for what a leader sends about one block.
     leader_send_time: Duration,
     next_ping: Duration,
-    /// Until then, no quiet leader brings another ping forward.
-    hurried_until: Duration,
     busy_until: Duration,
 }
 
 #[derive(Clone, Default)]
 struct Link {
     round_trip: Option<Duration>,
-    /// When its last message came, and when the first ping after that left.
-    heard_at: Duration,
     unanswered_since: Option<Duration>,
-    /// When the first ping after its last pong left.
-    owes_pong_since: Option<Duration>,
     /// The peer's last report.
     report: RoundTrips,
     /// The peer's round trip to a quorum, by the others' reports.
@@ -48,16 +37,9 @@ struct Link {
 }
 
 impl Link {
-    /// When it counts as silent unless it is heard from before, and the ping that it has then missed.
-    /// Other messages excuse a missing pong only for a while: they may all be many seconds old.
-    fn silence(&self) -> Option<(Duration, Duration)> {
-        let round_trips = 2 * self.round_trip.unwrap_or(LONGEST_ROUND_TRIP);
-        let waits = [(self.unanswered_since, QUIET), (self.owes_pong_since, STALE)].into_iter();
-        waits.filter_map(|(ping, wait)| Some((ping? + round_trips + wait, ping?))).min()
-    }
-
     fn answers(&self, now: Duration) -> bool {
-        self.silence().is_none_or(|(at, _)| now < at)
+        let wait = 2 * self.round_trip.unwrap_or_default() + SILENT;
+        self.unanswered_since.is_none_or(|since| now < since + wait)
     }
 }
 
@@ -67,23 +49,17 @@ fn nth(times: impl Iterator<Item = Option<Duration>>, place: usize) -> Option<Du
     (times.len() >= place).then(|| *times.select_nth_unstable(place - 1).1)
 }
 
-fn ping_interval(env: &Env) -> Duration {
-    QUIET.max(Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S)
-}
-
 impl Links {
-    pub fn new(env: &Env, rng: ChaCha8Rng) -> Self {
+    pub fn new(env: &Env) -> Self {
         let mut links = vec![Link::default(); env.thresholds.n];
         links[env.me.index()].round_trip = Some(Duration::ZERO);
         Self {
-            rng,
             links,
             pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
             usual_quorum_round_trip: Duration::ZERO,
             leader_send_time: Duration::ZERO,
             next_ping: env.now,
-            hurried_until: env.now,
             busy_until: env.now + PING_WHILE_IDLE,
         }
     }
@@ -132,26 +108,10 @@ impl Links {
         self.links[peer.index()].answers(now)
     }
 
-    /// Whether `peer` has not answered a ping. A quorum must have been heard from meanwhile, or the
-    /// fault may be on this side.
+    /// Whether `peer` has stopped answering while a quorum has not, which puts the fault at its end.
     pub fn has_gone_silent(&self, env: &Env, peer: ValidatorId) -> bool {
-        self.links[peer.index()].silence().is_some_and(|(at, ping)| {
-            let is_heard = |it: &&Link| it.heard_at > ping && it.answers(env.now);
-            env.reached(at) && self.links.iter().filter(is_heard).count() + 1 >= env.thresholds.q
-        })
-    }
-
-    /// Work has been waiting for `leader` since this time. If it is quiet, everybody is pinged.
-    pub fn wait_for(&mut self, env: &Env, leader: ValidatorId, since: Duration) {
-        let quiet_at = self.links[leader.index()].heard_at.max(since) + QUIET;
-        if leader != env.me && env.reached(quiet_at.max(self.hurried_until)) {
-            (self.next_ping, self.hurried_until) = (env.now, env.now + ping_interval(env));
-        }
-    }
-
-    pub fn on_heard(&mut self, env: &Env, from: ValidatorId) {
-        let link = &mut self.links[from.index()];
-        (link.heard_at, link.unanswered_since) = (env.now, None);
+        !self.answers(peer, env.now)
+            && self.links.iter().filter(|link| link.answers(env.now)).count() >= env.thresholds.q
     }
 
     pub fn on_report(&mut self, from: ValidatorId, report: RoundTrips) {
@@ -162,13 +122,13 @@ impl Links {
         let Some(&(_, sent)) = self.pings.iter().find(|ping| ping.0 == nonce) else { return };
         let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
         let link = &mut self.links[from.index()];
-        link.owes_pong_since = None;
         // A shorter sample weighs more, because a queue that has drained leaves no trace.
         link.round_trip = Some(match link.round_trip {
             Some(old) if sample > old => (old * 3 + sample) / 4,
             Some(old) => (old + sample * 3) / 4,
             None => sample,
         });
+        link.unanswered_since = None;
         if let Some(round_trip) = nth(self.measured(env), env.thresholds.q) {
             self.quorum_round_trip = round_trip;
         }
@@ -181,25 +141,24 @@ impl Links {
 
     /// The nonce and the report of a ping to everybody, if one is due. Pings go on while there is
     /// work, and for a little after. `fit` says whether this validator could lead.
-    pub fn ping(&mut self, env: &Env, busy: bool, fit: bool) -> Option<(u64, RoundTrips)> {
+    pub fn ping(&mut self, env: &mut Env, busy: bool, fit: bool) -> Option<(u64, RoundTrips)> {
         if busy {
             self.busy_until = env.now + PING_WHILE_IDLE;
         }
         (env.now < self.busy_until && env.reached(self.next_ping)).then_some(())?;
-        self.next_ping = env.now + ping_interval(env);
+        let interval = Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S;
+        self.next_ping = env.now + interval.max(SHORTEST_PING_INTERVAL);
         env.wake_at(self.next_ping);
 
         let mut times: Vec<_> = self.measured(env).collect();
         times[env.me.index()] = fit.then_some(self.leader_send_time);
-        let (nonce, report) = (self.rng.random(), RoundTrips::from_iter(times));
+        let (nonce, report) = (env.rng.random(), RoundTrips::from_iter(times));
         self.on_report(env.me, report.clone());
         self.weigh_reports(env);
         self.pings.retain(|(_, sent)| env.now < *sent + LONGEST_DELAY);
         self.pings.push_back((nonce, env.now));
         for peer in env.thresholds.validators().filter(|peer| *peer != env.me) {
-            let link = &mut self.links[peer.index()];
-            link.unanswered_since.get_or_insert(env.now);
-            link.owes_pong_since.get_or_insert(env.now);
+            self.links[peer.index()].unanswered_since.get_or_insert(env.now);
         }
         Some((nonce, report))
     }

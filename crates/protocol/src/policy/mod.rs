@@ -11,25 +11,25 @@
 //! | part | decides |
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
-//! | `batching` | when to seal a batch, and how large |
+//! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
-//! | `leader_election` | whom to name as leader |
+//! | `leader_election`, `ban` | whom to name as leader |
 //! | `early_tips` | which batches a leader proposes without a certificate |
-//! | `leaders` | nothing: it joins those three |
 //! | `ack_schedule` | whom to send an order ack, and when |
 //! | `catch_up` | whom to ask for missed blocks, and when to fast-forward |
 //! | [`retrieval`] | the same for downloads, behind an interface of its own |
 //! | `parameters` | the table of all their constants |
 
 mod ack_schedule;
-mod batching;
+mod ban;
+mod batch_limit;
+mod batch_timer;
 mod catch_up;
 mod complaints;
 mod early_tips;
 mod interface;
 mod leader_election;
-mod leaders;
 mod links;
 mod offers;
 pub(crate) mod parameters;
@@ -40,8 +40,6 @@ mod unordered;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;
-pub(crate) use early_tips::Remedy;
-pub(crate) use interface::{News, Policy};
-pub(crate) use leaders::{OpenView, Situation};
-pub(crate) use offers::{Dispersal, Votes};
+pub(crate) use interface::{OpenView, Policy};
+pub(crate) use offers::Votes;
 pub use tuning::Tuning;

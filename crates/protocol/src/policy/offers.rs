@@ -1,20 +1,19 @@
 //! The schedule of the own batches' offers (rules L2 and D1 to D3).
 //!
-//! Each batch goes first to the peers that its quorum needs, and then, as the uplink has time, to all
-//! others that have room for it. So no single vote is waited for, and every voter can vouch for the
-//! batch without its certificate. What is unsent when the certificate is made stays unsent. While the
-//! votes do not come, it is offered to more peers, and in the end to everybody, again and again.
+//! Each batch goes first to the peers that its quorum needs, and then, as the uplink has time, to
+//! the others. What is unsent when the certificate is made stays unsent. While the votes do not
+//! come, it is offered to more peers, and in the end to everybody, again and again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
+use super::batch_limit::Dispersed;
 use super::links::Links;
-use super::parameters::ordering::batching::BATCH_TIME;
+use super::parameters::ordering::batch_limit::BATCH_TIME;
 use super::parameters::ordering::offers::*;
-use super::peer_selection::{PeerSelection, Plan, offer_bytes};
+use super::peer_selection::{PeerSelection, Plan};
 use crate::backoff::Backoff;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
@@ -31,14 +30,6 @@ pub(crate) trait Votes {
     fn has_vote(&self, id: BatchId, voter: ValidatorId) -> bool;
 }
 
-/// What to do next for one of the own batches.
-pub(crate) enum Dispersal {
-    /// Send this peer its chunk.
-    Offer(BatchId, ValidatorId),
-    /// Ask those that have their chunk for every vote of theirs that is missing.
-    AskAgain(BatchId),
-}
-
 pub(super) struct Offers {
     /// Lowest first. The lane's quota bounds them.
     batches: VecDeque<Schedule>,
@@ -49,12 +40,11 @@ pub(super) struct Offers {
 
 struct Schedule {
     id: BatchId,
-    offer_bytes: usize,
     plan: Plan,
     offered: ValidatorSet,
-    /// The peers whose offer has been repeated for a new connection, and for a second. The offer and the
-    /// vote take different connections, and either may be the last to come back.
-    reconnected: [ValidatorSet; 2],
+    /// The peers whose offer has been repeated for a new connection.
+    reconnected: ValidatorSet,
+    times: Dispersed,
     hedges: u32,
     /// When the votes of the needed peers that have their offer should all be in.
     due: Duration,
@@ -70,10 +60,10 @@ fn uncertified<'a>(
 }
 
 impl Offers {
-    pub fn new(env: &Env, rng: ChaCha8Rng) -> Self {
+    pub fn new(env: &Env) -> Self {
         Self {
             batches: VecDeque::new(),
-            peers: PeerSelection::new(env, rng),
+            peers: PeerSelection::new(env),
             uplink: RateLimiter::new(FIRST_RATE, BURST),
         }
     }
@@ -84,66 +74,90 @@ impl Offers {
         uncertified().count() < MOST_IN_FLIGHT && uncertified().all(|it| it.plan.needed.is_empty())
     }
 
-    pub fn on_launched(&mut self, env: &Env, links: &Links, header: &Header) {
-        let (mut plan, offer_bytes) = (self.peers.plan(env, links), offer_bytes(env, header));
+    pub fn on_launched(
+        &mut self,
+        env: &mut Env,
+        links: &Links,
+        votes: &impl Votes,
+        header: &Header,
+    ) {
+        self.batches.retain(|batch| votes.is_unordered(batch.id));
+        let mut plan = self.peers.plan(env, links);
         // An uplink that is slow for this batch has no time for offers that nobody needs.
-        if offer_bytes * env.thresholds.n > self.uplink.amount_in(BATCH_TIME) {
+        let all_chunks = header.length as usize / env.thresholds.k * env.thresholds.n;
+        if all_chunks > self.uplink.amount_in(BATCH_TIME) {
             plan.optional.append(&mut plan.reserve);
             plan.reserve = std::mem::take(&mut plan.optional);
         }
         self.batches.push_back(Schedule {
             id: header.id(),
-            offer_bytes,
             plan,
             offered: [env.me].into_iter().collect(),
-            reconnected: Default::default(),
+            reconnected: ValidatorSet::default(),
+            times: Dispersed {
+                bytes: header.length as usize,
+                launched_at: env.now,
+                sent_at: env.now,
+            },
             hedges: 0,
             due: env.now,
             again: Backoff::new(env.now, OFFER_AGAIN),
         });
     }
 
-    pub fn next(&mut self, env: &Env, links: &Links, votes: &impl Votes) -> Option<Dispersal> {
-        self.batches.retain(|batch| votes.is_unordered(batch.id));
-        for (batch, count) in uncertified(&mut self.batches, votes) {
-            if batch.plan.needed.is_empty() && batch.hedge(env, count) {
-                // A peer with no vote may lack its chunk, unless that is still on its way.
-                let lacks = |peer: &ValidatorId| {
-                    *peer != env.me
-                        && !votes.has_vote(batch.id, *peer)
-                        && !self.peers.is_in_transit(env, *peer, batch.id)
-                };
-                batch.plan.needed.extend(env.thresholds.validators().filter(lacks));
-                return Some(Dispersal::AskAgain(batch.id));
-            }
-        }
-        [true, false].into_iter().find_map(|is_needed| self.offer(env, links, votes, is_needed))
+    /// Plans further offers where the votes are late, and returns the batches that everybody has
+    /// been offered in vain.
+    pub fn hedge(&mut self, env: &mut Env, votes: &impl Votes) -> Vec<BatchId> {
+        let waiting =
+            uncertified(&mut self.batches, votes).filter(|it| it.0.plan.needed.is_empty());
+        waiting.filter_map(|(batch, count)| batch.hedge(env, count).then_some(batch.id)).collect()
     }
 
-    /// The next offer that a quorum needs, or that it does not, if the uplink has room.
-    fn offer(
-        &mut self,
-        env: &Env,
-        links: &Links,
-        votes: &impl Votes,
-        is_needed: bool,
-    ) -> Option<Dispersal> {
-        let (batch, to) = uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
-            let queue = if is_needed { &mut batch.plan.needed } else { &mut batch.plan.optional };
-            queue.pop_front_if(|_| env.reached(self.uplink.ready_at())).map(|to| (batch, to))
-        })?;
-        batch.offered.insert(to);
-        self.uplink.spend(env.now, batch.offer_bytes);
-        self.peers.on_offered(env, to, batch.id);
-        if is_needed {
-            // A peer can make its own round trip as long as it likes, but not the quorum's.
-            // Nor is an outage, however long, a reason to wait as long again.
-            let common = batch.plan.votes_take.min(MEMORY);
-            let expected = links.round_trip(to).clamp(common, common + OVERDUE)
-                + self.peers.crossing(to, batch.offer_bytes);
-            batch.due = batch.due.max(env.now + expected + HEDGE_AFTER);
+    /// Plans new offers to the `silent` peers, unless one may still be on its way.
+    pub fn offer_again(&mut self, env: &Env, id: BatchId, silent: &ValidatorSet) {
+        let lost = silent.iter().filter(|peer| !self.peers.is_in_transit(env.now, *peer, id));
+        if let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) {
+            batch.plan.needed.extend(lost);
         }
-        Some(Dispersal::Offer(batch.id, to))
+    }
+
+    /// The next offer, if the uplink has room. Those that a quorum needs go first.
+    pub fn next(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
+        [true, false].into_iter().find_map(|needed| {
+            uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
+                let queue = if needed { &mut batch.plan.needed } else { &mut batch.plan.optional };
+                let to = queue.pop_front_if(|_| env.reached(self.uplink.ready_at()))?;
+                Some(PlannedOffer { id: batch.id, to, needed })
+            })
+        })
+    }
+
+    /// The offer has left, with a chunk and path of so many `bytes`.
+    pub fn on_offered(&mut self, env: &mut Env, links: &Links, offer: PlannedOffer, bytes: usize) {
+        let PlannedOffer { id, to, needed } = offer;
+        let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) else { return };
+        if batch.offered.insert(to) && batch.offered.len() == env.thresholds.q {
+            batch.times.sent_at = env.now;
+        }
+        self.uplink.spend(env.now, bytes + OVERHEAD_BYTES);
+        self.peers.on_offered(env.now, to, id);
+        if needed {
+            batch.due = batch.due.max(env.now + self.peers.expected_delay(links, to) + HEDGE_AFTER);
+            env.wake_at(batch.due);
+        }
+    }
+
+    /// How long the offers of a batch took that has just had its last vote.
+    pub fn on_certified(&self, env: &Env, links: &Links, id: BatchId) -> Option<&Dispersed> {
+        let batch = self.batches.iter().find(|batch| batch.id == id)?;
+        tracing::debug!(
+            bytes = batch.times.bytes,
+            ms = (env.now - batch.times.launched_at).as_millis(),
+            offered = batch.offered.len(),
+            quorum_round_trip_ms = links.quorum_round_trip().as_millis(),
+            "certified"
+        );
+        Some(&batch.times)
     }
 
     pub fn offered(&self, id: BatchId) -> ValidatorSet {
@@ -157,11 +171,14 @@ impl Offers {
     }
 
     /// The offers to `peer` that were under way may be lost.
-    pub fn on_connected(&mut self, peer: ValidatorId) {
-        let lost = self.peers.on_connected(peer);
-        for batch in self.batches.iter_mut().filter(|batch| lost.contains(&batch.id)) {
-            // No more often, or a peer could delay the offers to others for ever by reconnecting.
-            if batch.reconnected.iter_mut().any(|it| it.insert(peer)) {
+    pub fn on_connected(&mut self, votes: &impl Votes, peer: ValidatorId) {
+        self.peers.on_connected(peer);
+        for (batch, _) in uncertified(&mut self.batches, votes) {
+            // Only once, or a peer could delay the offers to others for ever by reconnecting.
+            if batch.offered.contains(peer)
+                && !votes.has_vote(batch.id, peer)
+                && batch.reconnected.insert(peer)
+            {
                 batch.offered.remove(peer);
                 batch.plan.needed.push_back(peer);
             }
@@ -169,12 +186,20 @@ impl Offers {
     }
 }
 
+/// Which batch to offer to whom.
+#[derive(Clone, Copy)]
+pub(crate) struct PlannedOffer {
+    pub id: BatchId,
+    pub to: ValidatorId,
+    needed: bool,
+}
+
 impl Schedule {
     /// When the `votes` are late, plans offers to as many new peers as votes are missing, and to
     /// twice as many each further time: too many at once would add to the queues that made them
     /// late. When no new peers are left, says whether it is time to ask everybody again.
-    fn hedge(&mut self, env: &Env, votes: usize) -> bool {
-        let Plan { needed, optional, reserve, .. } = &mut self.plan;
+    fn hedge(&mut self, env: &mut Env, votes: usize) -> bool {
+        let Plan { needed, optional, reserve } = &mut self.plan;
         if optional.is_empty() && reserve.is_empty() {
             return self.again.due(env);
         }

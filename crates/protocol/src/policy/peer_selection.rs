@@ -1,36 +1,42 @@
 //! Whom to offer a batch to, and in which order (rules D2 and D3).
 //!
-//! The quorum is made of the nearest peers that do not owe a late vote. That is measured here, so a
-//! liar cannot look near without voting. A peer whose vote is overdue gets one offer now and then,
-//! beside a quorum of others, until it votes again.
+//! A batch needs only a quorum, and takes the peers whose votes have been coming soonest. That is
+//! measured here, so a liar cannot look near without voting. The others get their chunk too if the
+//! uplink has time, since that covers a late vote and spreads the downloads.
 //!
 //! A peer whose downlink is too thin for every chunk of the log is left out of enough batches. If a
 //! quorum must hold some of those, each batch draws them at random, so that they share the load. All
 //! that a peer can do by its word on its downlink is to be asked less.
+//!
+//! A peer whose votes were overdue is not counted on until it has voted again. When its delay has
+//! been forgotten it is tried with one offer, beside a quorum of others and not in place of one.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
-use tidelog_core::{BatchId, FullBlock, Header, ValidatorId, chunk_size};
+use tidelog_core::{BatchId, FullBlock, ValidatorId, chunk_size};
 
 use super::links::Links;
-use super::parameters::ordering::offers::*;
+use super::parameters::ordering::peer_selection::*;
 use crate::env::Env;
 
 pub(super) struct PeerSelection {
-    rng: ChaCha8Rng,
     peers: Vec<Peer>,
-    /// In bytes a second: one validator's offers of the whole log, as of `counted_at`.
-    offer_rate: f64,
+    /// In bytes a second: the chunks of the whole log, as of `counted_at`.
+    chunk_rate: f64,
     counted_at: Duration,
+    planned_at: Duration,
 }
 
 #[derive(Clone, Default)]
 struct Peer {
-    /// The offers that it has not voted on, each with when it left: the oldest, and the newest few.
+    /// The offers that it has not voted on, each with when it left.
     unanswered: VecDeque<(BatchId, Duration)>,
+    /// How much longer than a round trip its votes have been taking.
+    delay: Duration,
+    /// It has been overdue since its last vote.
+    is_suspect: bool,
     /// In bytes a second, by its own word.
     downlink: Option<f64>,
 }
@@ -44,29 +50,22 @@ pub(super) struct Plan {
     pub optional: VecDeque<ValidatorId>,
     /// Those that get it only if the votes do not come.
     pub reserve: VecDeque<ValidatorId>,
-    /// How long the votes of a quorum are taking at present.
-    pub votes_take: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     HasRoom,
-    /// Its votes are late, but no later than a quorum's.
+    /// It has room, and its votes are late, but no later than a quorum's.
     Late,
     Thin,
     OnTrial,
     Overdue,
 }
 
-/// What one offer of a batch takes on the wire.
-pub(super) fn offer_bytes(env: &Env, header: &Header) -> usize {
-    chunk_size(env.thresholds, header.length) + OVERHEAD_BYTES
-}
-
 impl PeerSelection {
-    pub fn new(env: &Env, rng: ChaCha8Rng) -> Self {
+    pub fn new(env: &Env) -> Self {
         let peers = vec![Peer::default(); env.thresholds.n];
-        Self { rng, peers, offer_rate: 0.0, counted_at: env.now }
+        Self { peers, chunk_rate: 0.0, counted_at: env.now, planned_at: env.now }
     }
 
     pub fn on_downlinks(&mut self, downlinks: &[Option<f64>]) {
@@ -74,22 +73,22 @@ impl PeerSelection {
     }
 
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
-        let bytes: usize = block.headers.iter().map(|it| offer_bytes(env, it)).sum();
+        let chunks = block.headers.iter().map(|it| chunk_size(env.thresholds, it.length));
         let passed = env.now - std::mem::replace(&mut self.counted_at, env.now);
-        self.offer_rate *= (-passed.div_duration_f64(MEMORY)).exp();
-        self.offer_rate += bytes as f64 / MEMORY.as_secs_f64();
+        self.chunk_rate *= (-passed.div_duration_f64(MEMORY)).exp();
+        self.chunk_rate += chunks.sum::<usize>() as f64 / MEMORY.as_secs_f64();
     }
 
-    pub fn plan(&mut self, env: &Env, links: &Links) -> Plan {
-        let (ranked, votes_take) = self.rank(env, links);
-        let mut plan = Plan { votes_take, ..Plan::default() };
-        let spare = env.thresholds.n / 32;
-        for (place, (fitness, id)) in ranked.into_iter().enumerate() {
+    pub fn plan(&mut self, env: &mut Env, links: &Links) -> Plan {
+        let (least, spare) = (env.thresholds.q - 1, 1 + env.thresholds.n / 32);
+        let mut plan = Plan::default();
+        for (place, (fitness, id)) in self.rank(env, links).into_iter().enumerate() {
             let queue = match fitness {
-                _ if place + 1 < env.thresholds.q => &mut plan.needed,
-                Fitness::HasRoom if place < env.thresholds.q + spare => &mut plan.needed,
-                Fitness::HasRoom | Fitness::OnTrial => &mut plan.optional,
-                Fitness::Late | Fitness::Thin | Fitness::Overdue => &mut plan.reserve,
+                _ if place < least => &mut plan.needed,
+                Fitness::OnTrial => &mut plan.needed,
+                Fitness::HasRoom if place < least + spare => &mut plan.needed,
+                Fitness::HasRoom if self.room(id, OPTIONAL_SHARE) >= 1.0 => &mut plan.optional,
+                _ => &mut plan.reserve,
             };
             queue.push_back(id);
         }
@@ -98,75 +97,81 @@ impl PeerSelection {
         plan
     }
 
-    /// The peers, best first, and how long the quickest quorum of them takes to vote.
-    fn rank(&mut self, env: &Env, links: &Links) -> (Vec<(Fitness, ValidatorId)>, Duration) {
-        let age = |offer: Option<&(BatchId, Duration)>| offer.map(|(_, at)| env.now - *at);
-        let peers = env.thresholds.validators().zip(&self.peers).filter(|it| it.0 != env.me);
-        let wait = |id, peer: &Peer| age(peer.unanswered.front()).max(Some(links.round_trip(id)));
-        let mut waits: Vec<_> =
-            peers.map(|(id, peer)| (wait(id, peer).unwrap_or_default(), id)).collect();
-        // What delays nearly a quorum may be on this side, and is no reason to prefer a thin peer.
-        let common = waits.select_nth_unstable(env.thresholds.q - 2).1.0;
+    /// How many times the chunks of the whole log fit in this `share` of a peer's downlink.
+    fn room(&self, peer: ValidatorId, share: f64) -> f64 {
+        self.peers[peer.index()].downlink.map_or(1.0, |it| it * share / self.chunk_rate)
+    }
 
-        let mut ranked = Vec::new();
-        for (wait, id) in waits {
-            let peer = &self.peers[id.index()];
-            let room = peer.downlink.map_or(1.0, |it| it * OFFERS_SHARE / self.offer_rate);
-            let lot = self.rng.random::<f64>() / room.powi(2);
+    /// The peers, best first.
+    fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
+        let passed = env.now - std::mem::replace(&mut self.planned_at, env.now);
+        let (me, mut delays, mut ranked) = (env.me, Vec::new(), Vec::new());
+        for (id, peer) in env.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != me) {
+            // An offer that is given up counts as a very late vote.
+            while peer.unanswered.pop_front_if(|(_, at)| env.now >= *at + LOST).is_some() {
+                peer.delay = LOST;
+            }
+            peer.delay = peer.delay.mul_f64((-passed.div_duration_f64(MEMORY)).exp());
+            let waited = peer.unanswered.front().map_or(Duration::ZERO, |(_, at)| env.now - *at);
+            delays.push((peer.delay.max(waited.saturating_sub(links.round_trip(id))), id));
+        }
+        // What delays nearly a quorum may be on this side, and is no reason to prefer a thin peer.
+        let common = delays.select_nth_unstable(env.thresholds.q - 2).1.0;
+        for (delay, id) in delays {
+            let expected = links.round_trip(id) + delay;
+            let lot = env.rng.random::<f64>() / self.room(id, CHUNKS_SHARE).powi(2);
+            let is_overdue = delay > common + OVERDUE;
             let is_absent = !links.answers(id, env.now) || !env.listens_to(id);
-            let (fitness, key) = match wait > common + OVERDUE {
-                _ if is_absent => (Fitness::Overdue, f64::INFINITY),
-                true if age(peer.unanswered.back()) < Some(OFFER_AGAIN) => {
-                    (Fitness::Overdue, wait.as_secs_f64())
-                }
-                true => (Fitness::OnTrial, wait.as_secs_f64()),
-                false if lot > 1.0 => (Fitness::Thin, lot),
-                false if wait > OVERDUE => (Fitness::Late, wait.as_secs_f64()),
-                false => (Fitness::HasRoom, wait.as_secs_f64()),
+            let peer = &mut self.peers[id.index()];
+            peer.is_suspect |= is_overdue;
+            let fitness = match () {
+                _ if is_overdue || is_absent => Fitness::Overdue,
+                _ if peer.is_suspect && peer.unanswered.is_empty() => Fitness::OnTrial,
+                _ if peer.is_suspect => Fitness::Overdue,
+                _ if lot > 1.0 => Fitness::Thin,
+                _ if delay > OVERDUE => Fitness::Late,
+                _ => Fitness::HasRoom,
             };
+            let key = if fitness == Fitness::Thin { lot } else { expected.as_secs_f64() };
             ranked.push((fitness, key, id));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        (ranked.into_iter().map(|(fitness, _, id)| (fitness, id)).collect(), common)
+        ranked.into_iter().map(|(fitness, _, id)| (fitness, id)).collect()
     }
 
-    /// How long an offer of so many `bytes` may take to cross the peer's downlink.
-    pub fn crossing(&self, peer: ValidatorId, bytes: usize) -> Duration {
-        let seconds = |downlink| bytes as f64 / (OFFERS_SHARE * downlink);
-        let seconds = self.peers[peer.index()].downlink.map_or(0.0, seconds);
-        Duration::from_secs_f64(seconds.min(OFFER_AGAIN.as_secs_f64()))
+    /// How long the peer's vote may take before it is late. A peer can make its own round trip as
+    /// long as it likes, but not the quorum's.
+    pub fn expected_delay(&self, links: &Links, peer: ValidatorId) -> Duration {
+        let expected = links.round_trip(peer) + self.peers[peer.index()].delay.min(OVERDUE);
+        expected.min(links.quorum_round_trip() + OVERDUE)
     }
 
-    pub fn on_offered(&mut self, env: &Env, to: ValidatorId, id: BatchId) {
-        let unanswered = &mut self.peers[to.index()].unanswered;
-        if unanswered.len() > env.own_quota().unordered_batches() {
-            unanswered.remove(1);
-        }
-        unanswered.push_back((id, env.now));
+    pub fn on_offered(&mut self, now: Duration, to: ValidatorId, id: BatchId) {
+        self.peers[to.index()].unanswered.push_back((id, now));
     }
 
     /// Whether an offer of `id` may still be on its way to the peer.
-    pub fn is_in_transit(&self, env: &Env, to: ValidatorId, id: BatchId) -> bool {
-        self.peers[to.index()].unanswered.iter().any(|(it, at)| *it == id && env.now < *at + MEMORY)
+    pub fn is_in_transit(&self, now: Duration, to: ValidatorId, id: BatchId) -> bool {
+        self.peers[to.index()].unanswered.iter().any(|(it, at)| *it == id && now < *at + LOST)
     }
 
-    /// Returns the batches whose offers may have been lost with the old connection.
-    pub fn on_connected(&mut self, peer: ValidatorId) -> Vec<BatchId> {
-        self.peers[peer.index()].unanswered.drain(..).map(|(id, _)| id).collect()
+    pub fn on_connected(&mut self, peer: ValidatorId) {
+        self.peers[peer.index()].unanswered.clear();
     }
 
     /// Offers travel in order, so a vote also answers for the earlier ones.
-    pub fn on_vote(&mut self, from: ValidatorId, id: BatchId) {
-        let unanswered = &mut self.peers[from.index()].unanswered;
-        if let Some(place) = unanswered.iter().position(|it| it.0 == id) {
-            unanswered.drain(..=place);
-        }
+    pub fn on_vote(&mut self, env: &Env, links: &Links, from: ValidatorId, id: BatchId) {
+        let peer = &mut self.peers[from.index()];
+        let Some(place) = peer.unanswered.iter().position(|it| it.0 == id) else { return };
+        let took = env.now - peer.unanswered[0].1;
+        peer.unanswered.drain(..=place);
+        peer.is_suspect = false;
+        peer.delay = (peer.delay * 3 + took.saturating_sub(links.round_trip(from))) / 4;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
     use tidelog_core::{Generation, Height, Rules, Thresholds};
 
     use super::*;
@@ -177,9 +182,8 @@ mod tests {
     fn owner() -> (Env, Links, PeerSelection) {
         let env =
             Env::new(ValidatorId(0), Thresholds::of(10), Rules::for_size(10), Duration::ZERO, 0);
-        let rng = || ChaCha8Rng::seed_from_u64(0);
-        let (links, mut peers) = (Links::new(&env, rng()), PeerSelection::new(&env, rng()));
-        peers.offer_rate = 1e6;
+        let (links, mut peers) = (Links::new(&env), PeerSelection::new(&env));
+        peers.chunk_rate = 1e6;
         peers.on_downlinks(&[vec![Some(1e9); 7], vec![Some(1.0); 3]].concat());
         (env, links, peers)
     }
@@ -187,19 +191,29 @@ mod tests {
     #[test]
     fn an_owner_whose_votes_are_all_late_does_not_turn_to_thin_peers() {
         let (mut env, links, mut peers) = owner();
-        (1..7).for_each(|peer| peers.on_offered(&env, ValidatorId(peer), BATCH));
+        (1..7).for_each(|peer| peers.on_offered(env.now, ValidatorId(peer), BATCH));
         env.now += 2 * OVERDUE;
-        assert!(peers.plan(&env, &links).needed.iter().all(|peer| peer.0 < 7));
+        assert!(peers.plan(&mut env, &links).needed.iter().all(|peer| peer.0 < 7));
+    }
+
+    #[test]
+    fn a_peer_that_delays_its_pongs_does_not_put_off_the_offers_to_others() {
+        let ((mut env, mut links, peers), liar) = (owner(), ValidatorId(1));
+        let (nonce, _) = links.ping(&mut env, true, true).unwrap();
+        (2..10).for_each(|peer| links.on_pong(&env, ValidatorId(peer), nonce));
+        env.now += LOST;
+        links.on_pong(&env, liar, nonce);
+        assert_eq!(peers.expected_delay(&links, liar), OVERDUE);
     }
 
     #[test]
     fn a_peer_that_never_votes_is_tried_again_but_not_counted_on() {
         let ((mut env, links, mut peers), mute) = (owner(), ValidatorId(1));
-        peers.on_offered(&env, mute, BATCH);
+        peers.on_offered(env.now, mute, BATCH);
         env.now += 2 * OVERDUE;
-        assert!(peers.plan(&env, &links).reserve.contains(&mute));
-        env.now += 100 * MEMORY;
-        let Plan { needed, optional, .. } = peers.plan(&env, &links);
-        assert!(optional.contains(&mute) && needed.len() + 1 == env.thresholds.q, "{needed:?}");
+        assert!(!peers.plan(&mut env, &links).needed.contains(&mute));
+        env.now += LOST + 4 * MEMORY;
+        let needed = peers.plan(&mut env, &links).needed;
+        assert!(needed.contains(&mute) && needed.len() == env.thresholds.q, "{needed:?}");
     }
 }

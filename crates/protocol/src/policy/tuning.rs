@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The usual time between two batches of this validator's lane. Full ones go in a third of it.
+    /// The usual time between two batches of this validator's lane. Heavy ones go in a third of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_interval_ms: Option<u32>,
     /// The least time between two agreement instances that it starts.

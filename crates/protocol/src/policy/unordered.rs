@@ -48,11 +48,6 @@ impl Unordered {
         }
     }
 
-    /// Since when any certificate has been waiting.
-    pub fn oldest(&self) -> Option<Duration> {
-        self.lanes.iter().filter_map(|lane| Some(lane.since.front()?.1)).min()
-    }
-
     /// When f + 1 lanes will have waited for `timeout`, and when the first will have.
     fn deadlines(&self, env: &Env, timeout: Duration) -> [Option<Duration>; 2] {
         let oldest = self.lanes.iter().filter_map(|lane| lane.since.front());
@@ -69,7 +64,7 @@ impl Unordered {
 
     /// The lanes whose certificates to forward to the leaders now. In a stall all lanes are late
     /// everywhere, and forwarding them would only add to the leaders' load.
-    pub fn lanes_to_forward(&mut self, env: &Env, timeout: Duration) -> ValidatorSet {
+    pub fn lanes_to_forward(&mut self, env: &mut Env, timeout: Duration) -> ValidatorSet {
         let mut due = ValidatorSet::default();
         if self.deadlines(env, timeout)[0].is_some_and(|many| env.now >= many) {
             return due;

@@ -42,7 +42,7 @@ impl ViewTimer {
         }
     }
 
-    pub fn may_start(&self, env: &Env, view: View) -> bool {
+    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
         env.reached(self.next_start[usize::from(env.rules.has_leader(view))])
     }
 
@@ -50,7 +50,7 @@ impl ViewTimer {
     pub fn on_proposed(&mut self, env: &Env, links: &Links, view: View) {
         let has_leader = env.rules.has_leader(view);
         let each = if has_leader { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
-        let spread = links.quorum_round_trip().mul_f64(2.5) / env.rules.window.into();
+        let spread = links.quorum_round_trip() * 5 / 2 / env.rules.window.into();
         let interval = spread.max(each * env.thresholds.n as u32);
         self.next_start[usize::from(has_leader)] =
             env.now + self.configured_interval.unwrap_or(interval);
@@ -87,7 +87,7 @@ impl ViewTimer {
     /// beyond that. No debt arises while the first leaders are `passed_over` anyway.
     pub fn expired_views(
         &mut self,
-        env: &Env,
+        env: &mut Env,
         timeout: Duration,
         due: Option<Duration>,
         passed_over: bool,
@@ -111,7 +111,7 @@ impl ViewTimer {
     }
 
     /// Whether all leader views have had their time, which is a timeout each.
-    pub fn refuses(env: &Env, timeout: Duration, due: Option<Duration>) -> bool {
+    pub fn refuses(env: &mut Env, timeout: Duration, due: Option<Duration>) -> bool {
         due.is_some_and(|due| env.reached(due + timeout * env.rules.leader_views.into()))
     }
 }

@@ -10,7 +10,7 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
-use crate::step::{VotingState, Write};
+use crate::step::VotingState;
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -112,11 +112,6 @@ impl Recovery {
         self.restoration
     }
 
-    /// How many of the stores' losses of chunks it has acted on.
-    pub fn chunk_losses(&self) -> u64 {
-        self.chunk_losses.unwrap_or(0)
-    }
-
     /// The end of the last block that may order a batch on a lost vote. Until that block is at
     /// hand, more than the whole log is in doubt.
     pub fn restore_to(&self, ledger: &Ledger) -> Slot {
@@ -125,9 +120,7 @@ impl Recovery {
             _ if matches!(self.phase, Phase::Asking(_)) => head.end_slot().next(),
             None => head.end_slot().next(),
             Some(BlockNumber(0)) => Slot(0),
-            Some(last) => {
-                ledger.block(last).map_or(head.end_slot().next(), |it| it.block.end_slot())
-            }
+            Some(last) => ledger.block(last).map_or(*head, |it| it.block).end_slot(),
         }
     }
 
@@ -203,7 +196,7 @@ impl Recovery {
                 return self.on_newest(cx, head.block.number, from, nonce, *newest);
             }
             RecoveryMessage::WantNewest(_) => {}
-            RecoveryMessage::Resend => return Some(Change::Missed),
+            RecoveryMessage::Resend => return cx.admits(from, 20).then_some(Change::Missed),
         }
         None
     }
@@ -306,14 +299,13 @@ impl Recovery {
                 "chunks that this validator voted for are damaged, and will be restored"
             );
             self.on_lost_chunks(cx, ledger.head().block.number);
-            cx.write(Write::TakeOverLosses(losses));
         }
     }
 
     pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes, ledger: &Ledger) {
         self.check_chunks(cx, lanes, ledger);
         let has_questions = self.horizon().is_none() || self.counter.heard != cx.env.everyone();
-        if has_questions && self.ask_again.due(&cx.env) {
+        if has_questions && self.ask_again.due(&mut cx.env) {
             self.ask(cx, &cx.env.everyone());
         }
     }

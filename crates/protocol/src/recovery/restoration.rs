@@ -2,7 +2,7 @@
 //!
 //! A validator that has lost chunks does not know which batches it voted for, and a certificate
 //! with its vote may turn up at any later time. So it first has itself fenced (rule L10). From W
-//! blocks after the fence no batch is ordered on a vote from before, and restoring the slots up to
+//! blocks after the fence no batch is ordered on a vote from before, and retrieving the log up to
 //! there gives back every chunk that it owes.
 
 use tidelog_core::{BlockNumber, FullBlock, ValidatorId};

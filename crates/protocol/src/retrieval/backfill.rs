@@ -14,7 +14,6 @@ use tidelog_core::{BlockNumber, Digest, FullBlock, Thresholds, ValidatorId};
 use super::intervals::Intervals;
 use super::requests::Check;
 use super::step::{Step, Storage, Task};
-use super::ticket::Ticket;
 use crate::timer::Timer;
 use crate::wire::retrieval::Answer;
 
@@ -42,8 +41,7 @@ enum State {
         until: Duration,
     },
     Fetching(Anchor),
-    /// This [`Task::Backfill`] has the blocks.
-    Storing(Ticket),
+    Storing,
 }
 
 pub struct Backfill {
@@ -77,20 +75,15 @@ impl Backfill {
         self.state = State::Looking(at);
     }
 
-    /// The task with this `ticket` has `stored` its blocks, or has failed to.
-    pub fn stored(&mut self, now: Duration, ticket: &Ticket, stored: bool) {
-        if matches!(&self.state, State::Storing(of) if of == ticket) {
-            let pause = if stored { Duration::ZERO } else { self.intervals.backfill_retry };
-            self.state = State::Looking(now + pause);
-        }
+    pub fn stored(&mut self, now: Duration, stored: bool) {
+        self.state = State::Looking(if stored { now } else { now + self.intervals.backfill_retry });
     }
 
-    /// Counts `peer`'s answer about the hash of block `number`. One of f + 1 validators that agree is honest.
+    /// Counts `peer`'s answer about the hash of block `number`. One of f + 1 that agree is honest.
     pub fn handle_hash(&mut self, peer: ValidatorId, number: BlockNumber, answer: Answer) {
         if let State::Polling { last, end, hashes, .. } = &mut self.state
             && let Answer::BlockHash(hash) = answer
             && number == *last
-            && self.thresholds.contains(peer)
         {
             hashes.insert(peer, hash);
             if hashes.values().filter(|other| **other == hash).count() > self.thresholds.f {
@@ -107,7 +100,8 @@ impl Backfill {
         };
         let Answer::Blocks(blocks) = answer else { return Check::Unchecked };
         let Some(blocks) = chain(&anchor, blocks) else { return Check::Failed };
-        self.state = State::Storing(step.start(Task::Backfill(blocks)));
+        step.tasks.push(Task::Backfill(blocks));
+        self.state = State::Storing;
         Check::Passed
     }
 

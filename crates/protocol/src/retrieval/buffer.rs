@@ -2,11 +2,11 @@
 //!
 //! New slots enter in order while there is room, and leave when they are durable. Each is gathered,
 //! judged, and appended to the whole log. Slots that are ordered beyond the buffer take no memory.
-//! *Recalled* slots are wanted out of turn, and are not appended: they were retrieved before (rule R8),
-//! or the validator restores its chunk of them (rule S7). They have a smaller budget of their own.
+//! *Recalled* slots, which were retrieved before and are wanted again (rule R8), have a smaller
+//! budget of their own.
 //!
 //! When the whole log is cut back, the buffer starts afresh while tasks from before may still be
-//! running. So the outcome of a task counts only for the slots that hold its ticket (rule R10).
+//! running. So the outcome of a task counts only for a slot that is waiting for such an outcome.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -14,46 +14,47 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot, Thresholds};
+use tidelog_core::{FullBlock, Header, Slot};
 
 use super::chunks::Chunks;
-use super::judge::{Entry, Failure, Gathered, Judgement, Material};
+use super::judge::{Entry, Failure, Gathered, Material};
 use super::step::{Event, Step, Storage, Task};
-use super::ticket::Ticket;
 use crate::timer::Timer;
-use crate::wire::retrieval::path_bytes;
 
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
 /// then for its replacement.
 pub const BUFFER_BYTES: usize = 256 << 20;
 /// The budget for recalled slots. One recall takes at most half.
 const RECALL_BYTES: usize = 32 << 20;
-/// The least that a slot is charged beyond its bytes, which bounds their number too.
+/// What a slot is charged beyond its bytes, which bounds their number too.
 const SLOT_BYTES: usize = 16 << 10;
+/// The budget for the paths in evidence that waits to be appended. Those of a liar's tiny batch take
+/// 200 KB at n = 1,000, which no slot is charged for. Beyond it, a verdict is kept without its evidence.
+pub(super) const PATH_BYTES: usize = 64 << 20;
 /// About the most that one task judges, so that several threads can share a range.
 const JUDGE_BYTES: usize = 2 << 20;
 /// About the most that one task appends.
 const APPEND_BYTES: usize = 16 << 20;
 
+fn charge(header: &Header) -> usize {
+    header.length as usize + SLOT_BYTES
+}
+
 struct Buffered {
     header: Header,
-    is_recalled: bool,
-    /// What it takes of its budget.
-    charge: usize,
     stage: Stage,
+    /// What it means if that which was gathered gives no verdict.
+    failure: Failure,
 }
 
 enum Stage {
-    Gathering(Chunks),
-    /// Its material waits for the next poll.
-    Gathered,
-    /// This [`Task::Judge`] has it.
-    Judging(Ticket),
+    Gathering(Box<Chunks>),
+    Gathered(Material),
+    /// A [`Task::Judge`] has it.
+    Judging,
     Judged(Box<Entry>),
-    /// The [`Task::Append`] has it.
-    Appending,
-    /// This [`Task::Repair`] has it.
-    Repairing(Ticket),
+    /// A [`Task::Append`] or [`Task::Repair`] has it.
+    Writing,
 }
 
 /// A slot that got no verdict, so that it must be gathered again.
@@ -71,12 +72,11 @@ pub struct DownloadBuffer {
     admitted: Slot,
     new_bytes: usize,
     recalled_bytes: usize,
-    /// What a slot is charged beyond its bytes: at least the paths of k chunks, in case it is unclean.
-    slot_bytes: usize,
-    /// The slots in [`Stage::Gathered`], with their material.
-    gathered: Vec<(Slot, Material)>,
-    /// The [`Task::Append`] that is under way, and its entries.
-    appending: Option<(Ticket, Vec<Entry>)>,
+    path_bytes: usize,
+    /// The slots in [`Stage::Gathered`].
+    gathered: Vec<Slot>,
+    /// The entries that a [`Task::Append`] is writing.
+    appending: Vec<Entry>,
     append_after: Duration,
     append_retry: Duration,
     /// The block that was needed last.
@@ -84,18 +84,8 @@ pub struct DownloadBuffer {
 }
 
 impl DownloadBuffer {
-    pub fn new(thresholds: Thresholds, retrieved: Slot, append_retry: Duration) -> Self {
-        let slot_bytes = SLOT_BYTES.max(2 * thresholds.k * path_bytes(thresholds));
-        Self { retrieved, admitted: retrieved, slot_bytes, append_retry, ..Self::default() }
-    }
-
-    /// The slots before this are retrieved, or on their way there.
-    pub fn admitted(&self) -> Slot {
-        self.admitted
-    }
-
-    pub fn contains(&self, slot: Slot) -> bool {
-        self.slots.contains_key(&slot)
+    pub fn new(retrieved: Slot, append_retry: Duration) -> Self {
+        Self { retrieved, admitted: retrieved, append_retry, ..Self::default() }
     }
 
     pub fn retrieved(&self) -> Slot {
@@ -111,32 +101,18 @@ impl DownloadBuffer {
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
         let room = BUFFER_BYTES.saturating_sub(self.new_bytes);
-        let (new, used) = self.enter(self.admitted..ordered, (wanted, room), false, storage);
+        let (new, used) = self.enter(self.admitted..ordered, (wanted, room), storage);
         self.admitted = self.admitted.plus(new.len() as u64);
         self.new_bytes += used;
         debug_assert!(self.new_bytes <= BUFFER_BYTES, "new slots exceed their budget");
         new
     }
 
-    /// Takes in the start of `slots` out of turn, unless that is under way or there is no room.
+    /// Takes in the start of `slots` again, unless that is under way or there is no room.
     pub fn recall(&mut self, slots: Range<Slot>, storage: &dyn Storage) -> Vec<(Slot, Header)> {
         let room = if self.recalled_bytes <= RECALL_BYTES / 2 { RECALL_BYTES / 2 } else { 0 };
-        self.recall_within(room, slots, storage)
-    }
-
-    /// Recalls `slot` within the first half of the budget, so that no reader has to wait for room.
-    pub fn recall_if_idle(&mut self, slot: Slot, storage: &dyn Storage) -> Vec<(Slot, Header)> {
-        let room = (RECALL_BYTES / 2).saturating_sub(self.recalled_bytes);
-        self.recall_within(room, slot..slot.next(), storage)
-    }
-
-    fn recall_within(
-        &mut self,
-        room: usize,
-        slots: Range<Slot>,
-        storage: &dyn Storage,
-    ) -> Vec<(Slot, Header)> {
-        let (new, used) = self.enter(slots, (room, room), true, storage);
+        let (new, used) =
+            self.enter(slots.start..slots.end.min(self.retrieved), (room, room), storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
@@ -147,7 +123,6 @@ impl DownloadBuffer {
         &mut self,
         slots: Range<Slot>,
         (wanted, room): (usize, usize),
-        is_recalled: bool,
         storage: &dyn Storage,
     ) -> (Vec<(Slot, Header)>, usize) {
         let (mut new, mut slot, mut used) = (Vec::new(), slots.start, 0);
@@ -156,18 +131,14 @@ impl DownloadBuffer {
                 self.block = storage.block_of(slot);
             }
             let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
-            let Some(header) = header else { break };
-            let charge = header.length as usize + self.slot_bytes;
-            if used + charge > room {
-                break;
-            }
-            let stage = Stage::Gathering(Chunks::first_pass());
-            self.slots.insert(slot, Buffered { header, is_recalled, charge, stage });
+            let Some(header) = header.filter(|header| used + charge(header) <= room) else { break };
+            let stage = Stage::Gathering(Box::default());
+            self.slots.insert(slot, Buffered { header, stage, failure: Failure::Unclean });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
             new.push((slot, header));
-            used += charge;
+            used += charge(&header);
             slot = slot.next();
         }
         (new, used)
@@ -192,90 +163,81 @@ impl DownloadBuffer {
         if let Some(buffered) = self.slots.get_mut(&slot)
             && matches!(buffered.stage, Stage::Gathering(_))
         {
-            buffered.stage = Stage::Gathered;
-            self.gathered.push((slot, material));
+            buffered.failure = material.failure();
+            buffered.stage = Stage::Gathered(material);
+            self.gathered.push(slot);
         }
     }
 
-    /// Takes what the task with this `ticket` has found. Slots without a verdict are gathered afresh,
-    /// and returned.
-    pub fn judged(
-        &mut self,
-        ticket: &Ticket,
-        found: Vec<Judgement>,
-        step: &mut Step,
-    ) -> Vec<Failed> {
+    /// Takes verdicts. Slots without one are gathered afresh, and returned.
+    pub fn judged(&mut self, verdicts: Vec<(Slot, Option<Entry>)>, step: &mut Step) -> Vec<Failed> {
         let (mut failed, mut recalled) = (Vec::new(), Vec::new());
-        for Judgement { slot, entry } in found {
-            let waits =
-                |it: &&mut Buffered| matches!(&it.stage, Stage::Judging(of) if of == ticket);
-            let Some(buffered) = self.slots.get_mut(&slot).filter(waits) else { continue };
+        for (slot, entry) in verdicts {
+            let buffered =
+                self.slots.get_mut(&slot).filter(|it| matches!(it.stage, Stage::Judging));
+            let Some(buffered) = buffered else { continue };
             assert!(
-                entry.iter().all(|entry| entry.slot() == slot && entry.header == buffered.header),
+                entry
+                    .as_ref()
+                    .is_none_or(|entry| entry.slot() == slot && entry.header == buffered.header),
                 "a verdict is for the header that was ordered at its slot"
             );
             match entry {
-                Ok(entry) if buffered.is_recalled => recalled.push(entry),
-                Ok(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
-                Err(failure) => {
-                    buffered.stage = Stage::Gathering(match failure {
-                        Failure::Unclean => Chunks::second_pass(),
-                        Failure::FalseBytes(_) => Chunks::first_pass(),
-                    });
-                    failed.push(Failed { slot, header: buffered.header, failure });
+                Some(entry) if slot < self.retrieved => {
+                    buffered.stage = Stage::Writing;
+                    recalled.push(entry);
+                }
+                Some(mut entry) => {
+                    if self.path_bytes + entry.path_bytes() > PATH_BYTES {
+                        entry.evidence = None;
+                    }
+                    self.path_bytes += entry.path_bytes();
+                    buffered.stage = Stage::Judged(Box::new(entry));
+                }
+                None => {
+                    let Buffered { header, failure, .. } = *buffered;
+                    buffered.stage = Stage::Gathering(Box::new(match failure {
+                        Failure::Unclean => Chunks::unclean(),
+                        Failure::FalseBytes(_) => Chunks::default(),
+                    }));
+                    failed.push(Failed { slot, header, failure });
                 }
             }
         }
         if !recalled.is_empty() {
-            let repair = step.start(Task::Repair(recalled.clone()));
-            for entry in &recalled {
-                self.set_stage(entry.slot(), Stage::Repairing(repair.clone()));
-            }
+            step.tasks.push(Task::Repair(recalled.clone()));
             step.events.push(Event::Recalled(recalled));
         }
         failed
     }
 
-    /// The task with this `ticket` has tried to repair `slots`.
-    pub fn repaired(&mut self, ticket: &Ticket, slots: &[Slot]) {
-        for slot in slots {
-            if let Some(Buffered { charge, stage: Stage::Repairing(of), .. }) = self.slots.get(slot)
-                && of == ticket
-            {
-                self.recalled_bytes -= charge;
+    pub fn repaired(&mut self, slots: &[Slot]) {
+        for slot in slots.iter().filter(|slot| **slot < self.retrieved) {
+            if let Some(Buffered { header, stage: Stage::Writing, .. }) = self.slots.get(slot) {
+                self.recalled_bytes -= charge(header);
                 self.slots.remove(slot);
             }
         }
     }
 
-    pub fn is_appending(&self) -> bool {
-        self.appending.is_some()
-    }
-
-    /// Starts afresh, because the whole log has `durable` slots by no doing of this buffer: it has found
-    /// its own end damaged, or has adopted slots from the archive.
-    pub fn restart_at(&mut self, durable: Slot) {
-        let Self { slot_bytes, append_retry, .. } = *self;
-        *self = Self {
-            retrieved: durable,
-            admitted: durable,
-            slot_bytes,
-            append_retry,
-            ..Self::default()
-        };
-    }
-
-    /// The task with this `ticket` has left the whole log with `durable` slots. Only now do they count
-    /// as retrieved (rule R3).
-    pub fn appended(&mut self, now: Duration, ticket: &Ticket, durable: Slot, step: &mut Step) {
-        let Some((_, mut entries)) = self.appending.take_if(|(of, _)| of == ticket) else { return };
+    /// The whole log has `durable` slots. Only now do they count as retrieved (rule R3).
+    pub fn appended(&mut self, now: Duration, durable: Slot, step: &mut Step) {
+        if durable < self.retrieved {
+            // The log found its own end damaged, and was cut back.
+            *self = Self::new(durable, self.append_retry);
+        }
+        let mut entries = mem::take(&mut self.appending);
         for entry in entries.split_off(entries.partition_point(|entry| entry.slot() < durable)) {
             self.append_after = now + self.append_retry;
-            self.set_stage(entry.slot(), Stage::Judged(Box::new(entry)));
+            if let Some(buffered) = self.slots.get_mut(&entry.slot()) {
+                buffered.stage = Stage::Judged(Box::new(entry));
+            }
         }
         for entry in &entries {
             assert_eq!(entry.slot(), self.retrieved, "the retrieved prefix has no gaps (rule R3)");
-            self.new_bytes -= self.slots.remove(&entry.slot()).map_or(0, |it| it.charge);
+            self.slots.remove(&entry.slot());
+            self.new_bytes -= charge(&entry.header);
+            self.path_bytes -= entry.path_bytes();
             self.retrieved = entry.slot().next();
         }
         if !entries.is_empty() {
@@ -286,34 +248,33 @@ impl DownloadBuffer {
     /// Hands out the judging and the writing that can be done.
     pub fn poll(&mut self, timer: &mut Timer, step: &mut Step) {
         let (mut task, mut bytes) = (Vec::new(), 0);
-        for (slot, material) in mem::take(&mut self.gathered) {
-            let header = self.slots[&slot].header;
+        for slot in mem::take(&mut self.gathered) {
+            let Some(Buffered { header, stage, .. }) = self.slots.get_mut(&slot) else {
+                unreachable!("a gathered slot stays in the buffer")
+            };
+            let Stage::Gathered(material) = mem::replace(stage, Stage::Judging) else {
+                unreachable!("a gathered slot waits for this poll")
+            };
             bytes += header.length as usize;
-            task.push(Gathered { slot, header, material });
+            task.push(Gathered { slot, header: *header, material });
             if bytes >= JUDGE_BYTES {
-                self.judge(mem::take(&mut task), step);
+                step.tasks.push(Task::Judge(mem::take(&mut task)));
                 bytes = 0;
             }
         }
         if !task.is_empty() {
-            self.judge(task, step);
+            step.tasks.push(Task::Judge(task));
         }
-        if self.appending.is_none() && timer.reached(self.append_after) {
+        if self.appending.is_empty() && timer.reached(self.append_after) {
             self.append(step);
         }
     }
 
-    fn judge(&mut self, task: Vec<Gathered>, step: &mut Step) {
-        let slots = Vec::from_iter(task.iter().map(|it| it.slot));
-        let ticket = step.start(Task::Judge(task));
-        slots.into_iter().for_each(|slot| self.set_stage(slot, Stage::Judging(ticket.clone())));
-    }
-
     fn append(&mut self, step: &mut Step) {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut bytes = 0;
         for buffered in self.slots.range_mut(self.retrieved..).map(|(_, buffered)| buffered) {
-            match mem::replace(&mut buffered.stage, Stage::Appending) {
-                Stage::Judged(entry) if bytes < APPEND_BYTES => entries.push(*entry),
+            match mem::replace(&mut buffered.stage, Stage::Writing) {
+                Stage::Judged(entry) if bytes < APPEND_BYTES => self.appending.push(*entry),
                 stage => {
                     buffered.stage = stage;
                     break;
@@ -321,12 +282,8 @@ impl DownloadBuffer {
             }
             bytes += buffered.header.length as usize;
         }
-        if !entries.is_empty() {
-            self.appending = Some((step.start(Task::Append(entries.clone())), entries));
+        if !self.appending.is_empty() {
+            step.tasks.push(Task::Append(self.appending.clone()));
         }
-    }
-
-    fn set_stage(&mut self, slot: Slot, stage: Stage) {
-        self.slots.get_mut(&slot).expect("a slot stays while a task has it").stage = stage;
     }
 }

@@ -1,53 +1,105 @@
-//! The chunks of one batch, until they are enough for a verdict (rule R2).
+//! What is known of one batch, until it is enough for a verdict (rules R2 and R6).
 //!
 //! A batch is gathered in up to two passes. The first takes chunks with a path to the root, which is
-//! all that a clean batch needs. The second begins once those have shown the batch to be unclean, and
-//! takes only chunks with both paths.
+//! all that a clean batch needs. The second begins once the batch is known to be unclean, and takes
+//! only chunks with both paths. In either, validators that have judged the batch may say so:
+//!
+//! | so many say | that | and so |
+//! | --- | --- | --- |
+//! | f + 1 | it is unclean | the second pass begins |
+//! | f + 1 | it is invalid | it is |
+//! | k, each with its chunk | it is mended, and codes afresh to one root | those chunks rebuild it |
+//!
+//! Each validator counts once, so the second pass holds fewer than 2k + f chunks: three times the batch.
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidelog_core::{FingerprintedChunk, Header, Thresholds, ValidatorId, VerifiedChunk};
+use tidelog_core::{
+    Digest, FingerprintedChunk, Thresholds, ValidatorId, ValidatorSet, VerifiedChunk,
+};
 
 use super::judge::Material;
 
-pub(super) enum Chunks {
-    FirstPass(BTreeMap<ValidatorId, VerifiedChunk>),
-    SecondPass(BTreeMap<ValidatorId, FingerprintedChunk>),
+#[derive(Default)]
+pub(super) struct Chunks {
+    is_unclean: bool,
+    /// The chunks of each pass. One of the first never stands in the way of its copy in the second.
+    first: BTreeMap<ValidatorId, VerifiedChunk>,
+    second: BTreeMap<ValidatorId, FingerprintedChunk>,
+    say_unclean: ValidatorSet,
+    say_invalid: ValidatorSet,
+    /// Each validator's own chunk of the mended bytes, with the root that it gave.
+    recoded: BTreeMap<ValidatorId, (Digest, VerifiedChunk)>,
 }
 
 impl Chunks {
-    pub fn first_pass() -> Self {
-        Self::FirstPass(BTreeMap::new())
-    }
-
-    pub fn second_pass() -> Self {
-        Self::SecondPass(BTreeMap::new())
+    /// The start of the second pass.
+    pub fn unclean() -> Self {
+        Self { is_unclean: true, ..Self::default() }
     }
 
     pub fn is_unclean(&self) -> bool {
-        matches!(self, Self::SecondPass(_))
+        self.is_unclean
     }
 
-    /// Keeps `chunk`, and says whether it has the paths that this pass needs.
-    pub fn add(&mut self, thresholds: Thresholds, header: &Header, chunk: VerifiedChunk) -> bool {
-        let holder = chunk.holder();
-        match self {
-            Self::FirstPass(chunks) => _ = chunks.insert(holder, chunk),
-            Self::SecondPass(chunks) => match chunk.verify_row(thresholds, header) {
-                Some(chunk) => _ = chunks.insert(holder, chunk),
-                None => return false,
-            },
-        }
-        true
+    /// Keeps a chunk of the first pass, unless it is a duplicate.
+    pub fn add(&mut self, thresholds: Thresholds, chunk: VerifiedChunk) -> Option<Material> {
+        debug_assert!(!self.is_unclean, "the second pass needs both paths");
+        self.first.insert(chunk.holder(), chunk);
+        take_if_k(thresholds, &mut self.first).map(Material::Chunks)
     }
 
-    /// All the chunks, once there are k.
-    pub fn take_if_enough(&mut self, thresholds: Thresholds) -> Option<Material> {
-        match self {
-            Self::FirstPass(chunks) => take_if_k(thresholds, chunks).map(Material::Chunks),
-            Self::SecondPass(chunks) => take_if_k(thresholds, chunks).map(Material::Unclean),
+    /// The same for the second pass.
+    pub fn add_fingerprinted(
+        &mut self,
+        thresholds: Thresholds,
+        chunk: FingerprintedChunk,
+    ) -> Option<Material> {
+        self.second.insert(chunk.verified().holder(), chunk);
+        take_if_k(thresholds, &mut self.second).map(Material::Unclean)
+    }
+
+    /// Counts that `from` has judged the batch unclean, and says whether the second pass begins.
+    /// This validator's own word is `trusted`.
+    pub fn hear_unclean(
+        &mut self,
+        thresholds: Thresholds,
+        from: ValidatorId,
+        trusted: bool,
+    ) -> bool {
+        self.say_unclean.insert(from);
+        let begins = !self.is_unclean && (trusted || self.say_unclean.len() > thresholds.f);
+        if begins {
+            self.is_unclean = true;
+            self.first.clear();
         }
+        begins
+    }
+
+    /// Counts that `from` has judged the batch invalid.
+    pub fn hear_invalid(
+        &mut self,
+        thresholds: Thresholds,
+        from: ValidatorId,
+        trusted: bool,
+    ) -> Option<Material> {
+        self.say_invalid.insert(from);
+        (trusted || self.say_invalid.len() > thresholds.f).then_some(Material::Invalid)
+    }
+
+    /// Keeps a chunk under a new `root`, which must have come from its own holder: only then do k
+    /// such chunks mean that an honest validator has vouched for the root.
+    pub fn add_recoded(
+        &mut self,
+        thresholds: Thresholds,
+        root: Digest,
+        chunk: VerifiedChunk,
+    ) -> Option<Material> {
+        self.recoded.insert(chunk.holder(), (root, chunk));
+        let alike = || self.recoded.values().filter(|(other, _)| *other == root);
+        (alike().count() >= thresholds.k)
+            .then(|| Material::Recoded(root, alike().map(|(_, chunk)| chunk.clone()).collect()))
     }
 }
 

@@ -1,9 +1,9 @@
 //! What may enter the download buffer, from peers and from the own stores (rules R2 and R6).
 //!
 //! A chunk must verify against the ordered header, and a whole batch is checked when it is judged.
-//! Nobody's word counts, so it does not matter who gives them.
+//! What a peer says that it has judged counts only together with what others say.
 
-use tidelog_core::{Chunk, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Chunk, Recoding, Slot, Thresholds, ValidatorId};
 
 use super::buffer::DownloadBuffer;
 use super::judge::Material;
@@ -14,6 +14,8 @@ use crate::wire::retrieval::{Answer, Form, Holding};
 pub struct Holdings {
     me: ValidatorId,
     thresholds: Thresholds,
+    /// The slots whose second pass has begun, because enough validators call them unclean.
+    pub unclean: Vec<Slot>,
     /// The chunks that have passed, each as its slot, the validator that gave it, and its owner.
     pub accepted: Vec<(Slot, ValidatorId, ValidatorId)>,
 }
@@ -23,12 +25,12 @@ type Source = (ValidatorId, Form);
 
 impl Holdings {
     pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
-        Self { me, thresholds, accepted: Vec::new() }
+        Self { me, thresholds, unclean: Vec::new(), accepted: Vec::new() }
     }
 
-    /// Takes what the own stores have, with both paths if they have them.
+    /// Takes what the own stores have, which is all that [`Form::Unclean`] would get.
     pub fn take_own(&mut self, buffer: &mut DownloadBuffer, slot: Slot, holding: Holding) {
-        self.take(buffer, slot, (self.me, Form::BothPaths(self.me)), holding);
+        self.take(buffer, slot, (self.me, Form::Unclean), holding);
     }
 
     /// Takes `peer`'s answer to a request for `slots` in `form`, up to the first false holding.
@@ -55,7 +57,7 @@ impl Holdings {
         &mut self,
         buffer: &mut DownloadBuffer,
         slot: Slot,
-        source @ (peer, form): Source,
+        source @ (peer, _): Source,
         holding: Holding,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
@@ -68,8 +70,16 @@ impl Holdings {
                 buffer.gather(slot, Material::Whole(bytes, Some(peer).filter(|it| *it != self.me)));
                 true
             }
-            Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, form.owner(peer), chunk),
-            Holding::Other(owner, chunk) => self.take_chunk(buffer, slot, source, owner, chunk),
+            Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
+            Holding::Invalid(voted) => {
+                let passed = self.take_unclean(buffer, slot, source, voted);
+                self.take_invalid(buffer, slot, peer);
+                passed
+            }
+            Holding::Mended(voted, recoding) => {
+                self.take_unclean(buffer, slot, source, voted)
+                    && recoding.is_none_or(|it| self.take_recoding(buffer, slot, peer, *it))
+            }
         }
     }
 
@@ -78,20 +88,66 @@ impl Holdings {
         buffer: &mut DownloadBuffer,
         slot: Slot,
         (peer, form): Source,
-        owner: ValidatorId,
         chunk: Chunk,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
-        if chunks.is_unclean() && !form.has_both_paths() {
+        if chunks.is_unclean() && form != Form::Unclean {
             // It answers a request of the first pass, and so has one path only.
             return true;
         }
-        let chunk = chunk.verify(self.thresholds, header, owner);
-        if !chunk.is_some_and(|chunk| chunks.add(self.thresholds, header, chunk)) {
-            return false;
-        }
+        let owner = form.owner(peer);
+        let Some(chunk) = chunk.verify(self.thresholds, header, owner) else { return false };
+        let material = if chunks.is_unclean() {
+            let Some(chunk) = chunk.verify_row(self.thresholds, header) else { return false };
+            chunks.add_fingerprinted(self.thresholds, chunk)
+        } else {
+            chunks.add(self.thresholds, chunk)
+        };
         self.accepted.push((slot, peer, owner));
-        if let Some(material) = chunks.take_if_enough(self.thresholds) {
+        if let Some(material) = material {
+            buffer.gather(slot, material);
+        }
+        true
+    }
+
+    /// Counts that `peer` has judged the batch unclean, and takes the chunk that it `voted` for.
+    fn take_unclean(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        source @ (peer, _): Source,
+        voted: Option<Chunk>,
+    ) -> bool {
+        if let Some((_, chunks)) = buffer.chunks(slot)
+            && chunks.hear_unclean(self.thresholds, peer, peer == self.me)
+        {
+            self.accepted.retain(|(of, ..)| *of != slot);
+            self.unclean.push(slot);
+        }
+        voted.is_none_or(|chunk| self.take_chunk(buffer, slot, source, chunk))
+    }
+
+    fn take_invalid(&self, buffer: &mut DownloadBuffer, slot: Slot, peer: ValidatorId) {
+        if let Some((_, chunks)) = buffer.chunks(slot)
+            && let Some(material) = chunks.hear_invalid(self.thresholds, peer, peer == self.me)
+        {
+            buffer.gather(slot, material);
+        }
+    }
+
+    fn take_recoding(
+        &self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
+        peer: ValidatorId,
+        recoding: Recoding,
+    ) -> bool {
+        // Otherwise liars could double what is held for a clean batch.
+        let second_pass = buffer.chunks(slot).filter(|(_, chunks)| chunks.is_unclean());
+        let Some((header, chunks)) = second_pass else { return true };
+        let root = recoding.root;
+        let Some(chunk) = recoding.verify(self.thresholds, header, peer) else { return false };
+        if let Some(material) = chunks.add_recoded(self.thresholds, root, chunk) {
             buffer.gather(slot, material);
         }
         true

@@ -1,13 +1,10 @@
 //! From what was gathered for a slot to its entry in the log (rules F6 and R2).
-//!
-//! A judgement is a pure function of the header and the material in hand. It believes nothing about
-//! earlier attempts: chunks are always read as a clean batch first, whichever pass gathered them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Leaf, Slot, Thresholds, ValidatorId,
-    Verdict, VerifiedChunk, check, mend, rebuild,
+    Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
+    Thresholds, ValidatorId, VerifiedChunk, check, mend, rebuild,
 };
 
 /// One slot of the log, judged.
@@ -19,9 +16,9 @@ pub struct Entry {
     pub leaf: Leaf,
     /// The batch, or `None` if it is invalid.
     pub batch: Option<Batch>,
-    /// The batch's [outline](tidelog_core::TopicIndex::outline) if it has just been judged, to be stored with it.
-    pub outline: Bytes,
-    /// The proof of the verdict, if the batch is unclean.
+    /// This validator's chunk of the batch coded afresh, if it is mended.
+    pub recoding: Option<Box<Recoding>>,
+    /// The proof of the verdict on an unclean batch, if this validator has the chunks for it.
     pub evidence: Option<Evidence>,
     /// How many of the bytes from which it has just been rebuilt came from peers. Padding, Merkle
     /// paths and surplus chunks are left out, so this is never more than the batch's length.
@@ -34,26 +31,31 @@ impl Entry {
         self.leaf.slot
     }
 
-    /// Whether its batch is mended or invalid.
-    pub fn is_unclean(&self) -> bool {
-        self.evidence.is_some()
-    }
-
-    /// What proves its contents to a reader that has its header (rule O7).
-    pub fn body(&self) -> Body {
-        match &self.evidence {
-            Some(evidence) => Body::Chunks(evidence.chunks.clone()),
-            None => Body::Batch(self.batch.clone().unwrap_or_default().bytes().clone()),
+    /// What proves its contents to a reader that has its header (rule O7). If it is unclean and its
+    /// chunks are gone, nothing here does, and that takes a checkpoint.
+    pub fn body(&self) -> Option<Body> {
+        match (&self.evidence, &self.batch) {
+            (Some(evidence), _) => Some(Body::Chunks(evidence.chunks.clone())),
+            (None, Some(batch)) if self.recoding.is_none() => {
+                Some(Body::Batch(batch.bytes().clone()))
+            }
+            (None, _) => None,
         }
     }
 
     /// The bytes of its batch and its evidence, whose paths can far outweigh a small batch.
     pub fn bytes(&self) -> usize {
-        let size = |(_, chunk): &(ValidatorId, Chunk)| {
-            chunk.data.len() + size_of::<Digest>() * (chunk.path.len() + chunk.row_path.len())
-        };
-        let chunks = self.evidence.iter().flat_map(|evidence| &evidence.chunks);
-        self.header.length as usize + chunks.map(size).sum::<usize>()
+        let chunks: usize = self.chunks().map(|chunk| chunk.data.len()).sum();
+        self.header.length as usize + chunks + self.path_bytes()
+    }
+
+    /// The bytes of those paths.
+    pub(super) fn path_bytes(&self) -> usize {
+        self.chunks().map(|it| size_of::<Digest>() * (it.path.len() + it.row_path.len())).sum()
+    }
+
+    fn chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.evidence.iter().flat_map(|evidence| &evidence.chunks).map(|(_, chunk)| chunk)
     }
 }
 
@@ -94,18 +96,15 @@ pub(super) enum Material {
     Chunks(Vec<VerifiedChunk>),
     /// Bytes that a peer, or else the own disk, says are the batch.
     Whole(Bytes, Option<ValidatorId>),
-    /// k different chunks with both paths, of a batch that is thought to be unclean.
+    /// k different chunks with both paths, of a batch that is known to be unclean.
     Unclean(Vec<FingerprintedChunk>),
+    /// The root to which k validators have coded a mended batch, and their chunks under it.
+    Recoded(Digest, Vec<VerifiedChunk>),
+    /// f + 1 validators, or this one's own log, say that the batch is invalid.
+    Invalid,
 }
 
-/// What some material showed of its slot. Only [`Gathered::judge`] makes one.
-#[derive(Clone, Debug)]
-pub struct Judgement {
-    pub(super) slot: Slot,
-    pub(super) entry: Result<Entry, Failure>,
-}
-
-/// Why some material gave no verdict.
+/// What it means that some material gives no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The bytes from this peer, or else the own disk, are not the batch. That proves nothing more.
@@ -115,69 +114,57 @@ pub enum Failure {
 }
 
 impl Material {
+    pub fn failure(&self) -> Failure {
+        match self {
+            Self::Whole(_, source) => Failure::FalseBytes(*source),
+            _ => Failure::Unclean,
+        }
+    }
+
     fn bytes_from_peers(&self, me: ValidatorId, header: &Header) -> usize {
         let length = header.length as usize;
         let (chunks, has_own) = match self {
-            Self::Chunks(chunks) => (chunks.len(), chunks.iter().any(|chunk| chunk.holder() == me)),
+            Self::Chunks(chunks) | Self::Recoded(_, chunks) => {
+                (chunks.len(), chunks.iter().any(|chunk| chunk.holder() == me))
+            }
             Self::Unclean(chunks) => {
                 (chunks.len(), chunks.iter().any(|chunk| chunk.verified().holder() == me))
             }
             Self::Whole(_, Some(_)) => return length,
-            Self::Whole(_, None) => return 0,
+            Self::Whole(_, None) | Self::Invalid => return 0,
         };
         length * (chunks - usize::from(has_own)) / chunks.max(1)
     }
 }
 
-/// A verdict, by the way in which it was reached.
-enum Found {
-    Clean(Batch),
-    /// It comes with the chunks that show it.
-    Unclean(Verdict, Vec<FingerprintedChunk>),
-}
-
-impl Material {
-    fn read(self, thresholds: Thresholds, header: &Header) -> Result<Found, Failure> {
-        let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok);
-        match self {
-            Self::Whole(bytes, source) => check(thresholds, header, bytes)
-                .map(Found::Clean)
-                .map_err(|_| Failure::FalseBytes(source)),
-            Self::Chunks(chunks) => clean(rebuild(thresholds, header, &chunks))
-                .map(Found::Clean)
-                .ok_or(Failure::Unclean),
-            Self::Unclean(chunks) => {
-                // A clean batch is valid whatever its `prints` says. Mending would call it invalid.
-                let verified = chunks.iter().map(FingerprintedChunk::verified);
-                if let Some(batch) = clean(rebuild(thresholds, header, verified)) {
-                    return Ok(Found::Clean(batch));
-                }
-                let verdict = mend(thresholds, header, &chunks).ok_or(Failure::Unclean)?;
-                Ok(Found::Unclean(verdict, chunks))
-            }
-        }
-    }
-}
-
 impl Gathered {
     /// Rebuilds and checks the batch at validator `me`. This is most of retrieval's work for the
-    /// processor.
-    pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> Judgement {
-        Judgement { slot: self.slot, entry: self.into_entry(me, thresholds) }
+    /// processor. There is no entry if more must be gathered.
+    pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> (Slot, Option<Entry>) {
+        (self.slot, self.into_entry(me, thresholds))
     }
 
-    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Result<Entry, Failure> {
+    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Option<Entry> {
         let Self { slot, header, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
-        let (verdict, chunks) = match material.read(thresholds, &header)? {
-            Found::Clean(batch) => (Ok(batch), None),
-            Found::Unclean(verdict, chunks) => (verdict, Some(chunks)),
+        let is_clean = matches!(material, Material::Chunks(_) | Material::Whole(..));
+        let (verdict, evidence) = match material {
+            Material::Chunks(chunks) => (Ok(rebuild(thresholds, &header, &chunks)?.ok()?), None),
+            Material::Whole(bytes, _) => (Ok(check(thresholds, &header, bytes).ok()?), None),
+            Material::Unclean(chunks) => {
+                let verdict = mend(thresholds, &header, &chunks)?;
+                let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
+                (verdict, Some(Evidence { slot, header, chunks: chunks.collect() }))
+            }
+            Material::Recoded(root, chunks) => {
+                (Ok(rebuild(thresholds, &Header { root, ..header }, &chunks)?.ok()?), None)
+            }
+            Material::Invalid => (Err(Invalid::Prints), None),
         };
-        let evidence = chunks.map(|chunks| {
-            let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
-            Evidence { slot, header, chunks: chunks.collect() }
-        });
-        let (leaf, outline) = Leaf::with_outline(slot, &header, &verdict);
-        Ok(Entry { header, leaf, batch: verdict.ok(), outline, evidence, downloaded })
+        let leaf = Leaf::new(slot, &header, &verdict);
+        let batch = verdict.ok();
+        let mended = batch.as_ref().filter(|_| !is_clean);
+        let recoding = mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me).into());
+        Some(Entry { header, leaf, batch, recoding, evidence, downloaded })
     }
 }

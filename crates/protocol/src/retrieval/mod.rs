@@ -1,20 +1,18 @@
 //! The rules of retrieval: all that must be right in turning ordered headers into a checked log.
 //!
-//! These are rules R1 to R3, R6 to R10, C1 to C5 and S7 of `docs/protocol.md`. They hold whoever is asked
+//! These are rules R1 to R3, R6 to R9 and C1 to C5 of `docs/protocol.md`. They hold whoever is asked
 //! for what, and whenever. That is decided by a policy, of which nothing here knows, and
 //! [`Retriever`](crate::Retriever) joins the two.
 //!
 //! | file | does |
 //! | --- | --- |
 //! | `requests` | puts answers together from their parts, within a bound |
-//! | `holdings`, `chunks` | verify chunks, until there are enough |
+//! | `holdings`, `chunks` | verify chunks and count verdicts, until there are enough |
 //! | `buffer`, `judge` | take each slot from its header to a durable entry |
-//! | `restoring` | checks the own chunks that others code for a validator that has lost them |
 //! | `backfill` | checks the blocks that this validator skipped or lost, along their hash chain |
 //! | `signer`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //! | `serving` | bounds what each peer can make this validator do |
 //! | `backlog` | knows how far the order has got, and how long slots have waited |
-//! | `ticket` | tells the outcome of one background task from that of any other |
 //! | `step`, `intervals` | are the inputs and outputs |
 
 mod backfill;
@@ -27,13 +25,11 @@ mod intervals;
 mod judge;
 mod proofs;
 mod requests;
-mod restoring;
 mod serving;
 mod signer;
 mod step;
 #[cfg(test)]
 mod tests;
-mod ticket;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::backlog::Backlog;
@@ -43,11 +39,9 @@ pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::holdings::Holdings;
 pub(crate) use self::intervals::Intervals;
 pub(crate) use self::judge::Failure;
-pub use self::judge::{Entry, Evidence, Gathered, Judgement};
+pub use self::judge::{Entry, Evidence, Gathered};
 pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};
-pub(crate) use self::restoring::Restoring;
 pub(crate) use self::serving::Serving;
 pub(crate) use self::signer::CheckpointSigner;
-pub use self::step::{Certified, Event, Input, Job, Outcome, Step, Storage, Task, Transfer};
-pub use self::ticket::Ticket;
+pub use self::step::{Certified, Event, Input, Outcome, Step, Storage, Task, Transfer};

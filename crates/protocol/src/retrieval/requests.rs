@@ -2,20 +2,15 @@
 //!
 //! A part counts only if it comes from the peer that was asked, and continues what came before. An
 //! answer may be no longer than its question allows, which bounds what a liar can keep in memory.
-//!
-//! An answer does not repeat its question, and the policy numbers its requests from zero at every
-//! start. An honest peer's late answer with the hash of a block could then pass, after a restart, for
-//! that of another block, and be the one word that f liars lack. So on the wire each number is
-//! masked with one that was drawn at the start (rule R10).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem;
 
 use tidelog_core::{ValidatorId, ValidatorSet, codec};
 
 use super::step::{Step, Transfer};
 use crate::wire::retrieval::{
-    ANSWER_BYTES, Answer, Message, OPEN_REQUESTS, PART_BYTES, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, OPEN_REQUESTS, PART_BYTES, Part, Question, Request, RequestId,
 };
 
 /// The bytes that an answer's encoding may add to its contents.
@@ -51,30 +46,24 @@ struct Open {
 pub struct Requests {
     /// No honest block is larger, with every lane's whole allowance in it.
     largest_block: usize,
-    mask: u64,
     open: BTreeMap<(ValidatorId, RequestId), Open>,
-    answered: VecDeque<(ValidatorId, Question, Answer)>,
+    answered: BTreeMap<(ValidatorId, RequestId), (Question, Answer)>,
     /// The peers whose debt has changed since the mesh was told.
     changed: ValidatorSet,
 }
 
 impl Requests {
-    pub fn new(largest_block: usize, mask: u64) -> Self {
+    pub fn new(largest_block: usize) -> Self {
         let (open, answered, changed) = Default::default();
-        Self { largest_block, mask, open, answered, changed }
-    }
-
-    /// Turns the policy's id for a request into the one on the wire, and back.
-    pub fn masked(&self, id: RequestId) -> RequestId {
-        RequestId(id.0 ^ self.mask)
+        Self { largest_block, open, answered, changed }
     }
 
     fn open_with(&self, peer: ValidatorId) -> impl Iterator<Item = &Open> {
         self.open.range((peer, RequestId(0))..=(peer, RequestId(u64::MAX))).map(|(_, open)| open)
     }
 
-    /// Sends `request` to `peer`, and accepts its answer.
-    pub fn open(&mut self, peer: ValidatorId, request: Request, step: &mut Step) {
+    /// `request` is being sent to `peer`.
+    pub fn open(&mut self, peer: ValidatorId, request: &Request) {
         debug_assert!(
             self.open_with(peer).count() < OPEN_REQUESTS,
             "too many requests to one peer"
@@ -83,16 +72,10 @@ impl Requests {
         let earlier = self.open.insert((peer, request.id), open);
         debug_assert!(earlier.is_none(), "each request has an id of its own");
         self.changed.insert(peer);
-        step.send(peer, Message::Request(Request { id: self.masked(request.id), ..request }));
     }
 
-    /// Drops what has come of the answer, ignores the rest, and tells the peer so.
-    pub fn cancel(&mut self, peer: ValidatorId, id: RequestId, step: &mut Step) {
-        self.close(peer, id);
-        step.send(peer, Message::Cancel(self.masked(id)));
-    }
-
-    fn close(&mut self, peer: ValidatorId, id: RequestId) {
+    /// Drops what has come of the answer, and ignores the rest.
+    pub fn close(&mut self, peer: ValidatorId, id: RequestId) {
         self.open.remove(&(peer, id));
         self.changed.insert(peer);
     }
@@ -101,8 +84,7 @@ impl Requests {
     pub fn handle_part(&mut self, from: ValidatorId, part: Part) -> Option<Received> {
         // Even a part that does not count has used up credit.
         self.changed.insert(from);
-        let id = self.masked(part.id);
-        let open = self.open.get_mut(&(from, id))?;
+        let open = self.open.get_mut(&(from, part.id))?;
         if part.offset as usize != open.received.len() {
             return None;
         }
@@ -111,22 +93,22 @@ impl Requests {
             _ => open.question.bytes() + FRAMING_BYTES,
         };
         if open.received.len() + part.bytes.len() > limit {
-            self.close(from, id);
+            self.close(from, part.id);
             return Some(Received::Malformed);
         }
         open.received.extend_from_slice(&part.bytes);
         if !part.last {
             return Some(Received::Part);
         }
-        let Open { question, received } = self.open.remove(&(from, id))?;
+        let Open { question, received } = self.open.remove(&(from, part.id))?;
         let Ok(answer) = codec::decode(&received) else { return Some(Received::Malformed) };
-        self.answered.push_back((from, question, answer));
+        self.answered.insert((from, part.id), (question, answer));
         Some(Received::Complete)
     }
 
-    /// The oldest complete answer, with its sender and question. Nothing in it has been checked.
-    pub fn take_answer(&mut self) -> Option<(ValidatorId, Question, Answer)> {
-        self.answered.pop_front()
+    /// A complete answer, with its question. Nothing in it has been checked.
+    pub fn take_answer(&mut self, from: ValidatorId, id: RequestId) -> Option<(Question, Answer)> {
+        self.answered.remove(&(from, id))
     }
 
     /// Tells the mesh what each peer still owes.

@@ -9,7 +9,6 @@ use std::time::Duration;
 use tidelog_core::{MAX_BATCH_BYTES, Slot, Thresholds, ValidatorId, chunk_size, codec};
 
 use super::step::{Step, Task, Transfer};
-use super::ticket::Ticket;
 use crate::timer::Timer;
 use crate::wire::retrieval::{
     ANSWER_BYTES, Answer, Form, Message, OPEN_REQUESTS, PART_BYTES, Part, Question, REQUEST_SLOTS,
@@ -26,18 +25,11 @@ struct Waiting {
     until: Duration,
 }
 
-/// The request that the stores work on.
-struct Loading {
-    ticket: Ticket,
-    /// Its id, while its answer is still wanted.
-    id: Option<RequestId>,
-    is_urgent: bool,
-}
-
 #[derive(Default)]
 struct PeerQueue {
     waiting: VecDeque<Waiting>,
-    loading: Option<Loading>,
+    /// Whether a request is with the stores, and if its answer is still wanted, its id and urgency.
+    loading: Option<Option<(RequestId, bool)>>,
     /// The answers that wait for the link, each with its tag.
     sending: Vec<(RequestId, u64)>,
 }
@@ -49,7 +41,7 @@ impl PeerQueue {
 }
 
 pub struct Serving {
-    /// The most that a request for one slot may weigh: a chunk with both paths.
+    /// The most that a request for one slot may weigh: the two chunks of [`Form::Unclean`].
     largest_chunk: usize,
     /// How long a request may wait for a block.
     block_lag: Duration,
@@ -61,7 +53,7 @@ pub struct Serving {
 
 impl Serving {
     pub fn new(thresholds: Thresholds, block_lag: Duration) -> Self {
-        let largest_chunk = chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024;
+        let largest_chunk = 2 * (chunk_size(thresholds, MAX_BATCH_BYTES as u32) + 1024);
         Self { largest_chunk, block_lag, queues: BTreeMap::new(), next_tag: 0 }
     }
 
@@ -97,17 +89,16 @@ impl Serving {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.waiting.retain(|waiting| !meant(waiting.request.id));
         if let Some(loading) = &mut queue.loading {
-            loading.id.take_if(|id| meant(*id));
+            loading.take_if(|(id, _)| meant(*id));
         }
         let withdrawn = queue.sending.extract_if(.., |(id, _)| meant(*id));
         step.transfers.extend(withdrawn.map(|(_, tag)| Transfer::Withdraw { to: peer, tag }));
     }
 
-    /// The task with this `ticket` has found the `answer` for `peer`.
-    pub fn served(&mut self, ticket: &Ticket, peer: ValidatorId, answer: &Answer, step: &mut Step) {
+    /// The stores have found the `answer` for `peer`.
+    pub fn served(&mut self, peer: ValidatorId, answer: &Answer, step: &mut Step) {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
-        let loading = queue.loading.take_if(|loading| loading.ticket == *ticket);
-        let Some(Loading { id: Some(id), is_urgent, .. }) = loading else { return };
+        let Some((id, is_urgent)) = queue.loading.take().flatten() else { return };
         let (bytes, tag) = (codec::encode(answer), self.next_tag);
         self.next_tag += 1;
         queue.sending.push((id, tag));
@@ -144,8 +135,8 @@ impl Serving {
                 && let Some(Waiting { request, is_urgent, .. }) =
                     queue.waiting.pop_front_if(is_ready)
             {
-                let ticket = step.start(Task::Serve(*peer, request.question));
-                queue.loading = Some(Loading { ticket, id: Some(request.id), is_urgent });
+                queue.loading = Some(Some((request.id, is_urgent)));
+                step.tasks.push(Task::Serve(*peer, request.question));
             }
         }
     }

@@ -16,13 +16,11 @@ use crate::timer::Timer;
 const PENDING: usize = 32;
 /// How many signatures are remembered, since many ask for the same.
 const REMEMBERED: usize = 64;
-/// Times n, a validator's budget: an ack this often, after a burst of [`PENDING`]. That is twice what
-/// an honest one asks for (rule C3), and f liars together get under 170 a second.
-const SPACING: Duration = Duration::from_millis(2);
+/// A validator's budget: an ack this often, after a burst of [`PENDING`].
+const SPACING: Duration = Duration::from_millis(8);
 
 pub struct CheckpointSigner {
     signer: Arc<dyn Signer>,
-    spacing: Duration,
     /// The prefixes that each asker waits for. No set is empty.
     pending: BTreeMap<ValidatorId, BTreeSet<Slot>>,
     /// By asker: until when its budget is spent.
@@ -31,9 +29,9 @@ pub struct CheckpointSigner {
 }
 
 impl CheckpointSigner {
-    pub fn new(signer: Arc<dyn Signer>, n: usize) -> Self {
+    pub fn new(signer: Arc<dyn Signer>) -> Self {
         let (pending, spent_until, signed) = Default::default();
-        Self { signer, spacing: SPACING * n as u32, pending, spent_until, signed }
+        Self { signer, pending, spent_until, signed }
     }
 
     /// `from` wants an ack on the first `slots` slots, and none on fewer than `oldest`.
@@ -57,10 +55,10 @@ impl CheckpointSigner {
         for (asker, pending) in &mut self.pending {
             let spent_until = self.spent_until.entry(*asker).or_default();
             while let Some(slots) = pending.first().copied().filter(|slots| *slots <= retrieved)
-                && timer.reached(spent_until.saturating_sub(self.spacing * PENDING as u32))
+                && timer.reached(spent_until.saturating_sub(SPACING * PENDING as u32))
             {
                 pending.remove(&slots);
-                *spent_until = timer.now.max(*spent_until) + self.spacing;
+                *spent_until = timer.now.max(*spent_until) + SPACING;
                 let ack = self.signed.get(&slots).copied().or_else(|| {
                     assert!(slots <= retrieved, "only a retrieved prefix may be signed (rule C1)");
                     let checkpoint = Checkpoint { slots, root: storage.root(slots)? };

@@ -4,12 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, FingerprintedChunk, FullBlock, Header,
-    Slot, ValidatorId,
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, FullBlock, Header, Slot, ValidatorId,
 };
 
-use super::judge::{Entry, Gathered, Judgement};
-use super::ticket::Ticket;
+use super::judge::{Entry, Gathered};
 use crate::wire::retrieval::{Answer, Envelope, Holding, Message, Question};
 
 /// Something that happened.
@@ -34,10 +32,8 @@ pub enum Input {
     Prove(Slot),
     /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.
     Recall(Slot),
-    /// Somebody wants the batch at this one ordered slot, which need not be retrieved (rule P10).
-    Rebuild(Slot),
-    /// The task with this ticket is finished. [`Job::run`] makes this input.
-    Done(Ticket, Outcome),
+    /// A [`Task`] is finished.
+    Done(Outcome),
 }
 
 /// What one step asks of the world.
@@ -48,7 +44,7 @@ pub struct Step {
     /// What the mesh is to pace, in order.
     pub transfers: Vec<Transfer>,
     /// Slow work, to be done on any thread and in any order.
-    pub jobs: Vec<Job>,
+    pub tasks: Vec<Task>,
     /// News for readers.
     pub events: Vec<Event>,
 }
@@ -56,13 +52,6 @@ pub struct Step {
 impl Step {
     pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
         self.sends.push((to, message.into()));
-    }
-
-    /// Hands out `task`. Whatever waits for its outcome keeps the ticket.
-    pub(crate) fn start(&mut self, task: Task) -> Ticket {
-        let ticket = Ticket::new();
-        self.jobs.push(Job { ticket: ticket.clone(), task });
-        ticket
     }
 }
 
@@ -96,25 +85,6 @@ pub enum Transfer {
     },
 }
 
-/// A task that has been handed out. It can be run once, and its outcome then carries its ticket.
-#[derive(Debug)]
-pub struct Job {
-    ticket: Ticket,
-    task: Task,
-}
-
-impl Job {
-    /// What is to be done.
-    pub fn task(&self) -> &Task {
-        &self.task
-    }
-
-    /// Does the task with `perform`, and returns what retrieval must be told.
-    pub fn run(self, perform: impl FnOnce(Task) -> Outcome) -> Input {
-        Input::Done(self.ticket, perform(self.task))
-    }
-}
-
 /// Work that waits for a disk or hashes much. Each comes back as the [`Outcome`] of its name.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -126,11 +96,8 @@ pub enum Task {
     Judge(Vec<Gathered>),
     /// Add these to the end of the whole log, durably. There is one of these at a time.
     Append(Vec<Entry>),
-    /// These were recalled. Write those that are damaged in the whole log, and keep the chunks of those
-    /// that are [owed](Storage::owed).
+    /// These were rebuilt for slots already in the whole log. Write those that are damaged there.
     Repair(Vec<Entry>),
-    /// Keep these own chunks durably, as far as they are still owed. There is one of these at a time.
-    Keep(Vec<(Slot, Header, FingerprintedChunk)>),
     /// Store these blocks, durably.
     Backfill(Vec<Arc<FullBlock>>),
 }
@@ -140,17 +107,14 @@ pub enum Task {
 pub enum Outcome {
     /// The answer for this peer.
     Served(ValidatorId, Answer),
-    /// What this validator has at each slot, which may be several chunks. It is checked against the slot's header like a peer's
-    /// answer, so it is of use whichever task found it.
+    /// What this validator has at each slot.
     LookedUp(Vec<(Slot, Holding)>),
-    /// What was found for each slot.
-    Judged(Vec<Judgement>),
+    /// The entry for each slot, or `None` if what was gathered proved nothing.
+    Judged(Vec<(Slot, Option<Entry>)>),
     /// How many slots of the whole log are durable now. If that has not moved, the write failed.
     Appended(Slot),
     /// The repair of these slots was tried.
     Repaired(Vec<Slot>),
-    /// Keeping the chunks was tried. The stores know which are still owed.
-    Kept,
     /// Whether the blocks are stored.
     Backfilled(bool),
 }
@@ -160,12 +124,14 @@ pub enum Outcome {
 pub enum Event {
     /// These are the next slots of the retrieved prefix, and they are durable.
     Retrieved(Vec<Entry>),
-    /// These slots were rebuilt after an [`Input::Recall`], an [`Input::Rebuild`], or because of a loss.
+    /// These slots were rebuilt after an [`Input::Recall`] or because of damage.
     Recalled(Vec<Entry>),
     /// The longest checkpoint so far that has f + 1 acks and lies within the retrieved prefix.
     Certified(Certified),
     /// A peer has shown the leaf of a slot that no [`Event::Certified`] covers yet.
     Proved(CheckpointProof),
+    /// A checkpoint with q signers covers this many slots, which releases their chunks (rule C4).
+    Released(Slot),
 }
 
 /// A checkpoint with f + 1 verified acks.
@@ -189,23 +155,13 @@ pub trait Storage {
     /// The oldest run of blocks that is missing before the newest.
     fn first_gap(&self) -> Option<Range<BlockNumber>>;
 
-    /// How many slots the whole log has. It falls when the log is cut back.
-    fn durable(&self) -> Slot;
-
-    /// The oldest runs of retrieved slots that are known to be damaged, and at `most` so many.
-    fn damaged(&self, most: usize) -> Vec<Range<Slot>>;
-
-    /// The first run of slots from `from` on whose chunks the validator must get back from others
-    /// (rule S7).
-    fn owed(&self, _from: Slot) -> Option<Range<Slot>> {
-        None
-    }
+    /// The oldest run of retrieved slots that is known to be damaged.
+    fn first_damaged(&self) -> Option<Range<Slot>>;
 
     /// About where the slots begin that the whole log has not thinned.
     fn first_whole(&self) -> Slot;
 
-    /// The first slot that is not to be downloaded, because the validator only votes (rule S8) or its
-    /// archive has it (rule S9).
+    /// The first slot that is not to be downloaded, if the validator only votes (rule S8).
     fn download_end(&self) -> Slot {
         Slot(u64::MAX)
     }

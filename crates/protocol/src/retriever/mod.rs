@@ -5,10 +5,10 @@
 //! affects only speed. Neither imports the other: `inputs` and `poll` carry plain data between them.
 //!
 //! Its driver calls [`Retrieving::handle`] for whatever happened, then [`Retrieving::poll`], and
-//! polls again no later than [`Retrieving::deadline`]. Slow work leaves as a [`Job`] and comes back
+//! polls again no later than [`Retrieving::deadline`]. Slow work leaves as a [`Task`] and comes back
 //! as an [`Input::Done`]. Nothing here is needed after a restart: the stores say where to go on.
 //!
-//! [`Job`]: crate::retrieval::Job
+//! [`Task`]: crate::retrieval::Task
 //! [`Input::Done`]: crate::retrieval::Input::Done
 
 mod inputs;

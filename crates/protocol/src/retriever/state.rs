@@ -1,20 +1,20 @@
 //! The parts of a retriever, and what passes between its rules and its policy at any time.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Quota, Signer, Slot, Thresholds, ValidatorId, ValidatorSet, Verifier};
+use tidelog_core::{Quota, Signer, Slot, Thresholds, ValidatorId, Verifier};
 
 use crate::policy::parameters::retrieval::{schedule, search};
-use crate::policy::retrieval::{News, RetrievalPolicy};
+use crate::policy::retrieval::{Action, RetrievalPolicy};
 use crate::retrieval::{
     Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Proofs,
-    Requests, Restoring, Serving, Step,
+    Requests, Serving, Step, Task,
 };
 use crate::wire::Channel;
+use crate::wire::retrieval::Message;
 
-/// The retrieval of one validator or mirror.
+/// One validator's retrieval.
 pub struct Retriever {
     pub(super) me: ValidatorId,
     pub(super) thresholds: Thresholds,
@@ -23,32 +23,23 @@ pub struct Retriever {
     pub(super) requests: Requests,
     pub(super) holdings: Holdings,
     pub(super) buffer: DownloadBuffer,
-    pub(super) restoring: Restoring,
     pub(super) backfill: Backfill,
     pub(super) serving: Serving,
     pub(super) signer: CheckpointSigner,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
-    /// The slots that readers want, until the next poll.
-    pub(super) recalls: Vec<Range<Slot>>,
+    /// The slots from which readers want to read on, until the next poll.
+    pub(super) recalls: Vec<Slot>,
     pub(super) inspect_at: Duration,
     /// How far all peers have been told that it has retrieved.
     pub(super) announced: Slot,
-    /// The mirrors that have connected, and so are told as well.
-    pub(super) mirrors: ValidatorSet,
     pub(super) step: Step,
     pub(super) deadline: Duration,
 }
 
 impl Retriever {
     /// Goes on from a whole log of `retrieved` slots. Give it the newest stored block first.
-    /// `random` must be drawn afresh at every start, to keep its requests apart from earlier ones.
-    pub fn new(
-        verifier: Arc<dyn Verifier>,
-        signer: Arc<dyn Signer>,
-        retrieved: Slot,
-        random: u64,
-    ) -> Self {
+    pub fn new(verifier: Arc<dyn Verifier>, signer: Arc<dyn Signer>, retrieved: Slot) -> Self {
         let (me, thresholds) = (signer.id(), verifier.thresholds());
         // An old block was made under the quota of its time, which may have been the highest.
         let highest = Quota { batches_per_s: u32::MAX, ..verifier.rules().default_quota };
@@ -60,37 +51,64 @@ impl Retriever {
             hash_timeout: search::HASH_TIMEOUT,
             collection: schedule::COLLECTION * thresholds.n as u32,
             ack_resend,
+            release: schedule::RESENDS_PER_RELEASE * ack_resend,
         };
         Self {
             me,
             thresholds,
             policy: RetrievalPolicy::new(me, thresholds),
             backlog: Backlog::default(),
-            requests: Requests::new(largest_block, random),
+            requests: Requests::new(largest_block),
             holdings: Holdings::new(me, thresholds),
-            buffer: DownloadBuffer::new(thresholds, retrieved, schedule::APPEND_RETRY),
-            restoring: Restoring::new(me, thresholds),
+            buffer: DownloadBuffer::new(retrieved, schedule::APPEND_RETRY),
             backfill: Backfill::new(thresholds, intervals),
             serving: Serving::new(thresholds, schedule::BLOCK_LAG),
-            signer: CheckpointSigner::new(signer, thresholds.n),
+            signer: CheckpointSigner::new(signer),
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
             recalls: Vec::new(),
             inspect_at: Duration::ZERO,
             announced: Slot(0),
-            mirrors: ValidatorSet::default(),
             step: Step::default(),
             deadline: Duration::ZERO,
         }
     }
 
+    /// Does what the policy has decided.
+    pub(super) fn act(&mut self) {
+        for action in self.policy.take_actions() {
+            match action {
+                Action::Request(peer, request) => {
+                    self.requests.open(peer, &request);
+                    self.step.send(peer, Message::Request(request));
+                }
+                Action::Cancel(peer, id) => {
+                    self.requests.close(peer, id);
+                    self.step.send(peer, Message::Cancel(id));
+                }
+                Action::LookUp(slots) => {
+                    let with_header = |slot| Some((slot, *self.buffer.gathering(slot)?));
+                    let wanted: Vec<_> = slots.iter().copied().filter_map(with_header).collect();
+                    debug_assert_eq!(wanted.len(), slots.len(), "the policy knows what is wanted");
+                    self.step.tasks.push(Task::LookUp(wanted));
+                }
+            }
+        }
+    }
+
     /// Tells the policy which chunks the buffer has gained, and which of `slots` need no more.
     pub(super) fn tell_progress(&mut self, now: Duration, slots: &[Slot]) {
+        for slot in self.holdings.unclean.drain(..) {
+            if let Some(header) = self.buffer.gathering(slot) {
+                self.policy.want_unclean(now, slot, *header);
+            }
+        }
         for (slot, from, owner) in self.holdings.accepted.drain(..) {
-            self.policy.tell(now, News::Chunk { slot, from, owner });
+            self.policy.handle_chunk(slot, from, owner);
         }
         for slot in slots.iter().filter(|slot| self.buffer.gathering(**slot).is_none()) {
-            self.policy.tell(now, News::Unwanted(*slot..slot.next()));
+            self.policy.cancel(now, *slot);
         }
+        self.act();
     }
 }

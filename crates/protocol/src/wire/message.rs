@@ -8,7 +8,6 @@ use super::dispersal::DispersalMessage;
 use super::fits::Fits;
 use super::ledger::LedgerMessage;
 use super::link::LinkMessage;
-use super::mirror::MirrorMessage;
 use super::recovery::RecoveryMessage;
 
 /// One message from a peer, of which nothing is believed until it is checked.
@@ -24,8 +23,6 @@ pub enum Message {
     Recovery(RecoveryMessage),
     /// Round trips and complaints.
     Link(LinkMessage),
-    /// Between a mirror and a validator.
-    Mirror(MirrorMessage),
 }
 
 /// The connection that a message travels on. Chunks have their own, so that pausing a lane never
@@ -82,7 +79,7 @@ impl Fits for Message {
             Self::Ledger(message) => message.fits(thresholds),
             Self::Recovery(message) => message.fits(thresholds),
             Self::Link(LinkMessage::Ping(_, report)) => report.0.len() <= thresholds.n,
-            Self::Link(_) | Self::Mirror(_) => true,
+            Self::Link(_) => true,
         }
     }
 }
@@ -101,6 +98,5 @@ carries!(
     Agreement(AgreementMessage),
     Ledger(LedgerMessage),
     Recovery(RecoveryMessage),
-    Link(LinkMessage),
-    Mirror(MirrorMessage)
+    Link(LinkMessage)
 );

@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Signature, Slot, Thresholds,
-    ValidatorId, chunk_size,
+    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Recoding, Signature, Slot,
+    Thresholds, ValidatorId, chunk_size,
 };
 
 /// The most that one request may ask for, unless a single chunk or block is larger.
@@ -146,13 +146,14 @@ pub enum Answer {
 pub enum Holding {
     /// Nothing that it can read now. It may be asked again.
     Missing,
-    /// The chunk that was asked for.
+    /// Its own chunk.
     Chunk(Chunk),
     /// All its bytes.
     Whole(Bytes),
-    /// It keeps k chunks of an unclean batch, and not the one that was asked for. This is the next
-    /// that it has, with its number (rule R6).
-    Other(ValidatorId, Chunk),
+    /// It has judged the batch invalid. With that comes the chunk that it voted for, if it has it.
+    Invalid(Option<Chunk>),
+    /// The same for a mended batch. For [`Form::Unclean`], it adds its chunk of the mended bytes.
+    Mended(Option<Chunk>, Option<Box<Recoding>>),
 }
 
 /// The ways to be given a batch.
@@ -165,39 +166,25 @@ pub enum Form {
     ChunkOf(ValidatorId),
     /// All of it, from one.
     Whole,
-    /// The chunk of this validator with both paths, if it is stored. That is for unclean batches.
-    BothPaths(ValidatorId),
-    /// The chunk of this validator with both paths, coded from the whole batch. That is for one that
-    /// restores its chunks (rule S7).
-    Coded(ValidatorId),
+    /// All that a validator has of an unclean batch: the chunk that it voted for with both paths, and
+    /// its chunk of the mended bytes (rule R6).
+    Unclean,
 }
 
 impl Form {
     /// Whose chunk is meant when `peer` is asked.
     pub fn owner(self, peer: ValidatorId) -> ValidatorId {
-        match self {
-            Self::ChunkOf(owner) | Self::BothPaths(owner) | Self::Coded(owner) => owner,
-            Self::Chunk | Self::Whole => peer,
-        }
-    }
-
-    /// Whether its chunk comes with the path to `prints` too.
-    pub fn has_both_paths(self) -> bool {
-        matches!(self, Self::BothPaths(_) | Self::Coded(_))
+        if let Self::ChunkOf(owner) = self { owner } else { peer }
     }
 
     /// An upper bound on the encoded size of a [`Holding`] of this batch.
     pub fn weight(self, thresholds: Thresholds, header: &Header) -> usize {
-        let chunk = chunk_size(thresholds, header.length) + path_bytes(thresholds);
-        11 + match self {
+        let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
+        let chunk = chunk_size(thresholds, header.length) + path;
+        9 + match self {
             Self::Chunk | Self::ChunkOf(_) => chunk,
-            Self::BothPaths(_) | Self::Coded(_) => chunk + path_bytes(thresholds),
+            Self::Unclean => 2 * chunk + path + size_of::<Digest>() + 6,
             Self::Whole => header.length as usize,
         }
     }
-}
-
-/// The most that one path of a chunk takes.
-pub(crate) fn path_bytes(thresholds: Thresholds) -> usize {
-    thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>()
 }

@@ -1,11 +1,12 @@
 //! What a peer can make a validator do or keep (rule L7), and what an owner may seal (rules L1, D5).
 
 use tidelog_core::{
-    BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Rules, ValidatorId, codec,
+    BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Recoding, Rules,
+    ValidatorId, codec,
 };
 use tidelog_protocol::wire::retrieval::{Form, Holding};
 use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Message, Offer};
-use tidelog_protocol::{Input, Refusal, Session, Ticket, Write};
+use tidelog_protocol::{Input, Refusal, Ticket, Write};
 
 use crate::any;
 use crate::harness::*;
@@ -87,11 +88,7 @@ fn an_owner_seals_within_its_quota_and_refuses_what_has_waited_too_long() {
     solo.submit(0, &[&[7; 497]]);
     for (ticket, bytes) in [(1, 497), (2, 497), (3, 496), (4, 1)] {
         let transactions = vec![vec![ticket as u8; bytes].into()];
-        solo.input(Input::Submit {
-            ticket: Ticket(ticket),
-            session: Session::lone(0),
-            transactions,
-        });
+        solo.input(Input::Submit { ticket: Ticket(ticket), session: 0, transactions });
     }
     let mut lengths = Vec::new();
     for _ in 0..5 {
@@ -125,12 +122,12 @@ fn a_holding_is_never_heavier_than_its_weight_and_not_much_lighter() {
     let stored = Stored::of(&[7; 100_000]);
     let whole = Holding::Whole(stored.batch.bytes().clone());
     let (voted, id) = (stored.chunks[1].clone(), ValidatorId(1));
+    let recoding = Box::new(Recoding::of(THRESHOLDS, stored.batch.bytes(), id));
     for (form, holding) in [
         (Form::Chunk, stored.chunk(id)),
-        (Form::Chunk, Holding::Other(ValidatorId(999), voted.clone().without_row_path())),
+        (Form::Chunk, Holding::Mended(Some(voted.clone().without_row_path()), None)),
         (Form::Whole, whole),
-        (Form::BothPaths(id), Holding::Other(ValidatorId(999), voted.clone())),
-        (Form::Coded(id), Holding::Chunk(voted)),
+        (Form::Unclean, Holding::Mended(Some(voted), Some(recoding))),
     ] {
         let size = codec::encode(&holding).len();
         assert!((size..size + 8).contains(&form.weight(THRESHOLDS, &stored.header)));

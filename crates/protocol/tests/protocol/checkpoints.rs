@@ -34,13 +34,6 @@ fn up_to_date() -> Reader {
     reader
 }
 
-/// The same, while a client waits for a proof.
-fn proving() -> Reader {
-    let mut reader = up_to_date();
-    reader.input(Input::Prove(Slot(0)));
-    reader
-}
-
 fn asked(sent: Vec<(u16, Message)>) -> Vec<u16> {
     sent.into_iter().filter(|(_, message)| *message == WANT_ACK).map(|(to, _)| to).collect()
 }
@@ -60,33 +53,39 @@ fn a_request_for_an_ack_waits_until_the_prefix_is_durable() {
 }
 
 #[test]
-fn f_plus_one_acks_certify_a_checkpoint_and_are_collected_only_for_a_client() {
-    assert_eq!(asked(up_to_date().wait(60 * SECOND)), [0; 0]);
-    let (mut reader, leaf) = (proving(), payment().leaf());
+fn f_plus_one_acks_certify_a_checkpoint_and_q_release_its_chunks() {
+    let (mut reader, leaf) = (up_to_date(), payment().leaf());
     assert_eq!(asked(reader.wait(SECOND)), OTHERS);
-    assert!(!any!(&reader.events, Event::Certified(_)));
-    reader.send(1, ack(1, leaf));
-    reader.wait(MOMENT);
-    let certified = find!(&reader.events, Event::Certified(it) => (it.checkpoint, it.acks.len()));
-    assert_eq!(certified, Some((checkpoint(leaf), 2)));
+    let mut after = |from| {
+        reader.send(from, ack(from, leaf));
+        reader.wait(MOMENT);
+        let certified =
+            find!(&reader.events, Event::Certified(it) => (it.checkpoint, it.acks.len()));
+        (certified, any!(&reader.events, Event::Released(Slot(1))))
+    };
+    let certified = Some((checkpoint(leaf), 2));
+    assert_eq!(
+        [after(1), after(1), after(2)],
+        [(certified, false), (certified, false), (certified, true)]
+    );
 }
 
 #[test]
 fn a_false_ack_and_an_ack_on_another_root_do_not_count() {
-    let mut reader = proving();
+    let mut reader = up_to_date();
     reader.wait(SECOND);
     reader.send(1, ack(3, payment().leaf()));
     reader.send(2, ack(2, invalid()));
     reader.send(4, ack(3, payment().leaf()));
     reader.wait(SECOND);
-    assert!(!any!(&reader.events, Event::Certified(_)));
+    assert!(!any!(&reader.events, Event::Certified(_) | Event::Released(_)));
 }
 
 #[test]
 fn those_that_have_not_signed_are_asked_again_on_a_new_connection_and_after_a_while() {
-    let mut reader = proving();
+    let mut reader = up_to_date();
     reader.wait(MOMENT);
-    reader.send(1, ack(1, invalid()));
+    reader.send(1, ack(1, payment().leaf()));
     [1, 2].into_iter().for_each(|id| reader.input(Input::Connected(ValidatorId(id))));
     assert_eq!(asked(reader.wait(MOMENT)), [2]);
     assert_eq!(asked(reader.wait(60 * SECOND))[..2], [2, 3]);

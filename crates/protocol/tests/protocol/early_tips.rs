@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Header, Height, View};
-use tidelog_protocol::wire::{AgreementMessage, Cut, DispersalMessage, Message, ViewMessage};
+use tidelog_core::{Header, Height};
+use tidelog_protocol::wire::{Cut, DispersalMessage, Message, ViewMessage};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -19,12 +19,12 @@ fn proposed(answers: &Answers) -> Option<Height> {
 }
 
 fn offer(solo: &mut Solo, header: Header) -> Answers {
-    solo.send(header.lane.0, DispersalMessage::Offer(Box::new(empty_offer(header))));
+    solo.send(2, DispersalMessage::Offer(Box::new(empty_offer(header))));
     solo.wait(INSTANT)
 }
 
 fn announce(solo: &mut Solo, header: Header) -> Answers {
-    solo.send(header.lane.0, DispersalMessage::Certified(certificate(header)));
+    solo.send(2, DispersalMessage::Certified(certificate(header)));
     solo.wait(INSTANT)
 }
 
@@ -58,69 +58,37 @@ fn an_early_tip_ends_below_a_batch_that_the_leader_lacks() {
     assert_eq!(proposed(&offer(&mut solo, lane[3])), None);
 }
 
-/// Whether the leader proposes the batch at place `next` of the lane early, after this `wait`. The
-/// batch is then certified at once, and ordered in block `next + 1`.
-fn is_early_after(solo: &mut Solo, lane: &[Header], wait: Duration, next: usize) -> bool {
-    solo.wait(wait);
-    let is_early = proposed(&offer(solo, lane[next])).is_some();
-    announce(solo, lane[next]);
-    solo.decide(next as u64 + 1, &naming_itself(lane[next]), &[]);
-    is_early
-}
-
 #[test]
-fn when_votes_are_late_it_shows_the_certificates_to_those_that_asked_and_goes_on() {
+fn when_votes_are_late_it_sends_the_certificates_after_and_pauses() {
     let (mut solo, lane) = leader(INSTANT);
-    offer(&mut solo, lane[2]);
-    let shown = |answers: &Answers| {
-        let is_it = |message: &Message| {
-            matches!(message, Message::Agreement(it)
-                if matches!(&it.body, ViewMessage::Cut(_, all) if *all == [certificate(lane[2])]))
-        };
-        Vec::from_iter(answers.sent().filter(|it| is_it(&it.message)).map(|it| it.to.clone()))
-    };
-    let (instance, body) = (BlockNumber(3), ViewMessage::WantCut(set(&[2])));
-    solo.send(1, AgreementMessage { instance, view: View(0), body });
-    assert_eq!(shown(&announce(&mut solo, lane[2])), [], "the owner's own may yet do");
-    let answers = solo.wait(TIMEOUT / 3);
-    assert_eq!(shown(&answers), [set(&[1])]);
-    assert_eq!(shown(&solo.say_in(3, 3, ViewMessage::WantCut(set(&[2])))), [set(&[3])]);
-    assert!(!answers.has_view_change() && !solo.wait(TIMEOUT / 2).has_view_change());
-
-    solo.decide(3, &naming_itself(lane[2]), &[]);
-    assert!(is_early_after(&mut solo, &lane, INSTANT, 3));
-}
-
-#[test]
-fn a_lane_that_holds_a_proposal_up_sits_out_forty_times_as_long() {
-    let (mut solo, lane) = leader(INSTANT);
-    offer(&mut solo, lane[2]);
-    assert!(!solo.wait(TIMEOUT / 3 + 9 * INSTANT).has_view_change());
     offer(&mut solo, lane[2]);
     announce(&mut solo, lane[2]);
+    let answers = solo.wait(TIMEOUT);
+    let message = Message::from(DispersalMessage::Certified(certificate(lane[2])));
+    assert!(answers.sent().any(|it| it.message == message && it.to == set(&OTHERS)));
+    assert!(!answers.has_view_change());
+
     solo.decide(3, &naming_itself(lane[2]), &[]);
-    for next in 3..8 {
-        assert!(!is_early_after(&mut solo, &lane, SECOND / 2, next), "{next}");
-    }
-    assert!(is_early_after(&mut solo, &lane, 2 * SECOND, 8));
+    assert_eq!(proposed(&offer(&mut solo, lane[3])), None);
 }
 
 #[test]
-fn without_the_certificate_of_that_very_tip_it_withdraws_and_only_that_lane_sits_out() {
-    let ((mut solo, lane), other) = (leader(INSTANT), chain(3, 1, 3));
+fn without_the_certificate_of_that_very_tip_it_withdraws_and_pauses_for_longer() {
+    let (mut solo, lane) = leader(INSTANT);
     offer(&mut solo, lane[2]);
     announce(&mut solo, offer_after(&lane[1].tip(), b"a fork").signed.header);
     let answers = solo.wait(TIMEOUT * 2 / 3);
     assert!(any!(answers.said(), ViewMessage::ViewChange(_)));
 
     solo.decide(3, &naming_itself(lane[2]), &[]);
-    for next in 3..7 {
-        assert!(!is_early_after(&mut solo, &lane, 10 * SECOND, next), "{next}");
-    }
-    announce(&mut solo, other[0]);
-    solo.decide(8, &naming_itself(other[0]), &[]);
-    offer(&mut solo, other[1]);
-    announce(&mut solo, other[1]);
-    solo.decide(9, &naming_itself(other[1]), &[]);
-    assert!(proposed(&offer(&mut solo, other[2])).is_some());
+    solo.decide(4, &cut(0), &[]);
+    let mut is_early_after = |wait, next: usize| {
+        solo.wait(wait);
+        let is_early = proposed(&offer(&mut solo, lane[next])).is_some();
+        announce(&mut solo, lane[next]);
+        solo.decide(next as u64 + 2, &naming_itself(lane[next]), &[]);
+        is_early
+    };
+    assert!(!is_early_after(5 * SECOND, 3) && !is_early_after(INSTANT, 4));
+    assert!(is_early_after(5 * SECOND, 5));
 }

@@ -1,8 +1,8 @@
 //! From chunks or bytes to an entry of the log (rules R1 to R3 and F6).
 
-use tidelog_core::{Digest, Header, Slot, ValidatorId, codec};
+use tidelog_core::{Digest, Header, Slot, ValidatorId};
 use tidelog_protocol::retrieval::Event;
-use tidelog_protocol::wire::retrieval::{Answer, Form, Holding, Message, Part};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Message};
 
 use crate::any;
 use crate::harness::*;
@@ -44,12 +44,12 @@ fn a_clean_batch_is_valid_whatever_its_prints_and_needs_no_second_path() {
     reader.run(
         SECOND,
         holding(|peer, form| {
-            assert!(!Form::has_both_paths(form));
+            assert_ne!(form, Form::Unclean);
             stored.chunk(form.owner(peer))
         }),
     );
     let entry = reader.entry().unwrap();
-    assert_eq!((entry.batch.as_ref(), &entry.evidence), (Some(&stored.batch), &None));
+    assert_eq!((entry.batch.as_ref(), &entry.recoding), (Some(&stored.batch), &None));
 }
 
 #[test]
@@ -80,22 +80,4 @@ fn a_slot_is_retrieved_only_once_it_is_durable() {
     reader.appends_fail = false;
     reader.wait(5 * SECOND);
     assert!(reader.entry().is_some() && any!(&reader.events, Event::Retrieved(_)));
-}
-
-/// Rule R10. Both peers rightly had nothing of the batch that they were asked about before the restart.
-#[test]
-fn an_answer_to_a_request_from_before_a_restart_counts_for_nothing() {
-    let (other, clean) = (Stored::of(&[1; 600_000]), Stored::of(&[2; 600_000]));
-    let earlier = Reader::started_with(other.header, 0x1234_5678).requests();
-    let mut reader = Reader::started_with(clean.header, 0x9abc_def0);
-    let now = reader.requests();
-    assert_eq!((earlier.len(), now.len()), (2, 2));
-    let earlier = earlier.into_iter().map(|(peer, it)| (peer, it.id, Holding::Missing));
-    let now = now.into_iter().map(|(peer, it)| (peer, it.id, clean.chunk(ValidatorId(peer))));
-    for (peer, id, holding) in earlier.chain(now) {
-        let bytes = codec::encode(&Answer::Holdings(vec![holding]));
-        reader.send(peer, Message::Part(Part { id, offset: 0, last: true, bytes }));
-    }
-    reader.wait(SECOND);
-    assert_eq!(reader.entry().unwrap().leaf, clean.leaf());
 }

@@ -168,20 +168,6 @@ fn an_offer_beyond_the_rate_waits_for_its_vote() {
 }
 
 #[test]
-fn a_tiny_batch_is_charged_for_the_paths_that_readers_may_need() {
-    let mut rules = asynchronous();
-    rules.default_quota.bytes_per_s = 1000;
-    let (mut solo, mut tip) = (Solo::with(rules), opening(1, 1).tip());
-    let has_vote = |_: &_| {
-        let (header, answers) = solo.offer(&tip, b"x");
-        tip = header.tip();
-        answers.has_lane_vote()
-    };
-    // Two seconds' worth may go at once, and each counts as six paths of 64 bytes.
-    assert!((6..=8).contains(&(0..12).take_while(has_vote).count()));
-}
-
-#[test]
 fn with_no_room_for_chunks_only_offers_that_add_none_get_a_vote() {
     let mut solo = Solo::new();
     solo.make_offer(payment());

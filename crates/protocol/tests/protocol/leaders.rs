@@ -139,67 +139,11 @@ fn a_validator_whose_uplink_collapses_says_so_before_its_next_ping_is_due() {
     assert_eq!(report.unwrap().get(ValidatorId(0)), Some(8 * MOMENT));
 }
 
-/// The nonce of a ping among the `answers`.
-fn ping(answers: &Answers) -> Option<u64> {
-    find!(link(answers), LinkMessage::Ping(it, _) => *it)
-}
-
-/// Waits for a ping, which these `peers` answer 10 ms later.
-fn answer_ping(solo: &mut Solo, peers: &[u16]) -> Answers {
-    let mut answers = Answers::default();
-    while ping(&answers).is_none() {
-        answers = solo.wait(MOMENT / 10);
-    }
-    let nonce = ping(&answers).unwrap();
-    peers.iter().for_each(|peer| solo.send(*peer, LinkMessage::Pong { nonce }));
-    solo.wait(MOMENT / 10)
-}
-
-#[test]
-fn a_silent_leader_is_complained_of_before_any_timeout_unless_the_others_are_silent_too() {
-    for (heard, expected) in [(&[2, 3][..], Some([8, 0, 0])), (&[2], None), (&OTHERS, None)] {
-        let mut solo = follower();
-        (0..3).for_each(|_| _ = answer_ping(&mut solo, &OTHERS));
-        answer_ping(&mut solo, heard);
-        assert_eq!(complaint(&solo.wait(TIMEOUT * 3 / 4)).map(|it| [it[0], 0, 0]), expected);
-    }
-}
-
-/// What it sends may have waited for many seconds, behind whatever else it sends.
-#[test]
-fn a_leader_that_is_heard_from_but_answers_no_ping_is_complained_of() {
-    let mut solo = follower();
-    (0..3).for_each(|_| _ = answer_ping(&mut solo, &OTHERS));
-    let complaints = (0..7).map(|_| {
-        solo.send(1, LedgerMessage::Newest(FIRST, Signature([0; 64])));
-        complaint(&answer_ping(&mut solo, &[2, 3])).or(complaint(&solo.wait(MOMENT))).is_some()
-    });
-    let complaints: Vec<_> = complaints.collect();
-    assert!(!complaints[..3].contains(&true) && complaints.contains(&true), "{complaints:?}");
-}
-
-#[test]
-fn a_later_leader_whose_round_trips_are_too_long_is_not_waited_for() {
-    for (delay, last) in [(MOMENT, 0), (4 * MOMENT, 7)] {
-        let mut solo = follower_of(2);
-        let nonce = loop {
-            if let Some(nonce) = ping(&solo.wait(MOMENT / 10)) {
-                break nonce;
-            }
-        };
-        [2, 3].into_iter().for_each(|peer| solo.send(peer, LinkMessage::Pong { nonce }));
-        solo.wait(delay);
-        solo.send(1, LinkMessage::Pong { nonce });
-        complain(&mut solo, 2, 8);
-        assert_eq!(complaint(&complain(&mut solo, 3, 8)), Some([8, last, 0]));
-    }
-}
-
 #[test]
 fn the_last_fit_leader_is_left_by_no_complaint() {
     let mut solo = Solo::with(with_leaders());
     report_thin(&mut solo, 3);
-    show_certificates(&mut solo, &[1, 2, 3]);
+    show_certificates(&mut solo, &[2, 3]);
     assert_eq!(complaint(&solo.wait(TIMEOUT * 3)).map(|it| it[..2].to_vec()), Some(vec![8, 0]));
 }
 
@@ -212,13 +156,9 @@ fn a_validator_whose_timer_runs_out_complains_and_goes_on_voting() {
     assert_eq!(left(&complain(&mut solo, 2, 12)), []);
     assert!(solo.propose_in(5, 2, &cut(1)).has_lock_vote());
     let second = solo.wait(TIMEOUT / 2);
-    assert_eq!(
-        (complaint(&second), left(&second)),
-        (Some([12, 7, 0]), vec![]),
-        "8 begins a new turn"
-    );
+    assert_eq!((complaint(&second), left(&second)), (Some([12, 12, 0]), vec![]));
     let last = solo.wait(2 * TIMEOUT);
-    assert_eq!(complaint(&last), Some([12, 7, 0]), "the last is only refused");
+    assert_eq!(complaint(&last), Some([12, 12, 0]), "the last is only refused");
     assert_eq!(left(&last), [5, 6, 7, 8]);
 }
 

@@ -18,7 +18,6 @@ mod leaders;
 mod own_lane;
 mod proposing;
 mod recovery;
-mod restoring;
 mod shapes;
 mod unclean;
 mod view_changes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Digest, Generation, Header, Slot, Statement, ValidatorId};
 use tidelog_protocol::wire::{AvailabilityCertificate, DispersalMessage, SignedHeader};
-use tidelog_protocol::{Event, Input, Refusal, Session, Ticket};
+use tidelog_protocol::{Event, Input, Refusal, Ticket};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -29,7 +29,7 @@ fn submissions_share_a_batch_in_their_order() {
     let mut solo = Solo::new();
     solo.input(Input::Submit {
         ticket: Ticket(1),
-        session: Session::lone(0),
+        session: 0,
         transactions: vec!["a".into(), "b".into()],
     });
     let events = solo.submit(2, &[b"c"]).0.events;
@@ -52,7 +52,7 @@ fn the_submissions_of_one_session_go_together_in_the_place_of_its_first() {
     for (ticket, session, text) in [(1, 7, "a"), (2, 0, "b"), (3, 7, "c")] {
         solo.input(Input::Submit {
             ticket: Ticket(ticket),
-            session: Session::lone(session),
+            session,
             transactions: vec![text.into()],
         });
     }
@@ -91,26 +91,6 @@ fn q_votes_make_a_certificate_that_is_repeated_until_the_batch_is_ordered() {
     assert_eq!(repeats(&mut solo), [true, true]);
     solo.order(&[opening(0, 1), header]);
     assert_eq!(repeats(&mut solo), [false, false]);
-}
-
-#[test]
-fn an_offer_is_repeated_for_each_of_a_peers_two_connections_and_no_more_often() {
-    let (mut solo, header) = owner();
-    let reconnect = |_| {
-        solo.input(Input::Connected(ValidatorId(1)));
-        solo.wait(MOMENT).offered().contains(&header)
-    };
-    assert_eq!([(); 3].map(reconnect), [true, true, false]);
-}
-
-#[test]
-fn offers_that_are_lost_after_a_long_outage_are_repeated_within_seconds() {
-    let (mut solo, _) = owner();
-    solo.wait(60 * SECOND);
-    let offered = solo.submit(2, &[b"pay bob 10"]).offered();
-    let header = *offered.iter().max_by_key(|it| it.height).unwrap();
-    solo.wait(SECOND);
-    assert!(header.height.0 == 3 && solo.wait(9 * SECOND).offered().contains(&header));
 }
 
 #[test]

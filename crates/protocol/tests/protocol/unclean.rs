@@ -1,7 +1,7 @@
-//! Batches that no bytes code to: mended or invalid, and always from k chunks
-//! (rules F6, R2 and R6).
+//! Batches that no bytes code to: mended or invalid, from chunks or on the word of those who have
+//! judged them (rules F6, R2 and R6).
 
-use tidelog_core::{Header, Slot, ValidatorId};
+use tidelog_core::{Header, Recoding, Slot, ValidatorId};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Message};
 
 use crate::harness::*;
@@ -9,16 +9,10 @@ use crate::harness::*;
 const PAYMENT: &[u8] = b"pay alice 10";
 const LIAR: ValidatorId = ValidatorId(1);
 
-/// What a validator gives for `form` if it keeps the chunks with these `numbers`, which rise.
-fn keeping(stored: &Stored, numbers: [u16; 2], peer: ValidatorId, form: Form) -> Holding {
-    let next = numbers.into_iter().find(|it| *it >= form.owner(peer).0).unwrap_or(numbers[0]);
-    let chunk = stored.chunks[usize::from(next)].clone();
-    let chunk = if form.has_both_paths() { chunk } else { chunk.without_row_path() };
-    match ValidatorId(next) {
-        _ if form == Form::Whole => Holding::Missing,
-        next if next == form.owner(peer) => Holding::Chunk(chunk),
-        next => Holding::Other(next, chunk),
-    }
+/// What `holder` gives for `form` once it has read the batch as `stored`, and is released from it.
+fn released(stored: &Stored, holder: ValidatorId, form: Form) -> Holding {
+    let recoding = || Box::new(Recoding::of(THRESHOLDS, stored.batch.bytes(), holder));
+    Holding::Mended(None, (form == Form::Unclean).then(recoding))
 }
 
 #[test]
@@ -30,6 +24,8 @@ fn a_batch_is_mended_if_its_rows_are_a_codeword_and_the_chunks_are_the_evidence_
         let entry = reader.entry().unwrap();
         assert_eq!(entry.batch.as_ref(), mended.then_some(&stored.batch));
         assert_eq!(entry.leaf.contents.is_some(), mended);
+        let recoding = Recoding::of(THRESHOLDS, stored.batch.bytes(), ValidatorId(0));
+        assert_eq!(entry.recoding, mended.then_some(recoding.into()));
 
         let mut evidence = entry.evidence.clone().unwrap();
         assert!(evidence.holds(THRESHOLDS));
@@ -44,7 +40,7 @@ fn a_batch_is_mended_if_its_rows_are_a_codeword_and_the_chunks_are_the_evidence_
 fn a_garbage_leaf_under_the_root_does_not_make_a_mended_batch_invalid() {
     let stored = Stored::unclean(PAYMENT, true);
     let mut reader = Reader::new(stored.header);
-    reader.own = stored.voted(ValidatorId(0), Form::BothPaths(ValidatorId(0)));
+    reader.own = stored.voted(ValidatorId(0), Form::Unclean);
     reader.run(SECOND, holding(|peer, form| stored.voted(peer, form)));
     assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
 }
@@ -86,34 +82,116 @@ fn the_whole_bytes_of_a_mended_batch_prove_nothing() {
 }
 
 #[test]
-fn one_validator_that_keeps_any_k_chunks_is_enough_beside_a_liar_that_repeats_one() {
+fn it_takes_f_plus_one_validators_or_the_own_log_to_call_a_batch_invalid() {
+    let header = Stored::unclean(PAYMENT, false).header;
+    let said_by = |last: u16| {
+        holding(
+            move |peer, _| if peer.0 <= last { Holding::Invalid(None) } else { Holding::Missing },
+        )
+    };
+    let mut reader = Reader::new(header);
+    reader.run(30 * SECOND, said_by(1));
+    assert_eq!(reader.entry(), None);
+    reader.run(60 * SECOND, said_by(2));
+    assert_eq!(reader.entry().unwrap().leaf.contents, None);
+
+    let mut reader = Reader::new(header);
+    reader.own = Holding::Invalid(None);
+    reader.wait(SECOND);
+    assert_eq!(reader.entry().unwrap().leaf.contents, None);
+}
+
+#[test]
+fn f_validators_cannot_send_the_reader_of_a_clean_batch_after_second_paths() {
+    let stored = Stored::of(PAYMENT);
+    let mut reader = Reader::new(stored.header);
+    let peers = |peer, form| {
+        assert_ne!(form, Form::Unclean);
+        if peer == LIAR { Holding::Mended(None, None) } else { Holding::Missing }
+    };
+    reader.run(30 * SECOND, holding(peers));
+    reader.run(60 * SECOND, holding(|peer, form| stored.voted(peer, form)));
+    assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
+}
+
+#[test]
+fn a_released_batch_is_rebuilt_only_under_a_root_that_k_validators_give_with_their_own_chunks() {
+    let (stored, forged) = (Stored::unclean(PAYMENT, true), Stored::of(b"pay carol 10"));
+    let mut reader = Reader::new(stored.header);
+    // The liar gives chunks of other bytes: its own, and then that of validator 3.
+    for holder in [LIAR, ValidatorId(3)] {
+        let peers = |peer: ValidatorId, form| match peer.0 {
+            1 => released(&forged, holder, form),
+            2 => released(&stored, peer, form),
+            _ => Holding::Missing,
+        };
+        reader.run(30 * SECOND, holding(peers));
+        assert_eq!(reader.entry(), None);
+    }
+    reader.run(
+        60 * SECOND,
+        holding(|peer, form| released(if peer == LIAR { &forged } else { &stored }, peer, form)),
+    );
+    let entry = reader.entry().unwrap();
+    assert_eq!((entry.batch.as_ref(), entry.leaf), (Some(&stored.batch), stored.leaf()));
+    assert!(entry.recoding.is_some() && entry.evidence.is_none());
+}
+
+#[test]
+fn a_voter_that_gave_its_chunk_is_asked_again_in_case_it_has_judged_the_batch_since() {
+    let stored = Stored::unclean(PAYMENT, true);
+    let mut reader = Reader::new(stored.header);
+    // Both are voters in the first pass. Validator 2 is released before the second.
+    let before = |peer: ValidatorId, form| match (peer.0, form) {
+        (2, Form::Unclean) => released(&stored, peer, form),
+        (1 | 2, _) => stored.voted(peer, form),
+        _ => Holding::Missing,
+    };
+    reader.run(5 * SECOND, holding(before));
+    assert_eq!(reader.entry(), None);
+
+    let after = |peer: ValidatorId, form| match peer.0 {
+        1 | 2 => released(&stored, peer, form),
+        _ => Holding::Missing,
+    };
+    reader.run(60 * SECOND, holding(after));
+    assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
+}
+
+/// With the liar silent, there are at first neither k chunks nor f + 1 verdicts.
+#[test]
+fn a_signer_that_gives_only_its_stored_chunk_at_first_is_asked_again_for_its_verdict() {
     for mended in [true, false] {
         let stored = Stored::unclean(PAYMENT, mended);
-        // If the batch is mended, chunk 0 has no second path.
-        let pairs = [[1, 2], [1, 3], [2, 3], [0, 1], [0, 2], [0, 3]];
-        for &numbers in &pairs[..if mended { 3 } else { 6 }] {
-            let mut reader = Reader::new(stored.header);
-            let peers = |peer: ValidatorId, form| match peer {
-                LIAR => keeping(&stored, [numbers[0]; 2], peer, form),
-                ValidatorId(2) => keeping(&stored, numbers, peer, form),
-                _ => Holding::Missing,
-            };
-            reader.run(5 * SECOND, holding(peers));
-            let entry = reader.entry().unwrap_or_else(|| panic!("not judged by {numbers:?}"));
-            assert_eq!(entry.batch.as_ref(), mended.then_some(&stored.batch));
-            assert!(entry.evidence.as_ref().unwrap().holds(THRESHOLDS));
-        }
+        let mut reader = Reader::new(stored.header);
+        let peers = |peer: ValidatorId, form| match (peer.0, form) {
+            (1, _) => Holding::Missing,
+            (2, Form::Chunk) => stored.chunk(peer),
+            _ if mended => released(&stored, peer, form),
+            _ => Holding::Invalid(None),
+        };
+        reader.run(60 * SECOND, holding(peers));
+        assert_eq!(reader.entry().unwrap().batch.as_ref(), mended.then_some(&stored.batch));
     }
 }
 
 #[test]
-fn a_chunk_under_another_number_counts_for_nothing() {
-    let stored = Stored::unclean(PAYMENT, true);
-    let mut reader = Reader::new(stored.header);
-    let peers =
-        |peer: ValidatorId, _| Holding::Other(ValidatorId(peer.0 + 1), stored.chunks[2].clone());
-    reader.run(60 * SECOND, holding(peers));
-    assert_eq!(reader.entry(), None);
+fn f_validators_cannot_make_a_valid_batch_invalid_however_often_they_say_so() {
+    for stored in [Stored::of(PAYMENT), Stored::unclean(PAYMENT, true)] {
+        let mut reader = Reader::new(stored.header);
+        let peers = |voters: u16| {
+            let stored = &stored;
+            holding(move |peer, form| match peer {
+                LIAR => Holding::Invalid(None),
+                _ if peer.0 <= voters => stored.voted(peer, form),
+                _ => Holding::Missing,
+            })
+        };
+        reader.run(60 * SECOND, peers(2));
+        assert_eq!(reader.entry(), None);
+        reader.run(60 * SECOND, peers(3));
+        assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
+    }
 }
 
 #[test]

@@ -29,13 +29,9 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         987..997 => 16,
         _ => one_of(rng, [31, 31, 31, 40, 40, 64]),
     };
-    // Some clusters are made for damage. They have room for a harmed disk beside their liars, and
-    // most have small chunk stores and few members that download, so that chunks spill.
-    let for_damage = !real && drawn <= 7 && rng.random_ratio(1, 5);
-    let drawn = if for_damage { one_of(rng, [4, 7, 7]) } else { drawn };
     let mut shape = Shape { seed, ..Shape::of(n.unwrap_or(drawn)) };
     let f = shape.thresholds().f;
-    let liars = if for_damage { f - 1 } else { one_of(rng, [0, f, f, f / 2]) };
+    let liars = one_of(rng, [0, f, f, f / 2]);
     shape.liars = shape.thresholds().validators().sample(rng, liars);
     shape.twins = shape.liars.iter().copied().filter(|_| rng.random_ratio(1, 3)).take(3).collect();
     shape.signatures = if real { Signatures::Real } else { Signatures::Modelled };
@@ -46,17 +42,14 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         one_of(rng, [4, 8, shape.rules.default_quota.batches_per_s]);
     shape.rules.default_quota.unordered_bytes = 4_000_000;
     shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
-    if rng.random_ratio(1 + u32::from(for_damage), 3) && !real {
+    if rng.random_ratio(1, 3) && !real {
         shape.rules.default_quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
         shape.rules.default_quota.batches_per_s = shape.rules.default_quota.batches_per_s.min(20);
         shape.log_budget = one_of(rng, [None, Some(32_000)]);
         // Liars that squat take their full share of it. A validator refuses to start with less.
         shape = shape.with_least_chunk_budget();
     }
-    let vote_only = match for_damage {
-        true => one_of(rng, [0, shape.n - f, shape.n - 1, shape.n]),
-        false => one_of(rng, [0, 0, 0, 0, 0, 0, 0, 1, f, f + 1, shape.n - 1, shape.n]),
-    };
+    let vote_only = one_of(rng, [0, 0, 0, 0, 0, 0, 1, f, f + 1, shape.n]);
     shape.vote_only = shape.thresholds().validators().sample(rng, vote_only);
     if rng.random_ratio(1, 3) {
         let tight = |transactions| LaneRates {
@@ -66,11 +59,6 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         let member = ValidatorId(rng.random_range(0..shape.n as u16));
         shape.rules.lane_rates.insert(member, LaneRates { bytes_per_s: Some(50_000), ..tight(5) });
         shape.rules.lane_rates.extend(shape.liars.iter().map(|liar| (*liar, tight(100))));
-    }
-    if !real {
-        shape.mirrors = one_of(rng, [0, 0, 0, 0, 1, 2, 3]);
-        let mirrors = (shape.n..shape.n + shape.mirrors).map(|id| ValidatorId(id as u16));
-        shape.lying_mirrors = mirrors.filter(|_| rng.random()).collect();
     }
     shape
 }
@@ -83,7 +71,6 @@ pub(super) fn theme(shape: &Shape, rng: &mut ChaCha8Rng) -> Theme {
         1 if is_cheap && has_spare => Theme::Replacements,
         // Only from f = 2 on is there room for a liar, or an owner that is cut off, as well.
         2..5 if is_cheap && has_spare && shape.thresholds().f > 1 => Theme::Replacements,
-        5..8 if is_cheap && has_spare => Theme::Ailing,
         _ => Theme::Mixed,
     }
 }
@@ -147,9 +134,6 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         (Lie::Reveal, 0.3),
         (Lie::Withhold, 0.25),
         (Lie::BadChunks, 0.25),
-        (Lie::FalseBatches, 0.1),
-        (Lie::Tarpit, 0.15),
-        (Lie::Recertify { victims: victims.clone() }, 0.04 * noise),
         (Lie::Censor { victims }, 0.2),
         (Lie::Stall, 0.15),
         (Lie::HideDecision, 0.15),

@@ -10,13 +10,63 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::View;
 use tidelog_store::MemoryDisk;
 
-use super::ailments;
 use super::draw::{self, one_of};
-use super::fault::Fault;
 use super::topics::Topic;
 use crate::lies::Lie;
-use crate::network::{Fate, LINK_RATE, ObstacleId};
-use crate::{Cluster, Foresight, Shape};
+use crate::network::{Fate, ObstacleId};
+use crate::{Cluster, Foresight};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerCut,
+    /// The power goes in the middle of some later write or sync.
+    TornWrite,
+    Blackout,
+    FullDisk,
+    FailedSync,
+    /// Reads fail for a while, perhaps from a start on. No byte is harmed.
+    FailedReads,
+    SlowDisk,
+    Wipe,
+    WipeAnybody,
+    RollBack,
+    FlipBits,
+    Partition,
+    OneWayPartition,
+    /// One validator does not send, or does not hear, some kinds of message.
+    DropTopics,
+    /// One validator votes on lanes and hears of no decision, so it has to fast-forward. Perhaps it
+    /// cannot fill the gap either.
+    FallBehind,
+    Reconnect,
+    Starve,
+    NewLies,
+    /// A validator restarts, and stops or begins to download the log.
+    SwitchVoteOnly,
+}
+
+/// The faults that any phase can have, with their names.
+const FAULTS: [(Fault, &str); 18] = [
+    (Fault::Kill, "kill"),
+    (Fault::PowerCut, "power-cut"),
+    (Fault::TornWrite, "torn-write"),
+    (Fault::Blackout, "blackout"),
+    (Fault::FullDisk, "full-disk"),
+    (Fault::FailedSync, "failed-sync"),
+    (Fault::FailedReads, "failed-reads"),
+    (Fault::SlowDisk, "slow-disk"),
+    (Fault::Wipe, "wipe"),
+    (Fault::RollBack, "roll-back"),
+    (Fault::FlipBits, "flip-bits"),
+    (Fault::Partition, "partition"),
+    (Fault::OneWayPartition, "one-way-partition"),
+    (Fault::DropTopics, "drop-topics"),
+    (Fault::Reconnect, "reconnect"),
+    (Fault::Starve, "starve"),
+    (Fault::NewLies, "new-lies"),
+    (Fault::SwitchVoteOnly, "switch-vote-only"),
+];
 
 /// What a phase is about.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,8 +75,6 @@ pub(super) enum Theme {
     Mixed,
     /// One validator falls behind again and again, with few other faults to slow the rest.
     Laggard,
-    /// The stores of a running validator are damaged while its tasks are late, with few other faults.
-    Ailing,
     /// Disks are replaced in turn, with few other faults and no other harm to disks.
     Replacements,
     /// Anybody may be wiped, on top of any other faults.
@@ -39,7 +87,6 @@ enum Remedy {
     Restart(u16),
     FreeDisk(u16),
     MendReads(u16),
-    MendWrites(u16),
     SpeedUp(u16),
     Lift(ObstacleId),
 }
@@ -48,9 +95,7 @@ pub(super) struct Nemesis<'a> {
     pub cluster: &'a mut Cluster,
     pub rng: &'a mut ChaCha8Rng,
     struck: &'a mut BTreeMap<&'static str, u64>,
-    faults: Vec<Fault>,
-    /// How long a moment of this phase is.
-    moment: Duration,
+    faults: Vec<(Fault, &'static str)>,
     /// The chance of a fault in each moment.
     odds: f64,
     /// The honest validators whose disks may be harmed, each with an old copy.
@@ -65,21 +110,19 @@ impl<'a> Nemesis<'a> {
         rng: &'a mut ChaCha8Rng,
         struck: &'a mut BTreeMap<&'static str, u64>,
         theme: Theme,
-        moment: Duration,
     ) -> Self {
         let (kinds, main_fault) = match theme {
             Theme::Mixed => (1..=6, None),
-            Theme::Laggard => (0..=1, Some(Fault::FallBehind)),
-            Theme::Ailing => (0..=1, None),
+            Theme::Laggard => (0..=1, Some((Fault::FallBehind, "fall-behind"))),
             Theme::Replacements => (0..=2, None),
-            Theme::TooManyWipes => (1..=6, Some(Fault::WipeAnybody)),
+            Theme::TooManyWipes => (1..=6, Some((Fault::WipeAnybody, "wipe-anybody"))),
         };
         let kinds = rng.random_range(kinds);
         let spare = cluster.world.shape.thresholds().f - cluster.world.shape.liars.len();
         let spare = if theme == Theme::Replacements { 0 } else { spare };
-        let harmable = cluster.world.honest_validators().map(|host| host.id.0).sample(rng, spare);
+        let harmable = cluster.world.honest().map(|host| host.id.0).sample(rng, spare);
         let nemesis = Self {
-            faults: Fault::ANYWHERE.sample(rng, kinds).copied().chain(main_fault).collect(),
+            faults: FAULTS.sample(rng, kinds).copied().chain(main_fault).collect(),
             odds: match theme {
                 Theme::Replacements => one_of(rng, [0.005, 0.02, 0.06]),
                 _ => one_of(rng, [0.02, 0.06, 0.15, 0.4]),
@@ -87,7 +130,6 @@ impl<'a> Nemesis<'a> {
             harmable: harmable.into_iter().map(|id| (id, cluster.disk(id).snapshot())).collect(),
             laggard: rng.random_range(0..cluster.world.shape.n as u16),
             remedies: Vec::new(),
-            moment,
             cluster,
             rng,
             struck,
@@ -119,64 +161,40 @@ impl<'a> Nemesis<'a> {
         hosts.filter(|(_, host)| host.misbehaviour.is_some()).map(|(host, _)| host).collect()
     }
 
-    /// One of the honest validators whose disks may be harmed.
-    pub fn any_harmable(&mut self) -> Option<u16> {
-        self.harmable.keys().copied().choose(self.rng)
-    }
-
     /// Ends the faults whose time is up, and perhaps begins one.
-    pub fn step(&mut self) {
+    pub fn step(&mut self, moment: Duration) {
         let now = self.cluster.now();
         for (_, remedy) in self.remedies.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
             self.apply(remedy);
         }
-        if let Some(&fault) = self.faults.choose(self.rng)
+        if let Some(&(fault, name)) = self.faults.choose(self.rng)
             && self.rng.random_bool(self.odds)
-            && let Some(host) = self.victim(fault)
         {
-            self.afflict(host, fault);
+            let lasts = match fault {
+                Fault::FallBehind => moment * one_of(self.rng, [20, 60, 160]),
+                _ => moment * one_of(self.rng, [0, 0, 1, 3, 10, 40]),
+            };
+            let Some(remedies) = self.strike(fault, moment) else { return };
+            tracing::info!(at = ?now, "{name}, then after {lasts:?} {remedies:?}");
+            self.count(name);
+            self.remedies.extend(remedies.into_iter().map(|remedy| (now + lasts, remedy)));
         }
     }
 
-    /// `None` if there is nobody whom `fault` may strike.
-    fn victim(&mut self, fault: Fault) -> Option<u16> {
-        match fault {
-            Fault::Wipe | Fault::RollBack | Fault::FlipBits => {
-                self.harmable.keys().copied().chain(self.liars()).choose(self.rng)
-            }
-            Fault::Rot | Fault::CutFiles => self.any_harmable(),
-            // Each phase has one laggard, or nobody would be left to get ahead.
-            Fault::FallBehind => Some(self.laggard),
-            Fault::WipeMirror => {
-                let Shape { n, mirrors, .. } = self.cluster.world.shape;
-                (n as u16..(n + mirrors) as u16).choose(self.rng)
-            }
-            Fault::SwitchVoteOnly => {
-                Some(self.rng.random_range(0..self.cluster.world.shape.n as u16))
-            }
-            Fault::NewLies => self.liars().choose(self.rng).copied(),
-            _ => Some(self.rng.random_range(0..self.cluster.world.hosts.len() as u16)),
-        }
-    }
-
-    /// Strikes `host` with `fault`, for some moments.
-    pub fn afflict(&mut self, host: u16, fault: Fault) {
-        let moments = match fault {
-            Fault::FallBehind => one_of(self.rng, [20, 60, 160]),
-            Fault::CutFiles => one_of(self.rng, [2, 15, 25]),
-            _ => one_of(self.rng, [0, 0, 1, 3, 10, 40]),
-        };
-        let (now, lasts) = (self.cluster.now(), self.moment * moments);
-        let Some(remedies) = self.strike(host, fault) else { return };
-        tracing::info!(at = ?now, "{}, then after {lasts:?} {remedies:?}", fault.name());
-        self.count(fault.name());
-        self.remedies.extend(remedies.into_iter().map(|remedy| (now + lasts, remedy)));
-    }
-
-    /// Returns what will end the fault, or `None` if it cannot strike yet.
-    fn strike(&mut self, host: u16, fault: Fault) -> Option<Vec<Remedy>> {
-        let (cluster, rng, moment) = (&mut *self.cluster, &mut *self.rng, self.moment);
+    /// Returns what will end the fault, or `None` if there is nobody whom it may strike.
+    fn strike(&mut self, fault: Fault, moment: Duration) -> Option<Vec<Remedy>> {
+        let liars = self.liars();
+        let (cluster, rng) = (&mut *self.cluster, &mut *self.rng);
         let hosts = cluster.world.hosts.len();
+        let host = match fault {
+            Fault::Wipe | Fault::RollBack | Fault::FlipBits => {
+                self.harmable.keys().chain(&liars).copied().choose(rng)?
+            }
+            // Each phase has one laggard, or nobody would be left to get ahead.
+            Fault::FallBehind => self.laggard,
+            Fault::NewLies => *liars.choose(rng)?,
+            _ => rng.random_range(0..hosts as u16),
+        };
         let remedy = match fault {
             Fault::Kill => {
                 cluster.kill(host);
@@ -219,7 +237,7 @@ impl<'a> Nemesis<'a> {
                 cluster.slow_disk(host, 10 * moment);
                 Remedy::SpeedUp(host)
             }
-            Fault::Wipe | Fault::WipeAnybody | Fault::WipeMirror => {
+            Fault::Wipe | Fault::WipeAnybody => {
                 cluster.wipe(host);
                 Remedy::Start(host)
             }
@@ -229,22 +247,9 @@ impl<'a> Nemesis<'a> {
                 Remedy::Start(host)
             }
             Fault::FlipBits => {
-                let folder =
-                    one_of(rng, ["", "", "safety", "own", "chunks", "blocks", "log", "archive"]);
+                let folder = one_of(rng, ["", "", "safety", "own", "chunks", "blocks", "log"]);
                 cluster.corrupt(host, folder, one_of(rng, [1, 3, 30]));
                 Remedy::Start(host)
-            }
-            Fault::Rot => {
-                ailments::rot(cluster, host, rng);
-                return Some(Vec::new());
-            }
-            Fault::CutFiles => {
-                ailments::cut_files(cluster, host, rng);
-                Remedy::MendWrites(host)
-            }
-            Fault::LateTasks => {
-                ailments::stall(cluster, host, moment, rng);
-                return Some(Vec::new());
             }
             Fault::Partition | Fault::OneWayPartition => {
                 let share = one_of(rng, [0.0, 0.25, 0.5]);
@@ -279,8 +284,8 @@ impl<'a> Nemesis<'a> {
             }
             Fault::Starve => {
                 cluster.world.network.lag[usize::from(host)] = moment * one_of(rng, [0, 2, 8, 30]);
-                let [up, down] = [(); 2].map(|()| one_of(rng, [4e3, 1e5, LINK_RATE]));
-                cluster.throttle(host, up, down);
+                cluster.world.network.unthrottle(host.into());
+                cluster.throttle(host, one_of(rng, [4e3, 1e9]));
                 Remedy::SpeedUp(host)
             }
             Fault::NewLies => {
@@ -298,11 +303,11 @@ impl<'a> Nemesis<'a> {
             Remedy::Restart(host) => _ = cluster.restart(host),
             Remedy::FreeDisk(host) => cluster.disk(host).set_full(false),
             Remedy::MendReads(host) => cluster.disk(host).fail_reads(None),
-            Remedy::MendWrites(host) => cluster.disk(host).fail_writes(None),
             Remedy::SpeedUp(host) => {
                 cluster.slow_disk(host, cluster.world.shape.sync_time);
                 cluster.world.network.lag[usize::from(host)] = Duration::ZERO;
-                cluster.unthrottle(host);
+                cluster.world.network.unthrottle(host.into());
+                cluster.world.report_links();
             }
             Remedy::Lift(obstacle) => cluster.world.lift(obstacle),
         }

@@ -23,8 +23,7 @@ const LONGEST_WAIT: usize = 300;
 pub(super) fn replace_disks(nemesis: &mut Nemesis, pass_a_moment: impl Fn(&mut Nemesis)) {
     let shape = &nemesis.cluster.world.shape;
     let (thresholds, mut spare) = (shape.thresholds(), shape.thresholds().f - shape.liars.len());
-    let mut disks: Vec<_> =
-        nemesis.cluster.world.honest_validators().map(|host| host.id.0).collect();
+    let mut disks: Vec<_> = nemesis.cluster.world.honest().map(|host| host.id.0).collect();
     disks.shuffle(nemesis.rng);
 
     for liar in nemesis.liars() {

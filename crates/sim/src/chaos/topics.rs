@@ -15,7 +15,6 @@ pub(super) enum Topic {
     /// Order acks, headers and recent blocks.
     Blocks,
     Recovery,
-    /// And all that the mesh counts.
     Pings,
     Retrieval,
 }
@@ -40,11 +39,10 @@ impl Topic {
             Some(Message::Dispersal(_)) => Self::LaneVotes,
             Some(Message::Agreement(_)) => Self::Agreement,
             Some(Message::Ledger(LedgerMessage::Decided(..))) => Self::Decisions,
-            Some(Message::Ledger(_) | Message::Mirror(_)) => Self::Blocks,
+            Some(Message::Ledger(_)) => Self::Blocks,
             Some(Message::Recovery(_)) => Self::Recovery,
             Some(Message::Link(_)) => Self::Pings,
-            None if packet.envelope().is_some() => Self::Retrieval,
-            None => Self::Pings,
+            None => Self::Retrieval,
         }
     }
 }

@@ -11,7 +11,7 @@ use tidelog_store::MemoryDisk;
 use super::Cluster;
 use crate::keys::Keys;
 use crate::lies::Lie;
-use crate::network::{Fate, LINK_RATE, Place};
+use crate::network::Fate;
 use crate::scheduler::Scheduler;
 use crate::{Conditions, Foresight, Packet};
 
@@ -57,22 +57,11 @@ impl Cluster {
         self.break_on(move |packet| packet.from.0 == id || packet.to.0 == id)
     }
 
-    /// Gives two validators a new connection. Whatever was under way on the old one is lost.
-    pub fn reconnect(&mut self, one: u16, other: u16) -> &mut Self {
-        self.world.reconnect(one.into(), other.into());
+    /// Lets offered chunks reach a validator at this rate only, until [`Self::release`].
+    pub fn throttle(&mut self, id: u16, bytes_per_s: f64) -> &mut Self {
+        self.world.network.throttles.insert(id.into(), (bytes_per_s, Duration::ZERO));
+        self.world.report_links();
         self
-    }
-
-    /// Sets the bytes a second of a validator's uplink and downlink, until [`Self::release`].
-    pub fn throttle(&mut self, id: u16, up: f64, down: f64) -> &mut Self {
-        self.world.set_rate(Place::Up(id.into()), up);
-        self.world.set_rate(Place::Down(id.into()), down);
-        self
-    }
-
-    /// Gives a validator's link its full rate again.
-    pub fn unthrottle(&mut self, id: u16) -> &mut Self {
-        self.throttle(id, LINK_RATE, LINK_RATE)
     }
 
     /// Has the scheduler drop messages of the winner of every view, until [`Self::release`].
@@ -84,7 +73,8 @@ impl Cluster {
     /// Ends all that holds back or loses messages.
     pub fn release(&mut self) -> &mut Self {
         self.world.scheduler = None;
-        (0..self.world.hosts.len() as u16).for_each(|host| _ = self.unthrottle(host));
+        (0..self.world.hosts.len()).for_each(|host| self.world.network.unthrottle(host));
+        self.world.report_links();
         self.world.network.obstacles().into_iter().for_each(|id| self.world.lift(id));
         self
     }
@@ -135,8 +125,7 @@ impl Cluster {
         self.host_mut(id).disk = Arc::new(empty);
         self.host_mut(id).restoring = true;
         self.world.truth.signed.on_wipe(self.host(id).id);
-        self.host_mut(id).holding.writes_to_damaged_files = false;
-        self.harm(id).kill(id)
+        self.harm(id)
     }
 
     /// Stops all validators, and starts them with another quota in their cluster files.
@@ -157,32 +146,35 @@ impl Cluster {
     pub fn roll_back(&mut self, id: u16, copy: MemoryDisk) -> &mut Self {
         copy.set_full(false);
         copy.fail_reads(None);
-        copy.fail_writes(None);
         copy.power_cut();
         self.world.truth.signed.on_roll_back(self.host(id).id);
         let host = self.host_mut(id);
         (host.disk, host.rolled_back, host.restoring) = (Arc::new(copy), true, false);
-        // It may never notice, and then counts among the f for whatever it has forgotten.
-        host.holding = Default::default();
-        self.harm(id).kill(id)
+        self.harm(id)
     }
 
     /// Kills a validator, and flips `bits` random bits in files whose path starts with `prefix`.
     pub fn corrupt(&mut self, id: u16, prefix: &str, bits: usize) -> &mut Self {
-        self.flip(id, prefix, bits);
-        self.harm(id).kill(id)
+        let mut paths: Vec<_> = self.disk(id).files().into_keys().collect();
+        paths.retain(|path| path.starts_with(prefix));
+        for _ in 0..bits.min(bits * paths.len()) {
+            let rng = &mut self.world.rng;
+            let (path, bit) = (&paths[rng.random_range(0..paths.len())], rng.random());
+            self.disk(id).flip_bit(path, bit);
+        }
+        self.harm(id)
     }
 
     /// A validator whose disk is harmed may lose what it had only accepted, and its lane votes.
-    pub(super) fn harm(&mut self, id: u16) -> &mut Self {
+    fn harm(&mut self, id: u16) -> &mut Self {
         self.world.audit.excuse(self.host(id).id);
-        self.world.doubt_holding(id.into());
         self.host_mut(id).harmed = true;
+        self.host_mut(id).holding = Default::default();
         self.host_mut(id).witness.pardon_lanes();
-        self
+        self.kill(id)
     }
 
-    /// From now on one of the [`Shape::liars`](crate::Shape::liars), or a lying mirror, tells exactly these lies.
+    /// From now on one of the [`Shape::liars`](crate::Shape::liars) tells exactly these lies.
     pub fn lie(&mut self, liar: u16, lies: impl IntoIterator<Item = Lie>) -> &mut Self {
         let misbehaviour =
             self.host(liar).misbehaviour.as_ref().expect("the shape names it as a liar");

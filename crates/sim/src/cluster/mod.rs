@@ -3,7 +3,6 @@
 //! Validators are named by their number. Whatever the story is about, the promises are checked
 //! throughout, and a method panics as soon as one is broken.
 
-mod damage;
 mod faults;
 mod impersonation;
 mod settling;
@@ -14,9 +13,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{BlockNumber, Digest, Position, Slot, ValidatorId, Verifier, View};
 use tidelog_node::reading::LogStores;
-use tidelog_protocol::{Input, Session, Summary, retrieval};
+use tidelog_protocol::{Input, Summary, retrieval};
 
-pub use self::damage::Cut;
 use crate::world::{Host, World};
 use crate::{Outcome, Request, Shape};
 
@@ -47,11 +45,7 @@ impl Cluster {
     pub fn submit(&mut self, at: u16, transaction: impl AsRef<[u8]>) -> Request {
         let bytes = Bytes::copy_from_slice(transaction.as_ref());
         let request = self.world.audit.hand_in(ValidatorId(at), Some(bytes.clone()));
-        let input = Input::Submit {
-            ticket: request.0,
-            session: Session::lone(0),
-            transactions: vec![bytes],
-        };
+        let input = Input::Submit { ticket: request.0, session: 0, transactions: vec![bytes] };
         self.world.tell_orderer(at.into(), input);
         request
     }
@@ -79,18 +73,6 @@ impl Cluster {
             self.world.tell_orderer(at.into(), Input::Prove { slot, block: full.block.number });
         }
         self
-    }
-
-    /// Asks a validator once for the batch at a slot, as a request for a receipt does (rule P10). The audit
-    /// sees what comes of it.
-    pub fn ask_to_rebuild(&mut self, at: u16, slot: Slot) -> &mut Self {
-        self.world.tell_retriever(at.into(), retrieval::Input::Rebuild(slot));
-        self
-    }
-
-    /// Whether a validator has rebuilt that batch out of turn since it last started.
-    pub fn has_rebuilt(&self, at: u16, slot: Slot) -> bool {
-        self.host(at).recalled(slot)
     }
 
     /// Lets time pass.

@@ -1,12 +1,12 @@
-//! What `bad-chunks` gives for a batch.
+//! What `bad-chunks` gives for a batch. All liars tell the same story, so that their words add up.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Chunk, Header, Thresholds, ValidatorId};
-use tidelog_protocol::retrieval::{Job, Storage, Task};
+use tidelog_core::{Chunk, Header, Recoding, Thresholds, ValidatorId};
+use tidelog_protocol::retrieval::{Storage, Task};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Question};
 
 pub(super) struct FalseHoldings {
@@ -21,22 +21,13 @@ impl FalseHoldings {
         Self { me, thresholds, asked: BTreeMap::new() }
     }
 
-    pub fn note_questions(&mut self, jobs: &[Job], storage: &dyn Storage) {
-        for job in jobs {
-            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = job.task() {
+    pub fn note_questions(&mut self, tasks: &[Task], storage: &dyn Storage) {
+        for task in tasks {
+            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = task {
                 let header = |slot: &_| storage.block_of(*slot)?.header(*slot).copied();
                 self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
             }
         }
-    }
-
-    /// Answers a request of `asker` for whole batches with bytes of the right lengths. Says how many.
-    pub fn make_up(&mut self, asker: ValidatorId, holdings: &mut [Holding]) -> u64 {
-        let Some((Form::Whole, headers)) = self.asked.remove(&asker) else { return 0 };
-        let known = holdings.iter_mut().zip(headers).filter_map(|(it, header)| Some((it, header?)));
-        let made_up =
-            known.map(|(it, header)| *it = Holding::Whole(vec![7; header.length as usize].into()));
-        made_up.count() as u64
     }
 
     /// Changes the true `holdings` for `asker`. `miscoded` gives the bytes of the liars' batches.
@@ -54,14 +45,16 @@ impl FalseHoldings {
                 (Holding::Whole(bytes), _) => Holding::Whole(garble(&bytes)),
                 // The very bytes that an unclean batch is mended to, or would be.
                 (_, Form::Whole) => miscoded(&header).map_or(Holding::Missing, Holding::Whole),
-                (Holding::Chunk(it) | Holding::Other(_, it), _) => match rng.random_range(0..5) {
-                    0 => Holding::Other(
-                        ValidatorId(rng.random_range(0..=self.thresholds.n as u16)),
-                        it,
-                    ),
-                    _ => spoil_chunk(it, rng),
-                },
-                (Holding::Missing, _) => Holding::Other(self.me, Chunk::default()),
+                (
+                    Holding::Chunk(it) | Holding::Invalid(Some(it)) | Holding::Mended(Some(it), _),
+                    _,
+                ) if rng.random_ratio(3, 5) => spoil_chunk(it, rng),
+                _ if rng.random() => Holding::Invalid(None),
+                _ => {
+                    let zeros = vec![0; header.length as usize];
+                    let recoding = Recoding::of(self.thresholds, &zeros, self.me);
+                    Holding::Mended(None, Some(Box::new(recoding)))
+                }
             };
         }
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_net::pacing::Stamp;
 use tidelog_net::{Channel, Mesh};
 use tidelog_protocol::Setup;
 
@@ -16,11 +15,11 @@ const EVERY: Duration = Duration::from_millis(100);
 /// Over the limit of the Bulk channel, and still small enough for the liar's own queue.
 const OVERSIZED_BYTES: usize = 1 << 20;
 
-impl Misbehaviour {
-    /// `false-reports` and `gloom` tell every peer that the path between them is congested both ways, and
-    /// that nothing arrives. `leech` says that it can take any amount at any rate.
-    pub(crate) fn falsify_stamp(&self, stamp: &mut Stamp) {
-        if self.is_on(&Lie::FalseReports) || self.tells(&Lie::Gloom) {
+/// `false-reports` tells every peer that the path between them is congested both ways, and that
+/// nothing arrives. `leech` says that it can take any amount at any rate.
+pub(super) fn falsify_stamps(mesh: &Mesh, misbehaviour: Misbehaviour) {
+    mesh.rewrite_stamps(move |stamp| {
+        if misbehaviour.is_on(&Lie::FalseReports) {
             // A constant would pass for distance, so the queue builds for two seconds at a time.
             let queue_us = stamp.sent_us % 2_000_000 / 4;
             stamp.sent_us = stamp.sent_us.wrapping_sub(queue_us);
@@ -29,11 +28,11 @@ impl Misbehaviour {
             // So wide a link makes it the best voter, and the best source of downloads.
             stamp.downlink_kb = u32::MAX;
         }
-        if self.is_on(&Lie::Leech) {
+        if misbehaviour.is_on(&Lie::Leech) {
             stamp.credit = stamp.credit.wrapping_add(1 << 28);
             (stamp.pace_kb, stamp.downlink_kb) = (u32::MAX, u32::MAX);
         }
-    }
+    });
 }
 
 /// Starts a thread that floods whenever the lie is on, for as long as the process lives.

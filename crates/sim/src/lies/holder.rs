@@ -1,5 +1,5 @@
-//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, `tarpit`, and its parts of
-//! `flood`, `replay`, `leech` and `false-reports`.
+//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its parts of `flood`,
+//! `replay`, `leech` and `false-reports`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Aggregate, AggregateSignature, Ballot, BlockNumber, Checkpoint, Digest, FullBlock, Header,
-    Signature, Signer, Slot, Thresholds, ValidatorId, View, codec,
+    Aggregate, AggregateSignature, Ballot, BlockNumber, Checkpoint, Digest, FullBlock, Signature,
+    Signer, Slot, Thresholds, ValidatorId, View, codec,
 };
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage, Transfer};
@@ -22,7 +22,6 @@ use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificat
 use super::false_holdings::FalseHoldings;
 use super::forger::made_up_block;
 use super::leech::DownloadLeech;
-use super::tarpit::Tarpit;
 use super::{Lie, Misbehaviour};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -43,7 +42,6 @@ pub(super) struct LyingHolder {
     trickles: VecDeque<(ValidatorId, Part)>,
     next_tick: Duration,
     leech: DownloadLeech,
-    tarpit: Tarpit,
 }
 
 impl LyingHolder {
@@ -67,20 +65,14 @@ impl LyingHolder {
             trickles,
             next_tick,
             leech,
-            tarpit: Tarpit::default(),
         }
-    }
-
-    fn holds_requests(&self, now: Duration) -> bool {
-        self.misbehaviour.is_on(&Lie::Tarpit) && Tarpit::is_slow(now, self.signer.id())
     }
 
     fn spoil(&mut self, asker: ValidatorId, answer: &mut Answer) {
         match answer {
             Answer::Holdings(holdings) => {
-                let miscoded = |it: &Header| {
-                    Some(self.misbehaviour.miscoding(&it.digest())?.batch().bytes().clone())
-                };
+                let miscoded =
+                    |it: &_| Some(self.misbehaviour.miscoding(it)?.batch().bytes().clone());
                 self.false_holdings.spoil(asker, holdings, miscoded, &mut self.rng);
             }
             Answer::Blocks(blocks) => blocks.iter_mut().for_each(|full| match self.rng.random() {
@@ -203,42 +195,24 @@ impl Retrieving for LyingHolder {
                     return;
                 }
             }
-            Input::Done(_, Outcome::Served(asker, answer))
+            Input::Done(Outcome::Served(asker, answer))
                 if self.misbehaviour.tells(&Lie::BadChunks) =>
             {
                 self.spoil(*asker, answer);
             }
-            Input::Done(_, Outcome::Served(asker, Answer::Holdings(holdings)))
-                if self.misbehaviour.is_on(&Lie::FalseBatches) =>
-            {
-                let made_up = self.false_holdings.make_up(*asker, holdings);
-                self.misbehaviour.count(&Lie::FalseBatches, made_up);
-            }
-            Input::Done(_, Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
+            Input::Done(Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
                 misplace(answer, &mut self.rng);
             }
             _ => {}
         }
-        let input =
-            if self.holds_requests(now) { self.tarpit.hold(now, input) } else { Some(input) };
-        match input {
-            Some(input) => self.retriever.handle(now, input),
-            None => self.misbehaviour.count(&Lie::Tarpit, 1),
-        }
+        self.retriever.handle(now, input);
     }
 
     fn poll(&mut self, now: Duration, storage: &dyn Storage) -> Step {
-        for request in self.tarpit.release(now, !self.holds_requests(now)) {
-            self.retriever.handle(now, request);
-        }
         let mut step = self.retriever.poll(now, storage);
         self.misplace_acks(&mut step);
-        let [bad_chunks, false_batches] =
-            [Lie::BadChunks, Lie::FalseBatches].map(|lie| self.misbehaviour.is_on(&lie));
-        if bad_chunks || false_batches {
-            self.false_holdings.note_questions(&step.jobs, storage);
-        }
-        if bad_chunks {
+        if self.misbehaviour.is_on(&Lie::BadChunks) {
+            self.false_holdings.note_questions(&step.tasks, storage);
             self.begin_trickles(&mut step);
         }
         if now >= self.next_tick {
@@ -255,9 +229,7 @@ impl Retrieving for LyingHolder {
                 self.misbehaviour.count(&Lie::Leech, asked);
             }
         }
-        if false_batches
-            || [Lie::FalseReports, Lie::Tarpit].iter().any(|it| self.misbehaviour.is_on(it))
-        {
+        if self.misbehaviour.is_on(&Lie::FalseReports) {
             step.sends.iter_mut().for_each(|(_, it)| it.whole = Slot(0)..Slot(u64::MAX));
         }
         step

@@ -18,7 +18,7 @@ use super::liar::{Context, Strategy};
 
 /// Often enough to use up each peer's budget of requests as it refills (rule M5).
 const ASK_EVERY: Duration = Duration::from_millis(20);
-/// Its requests for downloads have ids from here on. Its retriever's start at random, and so are elsewhere.
+/// Its requests for downloads have ids from here on, so that it can tell them from its retriever's.
 const FIRST_ID: u64 = 1 << 48;
 /// It does not wait longer for an answer than this.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
@@ -70,7 +70,7 @@ impl DownloadLeech {
         if part.last {
             self.open.remove(&(from, part.id));
         }
-        (FIRST_ID..FIRST_ID + self.sent).contains(&part.id.0)
+        part.id.0 >= FIRST_ID
     }
 
     /// Adds requests to `step`, and says how many.

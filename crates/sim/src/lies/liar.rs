@@ -14,11 +14,8 @@ use super::equivocate::Equivocate;
 use super::flood::Flood;
 use super::leading::{HideDecision, SlowLeader};
 use super::leech::OrderLeech;
-use super::lure::{Dawdle, Lure};
-use super::mirrors::FalseFeed;
 use super::omissions::{Censor, Stall, Withhold};
 use super::pool::{Pool, Role};
-use super::recertify::Recertify;
 use super::replay::Replay;
 use super::reports::{Bid, FalseReports};
 use super::takeover::{Aim, Reveal, Takeover};
@@ -172,28 +169,11 @@ impl Liar {
                 Lie::Censor { victims } => Box::new(Censor(victims.iter().copied().collect())),
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
-                Lie::Lure => Box::new(Lure),
-                Lie::Dawdle => Box::new(Dawdle::default()),
-                Lie::MendedJunk => {
-                    let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
-                    Box::new(Takeover::mended_junk(quota, generation))
-                }
-                Lie::Recertify { victims } => {
-                    Box::new(Recertify::new(&self.cx, victims.clone(), generation))
-                }
-                Lie::BadChunks
-                | Lie::FalseBatches
-                | Lie::CheatClients
-                | Lie::Downpour { .. }
-                | Lie::Gloom
-                | Lie::Tarpit => continue,
+                Lie::BadChunks | Lie::CheatClients => continue,
             };
             if matches!(lie, Lie::Censor { .. } | Lie::Stall | Lie::HideDecision | Lie::SlowLeader)
             {
                 self.strategies.push((lie.clone(), Box::new(Bid::default())));
-            }
-            if lie == Lie::Replay {
-                self.strategies.push((lie.clone(), Box::new(FalseFeed)));
             }
             self.strategies.push((lie, strategy));
         }

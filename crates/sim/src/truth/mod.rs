@@ -14,6 +14,7 @@
 //! | releases its coin share | fewer than q proposers have a commit certificate (A5) |
 //! | orders a batch | it has no quorum of votes, without those whose disk has been replaced and restored since (L5, K6) |
 //! | takes a horizon | the instance that it counts from is not decided (K4) |
+//! | drops the chunks that it only voted for | fewer than q have signed the checkpoint (C4) |
 //!
 //! Every quorum here may count on the liars, whether or not they signed.
 
@@ -27,10 +28,7 @@ use tidelog_core::{
     Aggregate, Ballot, BlockNumber, Coin, Digest, FullBlock, Header, Height, Rules, Signer, Slot,
     Statement, Thresholds, Tip, ValidatorId, ValidatorSet, View,
 };
-use tidelog_protocol::wire::{
-    AgreementMessage, LedgerMessage, Message, MirrorMessage, QuorumCertificate, RecoveryMessage,
-    ViewMessage,
-};
+use tidelog_protocol::wire::{AgreementMessage, LedgerMessage, Message, ViewMessage};
 use tidelog_protocol::{Event, retrieval};
 
 pub(crate) use self::signed::Signed;
@@ -51,8 +49,6 @@ pub(crate) struct Truth {
     headers: HashMap<Digest, Header>,
     /// The slot of each ordered batch, by its digest.
     slots: HashMap<Digest, Slot>,
-    /// The header at each slot.
-    log: BTreeMap<Slot, Header>,
     /// The newest block of any honest validator, and each lane's tip in it.
     newest: (BlockNumber, Vec<Tip>),
 }
@@ -84,7 +80,6 @@ impl Truth {
             instances: BTreeMap::new(),
             headers: HashMap::new(),
             slots: HashMap::new(),
-            log: BTreeMap::new(),
             newest: (BlockNumber(0), thresholds.validators().map(Tip::none).collect()),
         }
     }
@@ -92,16 +87,6 @@ impl Truth {
     /// Where the batch with this header is in the log, if it is.
     pub fn slot_of(&self, header: &Header) -> Option<Slot> {
         self.slots.get(&header.digest()).copied()
-    }
-
-    /// The headers of the first so many `slots`, as far as an honest validator has announced them.
-    pub fn log(&self, slots: Slot) -> impl Iterator<Item = (Slot, Header)> {
-        self.log.range(..slots).map(|(slot, header)| (*slot, *header))
-    }
-
-    /// The header at `slot`, likewise.
-    pub fn header_at(&self, slot: Slot) -> Option<&Header> {
-        self.log.get(&slot)
     }
 
     /// Whether a later block can still order the batch at `tip`.
@@ -115,37 +100,23 @@ impl Truth {
 
     /// Notes a message of anybody's as it leaves.
     pub fn overhear(&mut self, message: &Message) {
-        match message {
-            Message::Agreement(AgreementMessage {
-                instance,
-                body: ViewMessage::Cut(cut, _),
-                ..
-            }) => {
+        let Message::Agreement(AgreementMessage { instance, body, .. }) = message else { return };
+        match body {
+            ViewMessage::Cut(cut, _) => {
                 let cuts = &mut self.instances.entry(*instance).or_default().cuts;
                 cuts.insert(cut.digest(), cut.tips.clone());
             }
-            Message::Agreement(AgreementMessage {
-                body: ViewMessage::CommitCertificate(it),
-                ..
-            }) => {
-                self.on_commit_certificate(it);
-            }
-            // A liar may show a true decision for the first time to a validator that recovers.
-            Message::Recovery(RecoveryMessage::Newest(_, newest)) => {
-                newest.decision.iter().for_each(|it| self.on_commit_certificate(&it.certificate));
+            ViewMessage::CommitCertificate(it)
+                if self.is_quorum(Statement::Commit(it.ballot), &it.votes) =>
+            {
+                let (ballot, has_won) = (it.ballot, self.has_won(&it.ballot));
+                let instance = self.instances.entry(ballot.instance).or_default();
+                instance.committed.entry(ballot.view).or_default().insert(ballot.proposer);
+                if has_won && instance.decided.is_none_or(|earliest| ballot.view < earliest.view) {
+                    instance.decided = Some(ballot);
+                }
             }
             _ => {}
-        }
-    }
-
-    fn on_commit_certificate(&mut self, it: &QuorumCertificate) {
-        if self.is_quorum(Statement::Commit(it.ballot), &it.votes) {
-            let (ballot, has_won) = (it.ballot, self.has_won(&it.ballot));
-            let instance = self.instances.entry(ballot.instance).or_default();
-            instance.committed.entry(ballot.view).or_default().insert(ballot.proposer);
-            if has_won && instance.decided.is_none_or(|earliest| ballot.view < earliest.view) {
-                instance.decided = Some(ballot);
-            }
         }
     }
 
@@ -155,9 +126,6 @@ impl Truth {
         assert!(self.has_true_proofs(message), "validator {who} sends a false proof: {message:?}");
         match message {
             Message::Ledger(LedgerMessage::Newest(number, _) | LedgerMessage::Ack(number, _)) => {
-                assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
-            }
-            Message::Mirror(MirrorMessage::Ack(number, ..)) => {
                 assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
             }
             // A story that speaks for more than f validators can fool the others in any way.
@@ -238,10 +206,7 @@ impl Truth {
 
     /// An honest validator has this block on its disk.
     pub fn on_head(&mut self, who: ValidatorId, head: BlockNumber) {
-        // A mirror's blocks count towards nothing.
-        if let Some(reached) = self.reached.get_mut(who.index()) {
-            *reached = head.max(*reached);
-        }
+        self.reached[who.index()] = self.reached[who.index()].max(head);
     }
 
     fn stopped_in(&self, instance: BlockNumber, view: View) -> ValidatorSet {
@@ -254,11 +219,6 @@ impl Truth {
     /// Checks what an honest validator's orderer announces.
     pub fn on_event(&mut self, who: ValidatorId, event: &Event) {
         match event {
-            // The audit compares it with the validators' block of that number.
-            Event::Block(full) if self.thresholds.is_mirror(who) => {
-                let is_known = full.block.number <= self.newest.0 && full.is_consistent();
-                assert!(is_known, "mirror {who} takes a block that is not decided: {full:?}");
-            }
             Event::Block(full) => {
                 assert!(self.is_decided(full), "validator {who} takes a false decision: {full:?}");
                 self.on_block(full);
@@ -283,7 +243,6 @@ impl Truth {
                 || self.signed.answerable_for(&header.tip()).len() >= self.thresholds.q;
             assert!(is_held, "slot {slot} has a batch that too few hold: {header:?}");
             self.slots.insert(header.digest(), slot);
-            self.log.insert(slot, *header);
         }
     }
 
@@ -310,6 +269,9 @@ impl Truth {
         let is_true = match event {
             retrieval::Event::Certified(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
             retrieval::Event::Proved(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
+            retrieval::Event::Released(slots) => {
+                self.signed.checkpoint_by(*slots).len() >= self.thresholds.q
+            }
             _ => true,
         };
         assert!(is_true, "validator {who} has too few true checkpoint acks for {event:?}");

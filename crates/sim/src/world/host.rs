@@ -11,16 +11,14 @@ use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
 use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup, Step, Summary, VotingState};
-use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
+use tidelog_store::{FolderArchive, Found, Judged, MemoryDisk, Store};
 
 use super::holding::Holding;
-use super::mesh::Mesh;
-use super::tasks::Stall;
 use super::{Alarm, Turn, World};
+use crate::Shape;
 use crate::lies::Misbehaviour;
 use crate::network::HostId;
 use crate::witness::{Watched, Witness};
-use crate::{Request, Shape};
 
 /// How often a validator that cannot read or write tries its disk again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -30,7 +28,6 @@ pub(crate) struct Host {
     pub disk: Arc<MemoryDisk>,
     /// The longest that a sync takes.
     pub sync_time: Duration,
-    pub stall: Option<Stall>,
     /// The setting with which it starts next, and with which it runs.
     pub vote_only: bool,
     /// `None` for an honest host.
@@ -47,8 +44,6 @@ pub(crate) struct Host {
     pub switched_on: bool,
     /// How many orderers it has had. Each forgets what its clients were still waiting for.
     pub orderers: u32,
-    /// The last current read that a history has begun here, and with which of those.
-    pub last_read: Option<(u32, Request)>,
     pub(super) signer: Arc<Watched>,
     /// The number of its incarnation, which rises at every stop.
     pub(super) incarnation: u32,
@@ -60,9 +55,6 @@ pub(super) struct Process {
     pub stores: LogStores,
     /// A process has a clock of its own, which starts at zero.
     pub started: Duration,
-    pub mesh: Mesh,
-    /// When the orderer is next told of the links.
-    pub next_report: Duration,
     /// `None` between a failed commit and the reopening.
     pub orderer: Option<Box<dyn Ordering>>,
     pub orderer_alarm: Alarm,
@@ -92,10 +84,8 @@ impl Host {
             id,
             disk,
             sync_time: shape.sync_time,
-            stall: None,
             vote_only: shape.vote_only.contains(&id),
-            misbehaviour: (shape.liars.contains(&id) || shape.lying_mirrors.contains(&id))
-                .then(|| liars.accomplice(seed)),
+            misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
             witness: Witness::default(),
             holding: Holding::default(),
             harmed: false,
@@ -103,7 +93,6 @@ impl Host {
             restoring: false,
             switched_on: false,
             orderers: 0,
-            last_read: None,
             signer,
             incarnation: 0,
             process: None,
@@ -125,6 +114,16 @@ impl Host {
         })
     }
 
+    /// Whether it has downloaded all that it must restore, and has come to an unclean batch that only
+    /// a release can make up for (rule S7).
+    pub fn waits_for_release(&self) -> bool {
+        self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
+            let first = stores.store().log().judged(stores.store().health().restored);
+            summary.unrestored(self.retrieved()) == 0
+                && matches!(first, Ok(Some(Judged::Mended | Judged::Invalid)))
+        })
+    }
+
     pub fn retrieved(&self) -> Slot {
         self.process.as_ref().map_or(Slot(0), |process| process.next_slot)
     }
@@ -133,12 +132,8 @@ impl Host {
         self.process.as_ref().map_or(Slot(0), |process| process.certified)
     }
 
-    pub fn recalled(&self, slot: Slot) -> bool {
+    pub(super) fn recalled(&self, slot: Slot) -> bool {
         self.process.as_ref().is_some_and(|process| process.recalled.contains(&slot))
-    }
-
-    pub fn forget_recalled(&mut self) {
-        self.process.iter_mut().for_each(|process| process.recalled.clear());
     }
 
     pub fn stores(&self) -> Option<&LogStores> {
@@ -161,8 +156,7 @@ impl World {
             Err(error) => return self.retry_disk(host, &error),
         };
         let next_slot = store.log().len();
-        let mask = u64::from(self.hosts[host].incarnation) << 32;
-        let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot, mask);
+        let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
         self.hosts[host].process = Some(Process {
             stores: LogStores::new(store.clone(), *id, self.shape.thresholds())
                 .with_vote_only(*vote_only),
@@ -175,8 +169,6 @@ impl World {
                 None => Box::new(retriever),
             },
             started: self.now,
-            mesh: Mesh::new(&self.shape, self.now),
-            next_report: self.now,
             orderer: None,
             orderer_alarm: Alarm::default(),
             unsynced: Vec::new(),
@@ -191,7 +183,6 @@ impl World {
             // The last incarnation may have made slots durable that it never announced.
             self.read_back(host, self.audit.read());
         }
-        self.wake_mesh(host);
         self.give_turn(self.now, host, Turn::PollRetriever);
         self.give_turn(self.now, host, Turn::Maintenance);
         (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));
@@ -203,10 +194,6 @@ impl World {
         self.hosts[host].process = None;
         self.hosts[host].switched_on = false;
         self.hosts[host].incarnation += 1;
-        let id = self.hosts[host].id;
-        if !self.is_reachable(id) {
-            (0..self.hosts.len()).for_each(|peer| self.reset_pacing(peer, id));
-        }
     }
 
     pub(super) fn retry_disk(&mut self, host: HostId, error: &impl Display) {
@@ -226,9 +213,8 @@ impl World {
     }
 
     fn begin_ordering(&mut self, host: HostId, found: Found) {
-        let Host {
-            id, signer, misbehaviour, harmed, holding, witness, process: Some(process), ..
-        } = &mut self.hosts[host]
+        let Host { id, signer, misbehaviour, harmed, process: Some(process), .. } =
+            &mut self.hosts[host]
         else {
             return;
         };
@@ -240,22 +226,15 @@ impl World {
         };
         let now = self.now - process.started;
         let (orderer, newest) = match ordering::open(&process.store, found, &setup, now) {
-            Ok(opened) => opened,
+            Ok((orderer, newest)) => (Box::new(orderer), newest),
             Err(error) => return self.retry_disk(host, &error),
         };
-        let has_given_up =
-            matches!(orderer.summary().state, VotingState::Recovering { horizon: None });
+        let is_excused = *harmed || misbehaviour.is_some();
         assert!(
-            !has_given_up || *harmed || misbehaviour.is_some(),
+            is_excused
+                || !matches!(orderer.summary().state, VotingState::Recovering { horizon: None }),
             "validator {id} gives up a disk that was never harmed"
         );
-        // Damage that struck while it ran takes effect now, with all that it has written since.
-        if holding.writes_to_damaged_files {
-            witness.pardon_lanes();
-            if has_given_up {
-                self.audit.excuse(*id);
-            }
-        }
         process.orderer = Some(match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,

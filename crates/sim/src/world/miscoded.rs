@@ -4,46 +4,26 @@
 
 use tidelog_core::Body;
 use tidelog_protocol::retrieval::Entry;
-use tidelog_protocol::wire::retrieval::{Form, Message, Question, Request};
 use tidelog_store::Judged;
 
 use super::World;
-use crate::network::HostId;
 
 impl World {
-    /// Checks that an honest validator asks for second paths only of batches that are unclean (R2).
-    pub(super) fn check_second_pass(&self, host: HostId, message: &Message) {
-        let Message::Request(Request { question, .. }) = message else { return };
-        let Question::Batches { form: Form::BothPaths(_), slots, .. } = question else { return };
-        for (slot, header) in slots.iter().filter_map(|it| Some((it, self.truth.header_at(*it)?))) {
-            let liars = self.hosts[header.lane.index()].misbehaviour.as_ref();
-            // The liars keep no record of their `bad-encoding` batches.
-            let may_be_unclean = liars.is_some_and(|liars| {
-                liars.miscoding(&header.digest()).is_none_or(|it| it.verdict() != Judged::Clean)
-            });
-            assert!(
-                may_be_unclean,
-                "same bytes: validator {host} takes the clean batch at slot {slot} for unclean"
-            );
-        }
-    }
-
     /// Checks an entry that an honest validator gives its readers.
     pub(super) fn check_miscoded(&mut self, entry: &Entry) {
         let liars =
             self.hosts.get(entry.header.lane.index()).and_then(|it| it.misbehaviour.as_ref());
-        let Some(coding) = liars.and_then(|it| it.miscoding(&entry.header.digest())) else {
-            return;
-        };
+        let Some(coding) = liars.and_then(|it| it.miscoding(&entry.header)) else { return };
         let (slot, expected) = (entry.slot(), coding.verdict());
         let batch = (expected != Judged::Invalid).then(|| coding.batch());
         assert!(
-            entry.batch.as_ref() == batch && entry.is_unclean() == (expected != Judged::Clean),
+            entry.batch.as_ref() == batch
+                && entry.recoding.is_some() == (expected == Judged::Mended),
             "same bytes: slot {slot} is not read as the {expected:?} batch that it is"
         );
-        let judge = |body: Body| body.judge(self.shape.thresholds(), &entry.header);
+        let judge = |body: Body| body.judge(self.shape.thresholds(), slot, &entry.header);
         assert!(
-            judge(entry.body()) == Ok(entry.batch.clone()),
+            entry.body().is_none_or(|body| judge(body) == Ok(entry.batch.clone())),
             "same bytes: a verified read of slot {slot} would fail or differ"
         );
         // The audit holds every later reader of the slot against the first.

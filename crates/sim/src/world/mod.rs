@@ -5,11 +5,9 @@
 
 mod holding;
 mod host;
-mod mesh;
 mod miscoded;
 mod ordering;
 mod reading;
-mod tasks;
 mod wires;
 
 use std::cmp::Reverse;
@@ -20,23 +18,20 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{ValidatorId, Verifier};
-use tidelog_protocol::retrieval::{self, Job};
+use tidelog_protocol::retrieval::Task;
 
 pub(crate) use self::host::Host;
-pub(crate) use self::tasks::Stall;
 use crate::Shape;
 use crate::audit::Audit;
 use crate::keys::Keys;
 use crate::lies::Misbehaviour;
-use crate::network::{HostId, Network, Packet, Place};
+use crate::network::{HostId, Network, Packet};
 use crate::scheduler::Scheduler;
 use crate::truth::Truth;
 use crate::witness::Watched;
 
 enum Happening {
-    /// At its receiver's downlink.
     Arrival(Packet),
-    Drain(Place),
     /// For one incarnation of one host. It lapses if the host has restarted since.
     Turn(HostId, u32, Turn),
 }
@@ -44,19 +39,11 @@ enum Happening {
 #[derive(Debug)]
 enum Turn {
     Connected(ValidatorId),
-    PollMesh,
     PollOrderer,
-    Sync {
-        attempt: u32,
-    },
+    Sync { attempt: u32 },
     Reopen,
     PollRetriever,
-    /// Its outcome comes at once, unless a later time is given.
-    Job {
-        job: Job,
-        reported: Option<Duration>,
-    },
-    Done(Box<retrieval::Input>),
+    Task(Task),
     Maintenance,
 }
 
@@ -73,10 +60,6 @@ pub(crate) struct World {
     /// Every packet that has left, if somebody listens.
     pub overheard: Option<Vec<Packet>>,
     pub events: u64,
-    /// How often the whole log of a running honest validator has been cut back.
-    pub cut_backs: u64,
-    /// How many lost chunks honest validators have been given by helpers.
-    pub helped: u64,
     /// By time, then by order of scheduling, and last the place in `happenings`.
     agenda: BinaryHeap<Reverse<(u64, u64, usize)>>,
     happenings: Vec<Option<Happening>>,
@@ -89,8 +72,7 @@ impl World {
     pub fn new(shape: Shape) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(shape.seed);
         let keys = Keys::deal(shape.signatures, shape.n, shape.rules.clone(), shape.seed);
-        let ids =
-            (0..).map(ValidatorId).take(shape.n + shape.mirrors).chain(shape.twins.iter().copied());
+        let ids = shape.thresholds().validators().chain(shape.twins.iter().copied());
         let liars = Misbehaviour::new(shape.seed);
         let truth = Truth::new(&keys, &shape.liars);
         let signer = |id| Watched::new(keys.signer(id), truth.signed.clone());
@@ -104,8 +86,6 @@ impl World {
             scheduler: None,
             overheard: None,
             events: 0,
-            cut_backs: 0,
-            helped: 0,
             agenda: BinaryHeap::new(),
             happenings: Vec::new(),
             vacant: Vec::new(),
@@ -131,11 +111,6 @@ impl World {
         self.hosts.iter().filter(|host| host.misbehaviour.is_none())
     }
 
-    /// Those of them that are not mirrors.
-    pub fn honest_validators(&self) -> impl Iterator<Item = &Host> {
-        self.honest().filter(|host| host.id.index() < self.shape.n)
-    }
-
     /// A hash of when every event so far happened, and of the log.
     pub fn history(&self) -> u64 {
         let mut history = self.history.clone();
@@ -154,8 +129,7 @@ impl World {
             self.history.write_u64(nanos ^ order.rotate_right(20));
             self.vacant.push(place);
             match self.happenings[place].take() {
-                Some(Happening::Arrival(it)) => self.enqueue(Place::Down(it.hosts.1), it),
-                Some(Happening::Drain(place)) => self.drain(place),
+                Some(Happening::Arrival(packet)) => self.arrive(packet),
                 Some(Happening::Turn(host, incarnation, turn))
                     if self.hosts[host].incarnation == incarnation =>
                 {
@@ -172,15 +146,13 @@ impl World {
         match turn {
             Turn::Connected(peer) => {
                 self.tell_orderer(host, tidelog_protocol::Input::Connected(peer));
-                self.tell_retriever(host, retrieval::Input::Connected(peer));
+                self.tell_retriever(host, tidelog_protocol::retrieval::Input::Connected(peer));
             }
-            Turn::PollMesh => self.poll_mesh(host),
             Turn::PollOrderer => self.poll_orderer(host),
             Turn::Sync { attempt } => self.sync(host, attempt),
             Turn::Reopen => self.reopen(host),
             Turn::PollRetriever => self.poll_retriever(host),
-            Turn::Job { job, reported } => self.perform(host, job, reported),
-            Turn::Done(done) => self.tell_retriever(host, *done),
+            Turn::Task(task) => self.perform(host, task),
             Turn::Maintenance => self.maintain(host),
         }
     }
@@ -215,7 +187,7 @@ impl World {
 struct Alarm {
     woken: bool,
     timer: Duration,
-    /// How many polls in a row have asked for another within a microsecond.
+    /// How many polls in a row have asked for another at the same instant.
     spins: u32,
 }
 
@@ -228,7 +200,7 @@ impl Alarm {
     /// Notes a poll, and says when to poll for the new deadline unless that is seen to.
     fn set(&mut self, now: Duration, deadline: Duration) -> Option<Duration> {
         self.woken = false;
-        self.spins = if deadline <= now + Duration::from_micros(1) { self.spins + 1 } else { 0 };
+        self.spins = if deadline <= now { self.spins + 1 } else { 0 };
         assert!(self.spins < 1000, "a state machine spins without time passing");
         (self.timer <= now || deadline < self.timer).then(|| {
             self.timer = deadline.max(now);

@@ -5,7 +5,6 @@ use std::mem;
 use std::time::Duration;
 
 use tidelog_core::chunk_size;
-use tidelog_net::pacing::Bandwidth;
 use tidelog_node::ordering::stage;
 use tidelog_protocol::{Event, Input, Outgoing, Step, VotingState, retrieval};
 use tidelog_store::{Commit, Error};
@@ -17,8 +16,6 @@ use crate::network::HostId;
 /// How often a commit is tried while the chunk store is full, and how many times in all.
 const RETRY: Duration = Duration::from_millis(50);
 const ATTEMPTS: u32 = 40;
-/// How often a busy orderer is told of the links, as in a real validator.
-const REPORT_EVERY: Duration = Duration::from_millis(50);
 
 impl World {
     pub fn tell_orderer(&mut self, host: HostId, input: Input) {
@@ -35,29 +32,15 @@ impl World {
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
-        let harmed = self.hosts[host].harmed || self.hosts[host].misbehaviour.is_some();
         let Some(Process {
-            orderer: Some(orderer),
-            orderer_alarm,
-            started,
-            unsynced,
-            stores,
-            mesh,
-            next_report,
-            ..
+            orderer: Some(orderer), orderer_alarm, started, unsynced, stores, ..
         }) = &mut self.hosts[host].process
         else {
             return;
         };
-        if self.now >= *next_report {
-            *next_report = self.now + REPORT_EVERY;
-            let Bandwidth { uplink, downlinks, .. } = mesh.pacing.bandwidth();
-            orderer.handle(self.now - *started, Input::Bandwidth { uplink, downlinks });
-        }
         let mut step = orderer.poll(self.now - *started);
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
-        // Only a harmed disk has anything to restore, and summaries take time.
-        if harmed {
+        if stores.is_vote_only() {
             stores.note_summary(&orderer.summary());
         }
         let at_once = mem::take(&mut step.now);

@@ -1,9 +1,9 @@
-//! A host's retriever and its maintenance.
+//! A host's retriever, its slow tasks and its maintenance.
 
 use std::time::Duration;
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::{Certified, Event, Input};
+use tidelog_protocol::retrieval::{Certified, Event, Input, Task, Transfer};
 use tidelog_store::Maintenance;
 
 use super::{Host, Turn, World};
@@ -23,37 +23,43 @@ impl World {
 
     pub(super) fn poll_retriever(&mut self, host: HostId) {
         let Some(process) = &mut self.hosts[host].process else { return };
-        let budget = Input::Budget(process.mesh.pacing.download_budget());
-        process.retriever.handle(self.now - process.started, budget);
         let step = process.retriever.poll(self.now - process.started, &process.stores);
         let deadline = process.started + process.retriever.deadline();
+        step.events.iter().for_each(|event| process.stores.note(event));
         if let Some(at) = process.retriever_alarm.set(self.now, deadline) {
             self.give_turn(at, host, Turn::PollRetriever);
         }
         for (peer, envelope) in step.sends {
-            if self.hosts[host].misbehaviour.is_none() {
-                self.check_second_pass(host, &envelope.message);
-            }
             self.send_bulk(host, peer, envelope);
         }
-        step.transfers.into_iter().for_each(|transfer| self.transfer(host, transfer));
-        step.jobs.into_iter().for_each(|job| self.begin_job(host, job));
+        // The simulated network has no capacity to share, so an upload leaves at once.
+        for transfer in step.transfers {
+            if let Transfer::Upload { to, tag, parts, .. } = transfer {
+                parts.into_iter().for_each(|envelope| self.send_bulk(host, to, envelope));
+                self.tell_retriever(host, Input::Uploaded(to, tag));
+            }
+        }
+        for task in step.tasks {
+            let done = self.within(self.hosts[host].sync_time);
+            self.give_turn(done, host, Turn::Task(task));
+        }
         if self.hosts[host].misbehaviour.is_none() {
             step.events.into_iter().for_each(|event| self.read(host, event));
-            self.follow_adoption(host);
-            self.follow_cut_back(host);
         }
     }
 
-    /// Readers are given slots again if the whole log has lost them, which only harm to the disk explains.
-    fn follow_cut_back(&mut self, host: HostId) {
-        let Host { id, harmed, process: Some(process), .. } = &mut self.hosts[host] else { return };
-        let retrieved = process.retriever.retrieved();
-        if retrieved < process.next_slot {
-            tracing::info!("its log is cut back from {} to {retrieved} slots", process.next_slot);
-            assert!(*harmed, "validator {id} cuts back a log that was never harmed");
-            process.next_slot = retrieved;
-            self.cut_backs += 1;
+    pub(super) fn perform(&mut self, host: HostId, task: Task) {
+        if let (Task::Backfill(blocks), Host { id, misbehaviour: None, .. }) =
+            (&task, &self.hosts[host])
+        {
+            for full in blocks {
+                self.truth.on_backfill(*id, full);
+                self.audit.on_block(full);
+            }
+        }
+        if let Some(stores) = self.hosts[host].stores() {
+            let outcome = stores.perform(task);
+            self.tell_retriever(host, outcome);
         }
     }
 
@@ -73,35 +79,11 @@ impl World {
         self.give_turn(next, host, Turn::Maintenance);
     }
 
-    /// Readers are not given the slots that come back from the archive, so the audit is shown their leaves.
-    fn follow_adoption(&mut self, host: HostId) {
-        let Host { id, harmed, process: Some(process), .. } = &mut self.hosts[host] else { return };
-        if process.next_slot < process.retriever.retrieved() {
-            let is_archived = process.next_slot < process.store.log().thinned_below();
-            assert!(
-                is_archived,
-                "validator {id} skips ahead, though its archive gave nothing back"
-            );
-        }
-        while process.next_slot < process.retriever.retrieved() {
-            assert!(*harmed, "validator {id} skips slots, though it has never lost its log");
-            if let Ok(Some(leaf)) = process.store.log().leaf(process.next_slot) {
-                self.audit.on_leaf(leaf);
-            }
-            process.next_slot = process.next_slot.next();
-        }
-    }
-
     /// Shows the audit what a reader of this host would be given.
     fn read(&mut self, host: HostId, event: Event) {
         self.truth.on_retrieval(self.hosts[host].id, &event);
         if let Event::Retrieved(entries) | Event::Recalled(entries) = &event {
             entries.iter().for_each(|entry| self.check_miscoded(entry));
-        }
-        if let Event::Retrieved(entries) = &event {
-            for entry in entries.iter().filter(|entry| entry.is_unclean()) {
-                self.tell_orderer(host, tidelog_protocol::Input::Unclean(entry.header));
-            }
         }
         let Some(process) = &mut self.hosts[host].process else { return };
         match event {
@@ -126,6 +108,10 @@ impl World {
                 assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
                 self.audit.on_leaf(proof.leaf);
             }
+            Event::Released(slots) => {
+                assert!(slots <= self.audit.ordered, "host {host} is released from {slots} slots");
+                self.hosts[host].holding.release(slots);
+            }
         }
     }
 
@@ -135,19 +121,6 @@ impl World {
         if let Some(proof) = stores.and_then(|stores| stores.prove(Slot(last), certified)) {
             assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false checkpoint");
             self.audit.on_leaf(proof.leaf);
-        }
-    }
-
-    /// Shows the audit the entries that no reader has been given, since their only holder was killed
-    /// after it had written them. It is asked to get back those that it has thinned since.
-    pub fn read_unannounced(&mut self, host: HostId) {
-        for slot in (0..self.hosts[host].retrieved().0).map(Slot) {
-            let stores = self.hosts[host].stores().filter(|_| !self.audit.has_read(slot));
-            match stores.map(|stores| stores.read(slot)) {
-                Some(Some(entry)) => self.audit.on_entry(&entry),
-                Some(None) => self.tell_retriever(host, Input::Recall(slot)),
-                None => {}
-            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! What a peer can make a validator store or send is charged to that peer.
 
 use tidelog_core::{Batch, BlockNumber, Digest, Encoding, Header, ValidatorId};
-use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Message, Offer, SignedHeader};
-use tidelog_sim::{Cluster, Conditions, Packet, Payload, Shape};
+use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Offer, SignedHeader};
+use tidelog_sim::{Cluster, Conditions, Packet, Shape};
 
 use crate::listening::Listen;
 use crate::{MOMENT, SECOND, opening};
@@ -149,47 +149,4 @@ fn votes_that_must_be_signed_again_are_charged_to_the_owner() {
     let votes: Vec<_> = cluster.run_for(MOMENT).overhear().iter().filter_map(as_of).collect();
     let signatures = votes.chunk_by(|a, b| a == b).count();
     assert!(signatures <= 500, "{signatures} votes were signed in a second");
-}
-
-#[test]
-fn the_more_liars_there_may_be_the_less_each_may_ask() {
-    let answered = [4, 64].map(|n| {
-        let mut cluster = Cluster::of(Shape::of(n).with_liar(3));
-        cluster.run_for_blocks(0, 1).run_until_quiet().kill(3).overhear();
-        let mut ask = || {
-            (0..100).for_each(|_| _ = cluster.send(3, 0, LedgerMessage::WantAck(BlockNumber(1))));
-            let is_answer = |it: &&Packet| {
-                matches!(&it.payload, Payload::Order(it) if matches!(**it, Message::Ledger(LedgerMessage::Ack(..))))
-            };
-            cluster.run_for(SECOND).overhear().iter().filter(is_answer).count()
-        };
-        // The first second has the burst.
-        ask();
-        (0..10).map(|_| ask()).sum::<usize>()
-    });
-    // Each answer counts as five requests, and 21 liars get 1,600 of those a second.
-    assert!(answered[0] > 350 && (140..=160).contains(&answered[1]), "{answered:?}");
-}
-
-#[test]
-fn a_peer_that_keeps_reconnecting_is_sent_everything_again_only_within_its_budget() {
-    let mut cluster = Cluster::of(Shape::of(64));
-    cluster.run_for_blocks(0, 1).run_until_quiet().overhear();
-    let resendings = |cluster: &mut Cluster| {
-        let is_resent = |it: &&Packet| {
-            let is_newest =
-                matches!(it.message(), Some(Message::Ledger(LedgerMessage::Newest(..))));
-            is_newest && (it.from.0, it.to.0) == (0, 3)
-        };
-        cluster.overhear().iter().filter(is_resent).count()
-    };
-    // This is as often as the mesh lets it, on the two connections that ordering hears of.
-    (0..200).for_each(|_| _ = cluster.reconnect(0, 3).run_for(SECOND / 20));
-    // It has 76 requests a second and 200 at once, and each new connection counts as 20.
-    let sent = resendings(&mut cluster);
-    assert!((40..=55).contains(&sent), "{sent}");
-
-    // What the last connection lost still comes, and does not wait for the next idle repeat.
-    cluster.reconnect(0, 3).run_for(SECOND / 2);
-    assert!(resendings(&mut cluster) > 0);
 }

@@ -172,34 +172,6 @@ fn an_owner_that_spoils_early_proposals_costs_a_view_ever_more_rarely() {
     assert_eq!(cluster.highest_view().0, 1);
 }
 
-/// From this `moment` on the liars send nothing in agreement. They answer pings, so only timeouts find
-/// them out, and the rotation has more of them next (rule V2).
-fn assert_one_stall(liars: [u16; 5], moment: u32) {
-    let (mut cluster, honest) = (on_four_continents(&liars), all_but(&liars));
-    delays(&mut cluster, &honest, moment * MOMENT);
-    cluster.lose(move |it| liars.contains(&it.from.0) && it.agreement().is_some());
-    delays(&mut cluster, &honest, 6 * SECOND);
-    let delays = delays(&mut cluster, &honest, 8 * SECOND);
-    assert!(delays[delays.len() - 1] < TIMEOUT, "{:?}", delays.last());
-}
-
-#[test]
-fn a_later_leader_that_only_answers_pings_does_not_take_the_next_one_with_it() {
-    assert_one_stall([0, 1, 2, 3, 4], 73);
-}
-
-#[test]
-#[ignore = "known failure: one stall can lead to the next, if the rotation has more liars"]
-fn liars_that_come_first_in_the_rotation_and_only_answer_pings_stall_the_order_once() {
-    assert_one_stall(FIRST_IN_ROTATION, 87);
-}
-
-#[test]
-#[ignore = "known failure: a stall passes over the leader that ended it, and two liars are next"]
-fn leaders_that_only_answer_pings_stall_the_order_once() {
-    assert_one_stall([0, 1, 2, 3, 4], 31);
-}
-
 #[test]
 fn dead_leaders_in_a_row_cost_no_timeout_each() {
     let (mut cluster, dead) = (on_four_continents(&[]), [0, 1]);

@@ -49,12 +49,12 @@ fn a_peer_that_is_behind_is_offered_few_of_the_batches() {
 #[test]
 fn when_every_quorum_needs_a_slow_peer_the_owners_spread_over_all_of_them() {
     let mut cluster = Cluster::new(16);
-    // Ten owners make 1 MB of chunks a second for each peer, and six peers can take 400 KB.
-    (10..16).for_each(|slow| _ = cluster.throttle(slow, 25e6, 400e3));
+    // Ten owners make 100 KB of chunks a second for each peer, and six peers can take 40.
+    (10..16).for_each(|slow| _ = cluster.throttle(slow, 40_000.0));
     let mut load = |seconds: usize| {
         let mut payments = Vec::new();
         for at in (0..10).cycle().take(100 * seconds) {
-            payments.push(cluster.submit_any(at, 60_000));
+            payments.push(cluster.submit_any(at, 6000));
             cluster.run_for(MOMENT / 10);
         }
         let unsaved = payments.iter().filter(|payment| !cluster.is_saved(**payment)).count();

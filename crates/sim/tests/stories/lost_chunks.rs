@@ -12,6 +12,7 @@ use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Offer, Proposal,
     SignedHeader, ViewMessage,
 };
+use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Packet, Shape};
 use tidelog_store::Disk;
 
@@ -212,6 +213,19 @@ fn a_batch_is_fetched_from_the_one_validator_that_has_it_whole() {
     cluster.release().run_until_quiet().read_everything();
 }
 
+#[test]
+fn an_invalid_batch_is_not_restored_until_it_is_released() {
+    let mut cluster = Cluster::of(Shape::of(7).with_liar(LIAR));
+    let is_ack = |it: &retrieval::Message| matches!(it, retrieval::Message::Ack(..));
+    cluster.lose(move |it| it.envelope().is_some_and(|it| is_ack(&it.message)));
+    cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 1.0, batch_bytes: 100 }]);
+    cluster.run_until("an invalid batch", |it| !it.invalid_slots().is_empty()).kill(LIAR);
+
+    cluster.wipe(0).start(0).run_for(10 * SECOND).run_until_quiet().run_for(SECOND);
+    assert!(cluster.retrieved(0) >= cluster.summary(0).restore_to && !cluster.is_restored(0));
+    cluster.release().run_until("it to be restored", |cluster| cluster.is_restored(0));
+}
+
 /// `status` holds a summary that is up to 50 ms old against the store as it is now.
 #[test]
 fn a_summary_from_before_the_fence_never_passes_for_restored() {
@@ -221,8 +235,8 @@ fn a_summary_from_before_the_fence_never_passes_for_restored() {
         cluster.run_until("it to vote", |it| it.summary(0).state == VotingState::Voting);
         while !cluster.is_restored(0) {
             let posted = cluster.summary(0);
-            let retrieved = cluster.run_for(MOMENT / 2).retrieved(0);
-            let says_restored = cluster.stores(0).unrestored(&posted, retrieved) == 0;
+            let restored = cluster.run_for(MOMENT / 2).stores(0).store().health().restored;
+            let says_restored = posted.unrestored(restored) == 0;
             assert!(!says_restored || cluster.is_restored(0), "{seed}: {:?}", cluster.summary(0));
         }
     }
@@ -245,31 +259,4 @@ fn a_certificate_does_not_outlive_backups_that_are_restored_by_the_runbook() {
         cluster.start(id).run_until("it to be restored", |cluster| cluster.is_restored(id));
     }
     assert!(!reveal(cluster.release(), &certificate));
-}
-
-#[test]
-fn disks_that_are_lost_in_turn_come_back_from_archives_that_outlive_them() {
-    let mut cluster = Cluster::of(Shape { log_budget: Some(32_000), ..Shape::of(4) });
-    for at in (0..4).cycle().take(100) {
-        let request = cluster.submit_any(at, 5_000);
-        cluster.run_until("a receipt", |cluster| cluster.is_saved(request));
-    }
-    cluster.run_until_quiet();
-    // Nobody gets any of the oldest batches from a peer.
-    cluster.break_on(|packet| match packet.envelope().map(|it| &it.message) {
-        Some(retrieval::Message::Request(retrieval::Request {
-            question: retrieval::Question::Batches { slots, .. },
-            ..
-        })) => slots[0].0 < 50,
-        _ => false,
-    });
-    for id in 0..4 {
-        let old = cluster.disk(id).snapshot();
-        cluster.wipe(id);
-        for path in old.files().into_keys().filter(|path| path.starts_with("archive/")) {
-            cluster.disk(id).write(&path, 0, &old.read(&path, 0, usize::MAX).unwrap()).unwrap();
-        }
-        cluster.start(id).run_until("it to be restored", |cluster| cluster.is_restored(id));
-    }
-    cluster.release().replace_disk(0).run_until_quiet();
 }

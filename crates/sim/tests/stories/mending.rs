@@ -21,11 +21,12 @@ fn slots_judged(cluster: &Cluster, by: u16, judged: Judged) -> Vec<Slot> {
     (0..log.len().0).map(Slot).filter(|slot| log.judged(*slot).unwrap() == Some(judged)).collect()
 }
 
-/// Whether a validator has `slot` only in its archive.
+/// Whether a validator has neither the batch at `slot` nor a chunk that it voted for.
 fn has_only_thinned(cluster: &Cluster, id: u16, slot: Slot) -> bool {
     let store = cluster.stores(id).store();
     let full = store.blocks().containing(slot).unwrap().unwrap();
-    !store.has_chunk(full.header(slot).unwrap()) && cluster.stores(id).read(slot).is_none()
+    store.chunk(full.header(slot).unwrap(), slot).unwrap().is_none()
+        && cluster.stores(id).read(slot).is_none_or(|entry| entry.batch.is_none())
 }
 
 #[test]
@@ -45,13 +46,13 @@ fn every_flaw_gets_one_verdict_everywhere_whatever_the_liars_serve() {
         batch.is_some_and(|batch| batch.transactions().any(<[u8]>::is_empty))
     };
     assert!(slots_judged(&cluster, 2, Judged::Mended).into_iter().any(has_empty_index));
-    let has_own_proof = |slot| cluster.stores(2).read(slot).unwrap().evidence.is_some();
+    let has_own_proof = |slot| cluster.stores(2).read(slot).unwrap().body().is_some();
     assert!(slots_judged(&cluster, 2, Judged::Mended).into_iter().all(has_own_proof));
 }
 
-/// Validators 5 and 6 are down while batches are mended and thinned. So of the five that
-/// voted, only k are honest.
-fn mend_and_thin() -> Cluster {
+/// Validators 5 and 6 are down while batches are mended, released and thinned. So of the five that
+/// signed, only k are honest.
+fn mend_release_and_thin() -> Cluster {
     let mut cluster = small_stores();
     cluster.kill(5).kill(6);
     // So few voters are left that only the liar's own chunk may lack a vote, as with this lie.
@@ -61,7 +62,7 @@ fn mend_and_thin() -> Cluster {
 
     let unclean =
         [Judged::Mended, Judged::Invalid].map(|it| slots_judged(&cluster, 2, it)).concat();
-    cluster.run_until("all to be thinned", |cluster| {
+    cluster.run_until("all to be released and thinned", |cluster| {
         cluster.submit_any(2, 20_000);
         cluster.run_for(MOMENT);
         (2..5).all(|id| unclean.iter().all(|slot| has_only_thinned(cluster, id, *slot)))
@@ -71,8 +72,8 @@ fn mend_and_thin() -> Cluster {
 }
 
 #[test]
-fn a_laggard_reads_batches_that_were_mended_and_thinned_while_f_are_silent() {
-    let mut cluster = mend_and_thin();
+fn a_laggard_reads_batches_that_were_mended_released_and_thinned_while_f_are_silent() {
+    let mut cluster = mend_release_and_thin();
     cluster.kill(0).kill(1).start(5).start(6).run_until_quiet();
     assert_eq!(
         slots_judged(&cluster, 6, Judged::Mended),
@@ -82,8 +83,8 @@ fn a_laggard_reads_batches_that_were_mended_and_thinned_while_f_are_silent() {
 }
 
 #[test]
-fn it_does_so_while_f_give_false_chunks() {
-    let mut cluster = mend_and_thin();
+fn it_does_so_while_f_give_another_root_or_call_them_invalid() {
+    let mut cluster = mend_release_and_thin();
     (0..2).for_each(|liar| _ = cluster.lie(liar, [Lie::BadChunks]));
     cluster.start(5).start(6).run_until_quiet().read_everything();
 }
@@ -97,6 +98,6 @@ fn mended_batches_outlive_every_disk_that_held_them() {
     assert!(mended.len() > 5);
 
     (1..7).for_each(|id| _ = cluster.replace_disk(id));
-    cluster.run_until_quiet().read_everything();
     assert_eq!(slots_judged(&cluster, 1, Judged::Mended), mended);
+    cluster.run_until_quiet().read_everything();
 }

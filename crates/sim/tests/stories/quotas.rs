@@ -38,19 +38,6 @@ fn liars_that_offer_tiny_transactions_to_different_voters_get_only_their_own_quo
 }
 
 #[test]
-fn a_liar_whose_batches_must_be_mended_gets_half_as_many_into_the_log() {
-    let [clean, mended] = [Lie::Junk, Lie::MendedJunk].map(|lie| {
-        let mut shape = with_transactions_per_s(Shape::of(4).with_liar(0), 0, 1000);
-        shape.rules.lane_rates.values_mut().for_each(|it| it.bytes_per_s = Some(100_000));
-        let mut cluster = Cluster::of(shape);
-        cluster.lie(0, [lie]).run_for(60 * SECOND);
-        transactions_of(&cluster, 0) / 1000
-    });
-    // Half of a minute and of the ten seconds of burst, and a few batches that were on their way.
-    assert!(clean >= 58 && (30..=38).contains(&mended), "{clean} and {mended} s of quota");
-}
-
-#[test]
 fn an_owner_that_is_offered_ten_times_its_quota_uses_it_and_saves_promptly_what_it_takes() {
     let mut cluster = Cluster::of(with_transactions_per_s(Shape::of(4), 0, 100));
     let mut requests = Vec::new();

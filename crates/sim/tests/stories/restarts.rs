@@ -83,8 +83,7 @@ fn an_old_disk_is_noticed() {
 #[test]
 fn the_horizon_counts_from_the_newest_block_that_a_single_peer_can_prove() {
     let mut cluster = Cluster::of(asynchronous(4));
-    // An instance that adds nothing may still be under way when all is read.
-    cluster.run_for_blocks(0, 2).run_until_quiet().run_for(SECOND);
+    cluster.run_for_blocks(0, 2).run_until_quiet();
     let before = cluster.newest_block();
 
     // Only validator 0 learns the next coin, so f + 1 acks would prove only the block before.

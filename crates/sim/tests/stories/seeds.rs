@@ -4,9 +4,8 @@ use tidelog_core::View;
 use tidelog_sim::{Tally, play, play_all, rehearse};
 
 /// How many kinds of each the seeds draw.
-const FAULTS: usize = 28;
-const LIES: usize = 19;
-const MOST_FAILURES: usize = 20;
+const FAULTS: usize = 22;
+const LIES: usize = 16;
 
 fn assert_passed(tally: &Tally) {
     println!("{tally}");
@@ -15,7 +14,7 @@ fn assert_passed(tally: &Tally) {
 
 #[test]
 fn three_thousand_histories_keep_every_promise() {
-    let tally = play_all(0..3000, None, MOST_FAILURES);
+    let tally = play_all(0..3000, None);
     assert_passed(&tally);
 
     let in_a_fourth_view: u64 = tally.highest_views.range(View(3)..).map(|(_, count)| count).sum();
@@ -39,13 +38,13 @@ fn three_hundred_more_histories_keep_every_promise() {
 
 #[test]
 fn histories_of_16_validators_keep_every_promise() {
-    assert_passed(&play_all(0..30, Some(16), MOST_FAILURES));
+    assert_passed(&play_all(0..30, Some(16)));
 }
 
 #[test]
 fn histories_of_31_to_64_validators_keep_every_promise() {
     for (n, seeds) in [(31, 32), (40, 16), (64, 4)] {
-        assert_passed(&play_all(0..seeds, Some(n), MOST_FAILURES));
+        assert_passed(&play_all(0..seeds, Some(n)));
     }
 }
 

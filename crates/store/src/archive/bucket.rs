@@ -14,7 +14,6 @@ use object_store::{
     prefix::PrefixStore,
 };
 use tokio::runtime::{Builder, Runtime};
-use url::{Host, Url};
 
 use super::Archive;
 use crate::{Error, Result, disk::if_present};
@@ -35,8 +34,7 @@ impl BucketArchive {
     /// The archive at `s3://BUCKET/PREFIX`, which is not contacted yet.
     ///
     /// Credentials and region come from the usual `AWS_*` variables or the machine's role. `options`
-    /// take precedence, and have `object_store`'s names, such as `endpoint` and `allow_http`. That is
-    /// needed for an `http://` endpoint, unless it is on this machine.
+    /// take precedence, and have `object_store`'s names, such as `endpoint` and `allow_http`.
     pub fn new<'a>(
         url: &str,
         options: impl IntoIterator<Item = (&'a str, &'a str)>,
@@ -76,39 +74,7 @@ fn configure<'a>(
     for (key, value) in options {
         builder = builder.with_config(key.parse()?, value);
     }
-    Ok(Arc::new(PrefixStore::new(admit_http(builder)?.build()?, prefix)))
-}
-
-/// Plain HTTP would show the network every batch, and let it change them, so it must be asked for.
-/// `object_store` refuses it only at each request, and does not say why.
-fn admit_http(builder: AmazonS3Builder) -> io::Result<AmazonS3Builder> {
-    let allow_http = AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp);
-    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
-    let Some(endpoint) = keys.iter().find_map(|key| builder.get_config_value(key)) else {
-        return Ok(builder);
-    };
-    let url = Url::parse(&endpoint).ok().filter(|url| ["http", "https"].contains(&url.scheme()));
-    let url =
-        url.ok_or(io::Error::other(format!("write the endpoint {endpoint} as https://HOST")))?;
-    let is_here = match url.host() {
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        host => host == Some(Host::Domain("localhost")),
-    };
-    let is_allowed = builder.get_config_value(&allow_http).is_some_and(|it| is_true(&it));
-    match url.scheme() {
-        "http" if is_here => Ok(builder.with_allow_http(true)),
-        "http" if !is_allowed => Err(io::Error::other(format!(
-            "the endpoint {endpoint} is not encrypted: use https://, or if you trust the network, \
-             add the option allow_http = \"true\""
-        ))),
-        _ => Ok(builder),
-    }
-}
-
-/// The ways in which `object_store` lets one say yes.
-fn is_true(value: &str) -> bool {
-    ["1", "true", "on", "yes", "y"].contains(&&*value.to_ascii_lowercase())
+    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
 }
 
 impl Archive for BucketArchive {

@@ -1,10 +1,10 @@
 //! The archive: an object store for what no longer fits a budget, but must not be lost.
 
 mod bucket;
-pub(crate) mod catalogue;
 mod folder;
 mod ownership;
 pub(crate) mod packs;
+pub(crate) mod spills;
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! How slots are laid out in the archive, so that they are found without the disk.
+//! How slots are laid out in the archive, so that they are found with no catalogue.
 //!
 //! A **pack** is an object with the bytes of a segment: a frame for each of some slots. Its name is
 //! `SECTION/AAAAAA/BBB/FIRST-LAST-SUM`, and each folder stands for 10,000 slots. To find a slot is to
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::Slot;
 
-use super::{Archive, ownership::Ownership};
+use super::{Archive, ownership::Ownership, spills::Spills};
 use crate::{
     Error, Owner, Result,
     disk::{Files, folder_of},
@@ -29,7 +29,7 @@ const PROBE: &str = "probe";
 /// The two kinds of thing in the archive.
 #[derive(Clone, Copy)]
 pub(crate) enum Section {
-    /// Shares that were pushed out of the chunk store, or restored. They stay until the whole log has their slots.
+    /// Chunks that were pushed out of the chunk store. They stay until they are released.
     Spilled,
     /// The old end of the whole log, thinned or not. It stays for ever.
     Log,
@@ -43,7 +43,7 @@ impl Section {
         }
     }
 
-    pub fn folder(self, slot: Slot) -> String {
+    fn folder(self, slot: Slot) -> String {
         let number = slot.0 / FOLDER_SLOTS;
         format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
     }
@@ -61,6 +61,7 @@ pub(crate) struct Packs {
     archive: Arc<dyn Archive>,
     files: Files,
     ownership: Ownership,
+    spills: Spills,
     seen: Mutex<Seen>,
 }
 
@@ -69,22 +70,24 @@ struct Seen {
     packs: LruCache<String, Arc<Pack>>,
     /// Rises with each put and delete, so that a read which raced with one is not cached.
     changes: u64,
+    bytes_put: u64,
     read_fault: Option<String>,
     write_fault: Option<String>,
 }
 
 impl Packs {
     /// The archive itself is not contacted yet.
-    pub fn new(archive: Arc<dyn Archive>, files: &Files, owner: Owner) -> Self {
+    pub fn open(archive: Arc<dyn Archive>, files: &Files, owner: Owner) -> Result<Self> {
         let seen = Seen {
             listings: LruCache::new(CACHED_LISTINGS),
             packs: LruCache::unbounded(),
             changes: 0,
+            bytes_put: 0,
             read_fault: None,
             write_fault: None,
         };
-        let ownership = Ownership::new(owner, files);
-        Self { archive, files: files.clone(), ownership, seen: Mutex::new(seen) }
+        let (ownership, spills) = (Ownership::new(owner, files), Spills::open(files)?);
+        Ok(Self { archive, files: files.clone(), ownership, spills, seen: Mutex::new(seen) })
     }
 
     /// Has the archive name its owner now, rather than before its next write.
@@ -92,14 +95,8 @@ impl Packs {
         self.write("store", "the name of its owner", || Ok(()))
     }
 
-    /// Makes the values durable. Putting the same slots again overwrites the same packs. Returns the
-    /// last slot and the size of each.
-    pub fn put<T: Serialize>(
-        &self,
-        section: Section,
-        values: &BTreeMap<Slot, T>,
-    ) -> Result<BTreeMap<Slot, u64>> {
-        let mut sizes = BTreeMap::new();
+    /// Makes the values durable. Putting the same slots again overwrites the same packs.
+    pub fn put<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
         let mut values = values.iter().peekable();
         while let Some(first) = values.next() {
             let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
@@ -115,64 +112,46 @@ impl Packs {
             let mut draft = Draft::new(&name);
             pack.iter().for_each(|value| draft.push(value));
             self.write("store", &name, || self.archive.put(&name, draft.into_file()))?;
-            sizes.insert(last, size);
+            self.seen.lock().bytes_put += size;
+            if let Section::Spilled = section {
+                self.spills.add(last, name)?;
+            }
         }
-        Ok(sizes)
+        Ok(())
     }
 
     /// The value at `slot`. `None` means that the archive answered, and has no good copy.
     pub fn find<T: DeserializeOwned>(&self, section: Section, slot: Slot) -> Result<Option<T>> {
-        self.find_such(section, slot, |_| true)
-    }
-
-    /// The same, for a value that `is_good`.
-    pub fn find_such<T: DeserializeOwned>(
-        &self,
-        section: Section,
-        slot: Slot,
-        is_good: impl Fn(&T) -> bool,
-    ) -> Result<Option<T>> {
         let listing = self.listing(section.folder(slot))?;
         for (_, name) in listing.iter().filter(|(slots, _)| slots.contains(&slot)) {
             let value = self.pack(name)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
-            if let Some((_, value)) = value.filter(|(_, value)| is_good(value)) {
+            if let Some((_, value)) = value {
                 return Ok(Some(value));
             }
         }
         Ok(None)
     }
 
-    /// The spilled packs in the folder of `slot` that hold nothing from `end` on.
-    pub fn spilled_below(&self, slot: Slot, end: Slot) -> Result<Vec<String>> {
+    /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.
+    pub fn sweep(&self, slot: Slot, released: Slot) -> Result<()> {
         let listing = self.listing(Section::Spilled.folder(slot))?;
-        let spent = listing.iter().filter(|(slots, _)| *slots.end() < end);
-        Ok(spent.map(|(_, name)| name.clone()).collect())
-    }
-
-    pub fn delete(&self, name: &str) -> Result<()> {
-        self.write("delete", name, || self.archive.delete(name))
-    }
-
-    /// Has the next reads go to the archive itself, which may have lost what the caches still show.
-    pub fn forget_cached(&self) {
-        let mut seen = self.seen.lock();
-        seen.listings.clear();
-        seen.packs.clear();
-    }
-
-    /// Whether no read has failed since the archive last answered a probe.
-    pub fn is_readable(&self) -> bool {
-        self.seen.lock().read_fault.is_none()
+        let mut spent = listing.iter().filter(|(slots, _)| *slots.end() < released).peekable();
+        let has_work = spent.peek().is_some() || self.spills.has_any_below(released);
+        // On a full disk the list cannot be written, and deleting is what makes room.
+        let unlisted = if has_work { self.spills.release(released) } else { Ok(()) };
+        spent.try_for_each(|(_, name)| self.write("delete", name, || self.archive.delete(name)))?;
+        unlisted
     }
 
     /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
     /// is `work_waiting`, only that work's success shows that the archive has room.
     pub fn probe(&self, work_waiting: bool) {
+        let is_unreadable = self.seen.lock().read_fault.is_some();
         let answers = || {
             self.ownership.check(&*self.archive)?;
             self.archive.list(&Section::Log.folder(Slot(0))).and(self.archive.get(PROBE))
         };
-        if !self.is_readable() && answers().is_ok() {
+        if is_unreadable && answers().is_ok() {
             self.seen.lock().read_fault = None;
             tracing::info!("the archive can be read again");
         }
@@ -183,19 +162,23 @@ impl Packs {
         }
     }
 
-    /// Reads every pack, reports those that are damaged, and says how many there are.
+    /// Reads every pack, reports those that are damaged or gone, and says how many there are.
     pub fn verify(&self) -> Result<u64> {
-        let mut count = 0;
-        for outer in
-            [self.inside(Section::Spilled.name())?, self.inside(Section::Log.name())?].concat()
-        {
-            for folder in self.inside(&outer)? {
+        let inside = |folder: &str| -> Result<Vec<String>> {
+            let (names, _) = self.read("list", folder, || self.archive.list(folder))?;
+            Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
+        };
+        let (mut count, mut promised) = (0, self.spills.names());
+        for outer in [inside(Section::Spilled.name())?, inside(Section::Log.name())?].concat() {
+            for folder in inside(&outer)? {
                 for (_, name) in self.listing(folder)?.iter() {
                     self.pack(name)?;
+                    promised.remove(name);
                     count += 1;
                 }
             }
         }
+        promised.iter().for_each(|name| self.files.report_damage(&format!("archive/{name}")));
         Ok(count)
     }
 
@@ -205,21 +188,8 @@ impl Packs {
         seen.write_fault.clone().or_else(|| seen.read_fault.clone())
     }
 
-    /// The slot after the last that any pack of `section` is named for.
-    pub fn end(&self, section: Section) -> Result<Slot> {
-        for outer in self.inside(section.name())?.iter().rev() {
-            for folder in self.inside(outer)?.into_iter().rev() {
-                if let Some(last) = self.listing(folder)?.iter().map(|it| *it.0.end()).max() {
-                    return Ok(last.next());
-                }
-            }
-        }
-        Ok(Slot(0))
-    }
-
-    fn inside(&self, folder: &str) -> Result<Vec<String>> {
-        let (names, _) = self.read("list", folder, || self.archive.list(folder))?;
-        Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
+    pub fn bytes_put(&self) -> u64 {
+        self.seen.lock().bytes_put
     }
 
     fn listing(&self, folder: String) -> Result<Arc<Listing>> {

@@ -3,12 +3,12 @@
 //! | its batch is | the chunk is |
 //! | --- | --- |
 //! | void | deleted |
-//! | in the whole log | deleted: the log has the batch, or k chunks of an unclean one |
-//! | restored already | deleted: the archive has it |
-//! | ordered, and not yet retrieved | spilled to the archive |
+//! | covered by a checkpoint with q signers | deleted: k honest validators can produce theirs |
+//! | clean and in the whole log | deleted: encoding the batch gives it back |
+//! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | not known to be ordered | copied to the newest segment; lane quotas bound these |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_core::{BlockNumber, Slot};
 
@@ -17,11 +17,15 @@ use super::{
     fate::{Fate, fates},
 };
 use crate::{
-    Error, Result, Share,
+    Result,
+    archive::packs::{FOLDER_SLOTS, Packs, Section},
     blocks::Blocks,
     format::{Location, Series},
     log::WholeLog,
 };
+
+/// How many of the archive's folders one sweep looks into.
+const SWEPT_AT_ONCE: usize = 16;
 
 /// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
 /// pointless until a new block is known.
@@ -33,7 +37,7 @@ pub(super) struct Rounds {
 
 impl Chunks {
     /// Evicts the oldest segment if the store is crowded, and says whether it did.
-    pub fn evict(&self, blocks: &Blocks, log: &WholeLog) -> Result<bool> {
+    pub fn evict(&self, blocks: &Blocks, log: &WholeLog, packs: &Packs) -> Result<bool> {
         let mut rounds = self.rounds.lock();
         let known = (blocks.newest_number(), blocks.first_gap().map(|gap| gap.start));
         if rounds.blocks != known {
@@ -49,19 +53,19 @@ impl Chunks {
         };
         let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
         let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
-        self.forget_all_but(segment, chunks.iter().map(|stored| stored.header.digest()).collect());
+        self.forget_damaged(segment, &chunks);
         let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
 
-        let (mut copied, mut spilled) = (Vec::new(), BTreeMap::new());
+        let (mut copied, mut spilled, released) = (Vec::new(), BTreeMap::new(), self.released());
         for (fate, stored) in fates(&chunks, blocks)?.into_iter().zip(chunks) {
             match fate {
                 Fate::Void => {}
-                Fate::Ordered(slot) if log.keeps(slot)? || self.is_restored(slot)? => {}
+                Fate::Ordered(slot) if slot < released || log.can_encode(slot)? => {}
                 Fate::Ordered(slot) => drop(spilled.insert(slot, stored)),
                 Fate::Open(unordered_at) => copied.push(Stored { unordered_at, ..stored }),
             }
         }
-        self.spill(spilled, &mut copied)?;
+        self.spill(spilled, &mut copied, packs)?;
 
         let frees_some = self.charge_all(&copied) < held;
         self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;
@@ -69,24 +73,36 @@ impl Chunks {
         Ok(true)
     }
 
+    /// Takes out of the index whatever it has in `segment` besides the chunks that were `found`.
+    fn forget_damaged(&self, segment: u32, found: &[Stored]) {
+        let found: BTreeSet<_> = found.iter().map(|stored| stored.header.digest()).collect();
+        let mut index = self.index.lock();
+        let before = index.locations.len();
+        index.locations.retain(|digest, at| at.segment != segment || found.contains(digest));
+        index.losses += u64::from(index.locations.len() < before);
+    }
+
     /// Copying stands in for the archive where that frees enough: a few chunks are not worth
     /// waiting for it, and an archive that is down should not hold up deleting the others.
-    fn spill(&self, chunks: BTreeMap<Slot, Stored>, copied: &mut Vec<Stored>) -> Result<()> {
+    fn spill(
+        &self,
+        chunks: BTreeMap<Slot, Stored>,
+        copied: &mut Vec<Stored>,
+        packs: &Packs,
+    ) -> Result<()> {
         let to_keep = self.charge_all(chunks.values().chain(&*copied));
         if to_keep > self.budget.segment_bytes / 4 {
-            let share = |it: &Stored| Share::own(it.header, self.settings.me, it.chunk.clone());
-            match self.put_spilled(&chunks.iter().map(|(slot, it)| (*slot, share(it))).collect()) {
+            match packs.put(Section::Spilled, &chunks) {
                 Ok(()) => return Ok(()),
                 Err(error) if to_keep > self.budget.segment_bytes / 4 * 3 => return Err(error),
-                Err(Error::Archive { .. }) => {}
-                Err(error) => return Err(error),
+                Err(_) => {}
             }
         }
         copied.extend(chunks.into_values());
         Ok(())
     }
 
-    /// Deletes `segment` once `copied` are durable elsewhere, and so is the list of what it has lost.
+    /// Deletes `segment` once `copied` are durable elsewhere.
     fn replace(
         &self,
         series: &mut Series<Progress>,
@@ -94,11 +110,6 @@ impl Chunks {
         copied: &[Stored],
     ) -> Result<()> {
         self.append(series, copied)?;
-        self.losses.save()?;
-        if series.manifest.first != segment || series.manifest.last == segment {
-            // The segment was lost meanwhile, and the series has been opened again without it.
-            return Ok(());
-        }
         let mut index = self.index.lock();
         index.locations.retain(|_, location| location.segment != segment);
         series.manifest.state = index.progress;
@@ -106,5 +117,17 @@ impl Chunks {
         series.delete_first()?;
         self.index.lock().charges.remove(&segment);
         Ok(())
+    }
+
+    /// Deletes spilled chunks that have been released since, and says whether there is more to do.
+    pub fn sweep(&self, packs: &Packs) -> Result<bool> {
+        let Progress { released, swept } = self.index.lock().progress;
+        let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
+        for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
+            packs.sweep(folder, released)?;
+            // Stays one folder behind, because an eviction that is under way may still write there.
+            self.index.lock().progress.swept = swept.max(folder.minus(FOLDER_SLOTS));
+        }
+        Ok(folders.next().is_some())
     }
 }

@@ -6,14 +6,8 @@
 mod budget;
 mod evict;
 mod fate;
-mod restore;
-mod spills;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,14 +16,14 @@ use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 use self::budget::Budget;
 use crate::{
     Result, Settings,
-    archive::{catalogue::Catalogue, packs::Packs},
     disk::Files,
-    format::{Draft, Location, Manifest, Series, segment_path},
-    losses::{Loss, Losses},
+    format::{Draft, Location, Manifest, Segment, Series, note, segment_path},
     writer::Writer,
 };
 
 pub(crate) const FOLDER: &str = "chunks";
+/// Names a damaged segment that opening has mended, until the validator has acted on the loss.
+const LOSS: &str = "chunks/loss";
 
 /// A frame of the chunk store.
 #[derive(Serialize, Deserialize)]
@@ -43,23 +37,19 @@ pub(crate) struct Stored {
 /// What is worth remembering over a restart, though forgetting it costs only time.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
+    /// A checkpoint with q signers covers the slots below.
+    released: Slot,
     /// The archive has no spilled chunks in the folders below.
     swept: Slot,
 }
 
 pub(crate) struct Chunks {
     files: Files,
-    settings: Settings,
     budget: Budget,
-    losses: Arc<Losses>,
-    packs: Arc<Packs>,
-    catalogue: Catalogue,
     index: Mutex<Index>,
     writer: Writer<Series<Progress>>,
     /// Held throughout an eviction.
     rounds: Mutex<evict::Rounds>,
-    /// Held while spilled shares are deleted, and while restored ones are written.
-    sweeping: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -69,6 +59,9 @@ struct Index {
     charges: BTreeMap<u32, u64>,
     /// What a refused commit is waiting for.
     wanted: u64,
+    /// How often chunks were found damaged.
+    losses: u64,
+    has_loss_note: bool,
     progress: Progress,
 }
 
@@ -79,25 +72,14 @@ impl Index {
 }
 
 impl Chunks {
-    /// It holds nothing until [`Self::reopen`].
-    pub fn new(
-        files: &Files,
-        settings: &Settings,
-        losses: Arc<Losses>,
-        packs: Arc<Packs>,
-    ) -> Result<Self> {
-        Ok(Self {
+    pub fn new(files: &Files, settings: &Settings) -> Self {
+        Self {
             files: files.clone(),
-            settings: *settings,
             budget: Budget::of(settings),
-            catalogue: Catalogue::open(files, losses.clone())?,
-            losses,
-            packs,
             index: Mutex::default(),
             writer: Writer::new(),
             rounds: Mutex::default(),
-            sweeping: Mutex::default(),
-        })
+        }
     }
 
     pub fn reopen(&self) -> Result<()> {
@@ -108,7 +90,9 @@ impl Chunks {
     /// Indexes every segment, or after a failed write only those that it may have touched.
     fn recover(&self) -> Result<Series<Progress>> {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
-        self.record_what_opening_hides(known.is_some())?;
+        if known.is_none() {
+            self.note_loss()?;
+        }
         let series =
             Series::<Progress>::open_forgetful(&self.files, FOLDER, self.budget.segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
@@ -118,51 +102,40 @@ impl Chunks {
             let charges =
                 found.iter().map(|(_, location)| self.budget.charge(location.size.into()));
             let charge = charges.sum::<u64>().max(self.files.size(&segment_path(FOLDER, segment))?);
-            self.forget_all_but(segment, found.iter().map(|(digest, _)| *digest).collect());
             let mut index = self.index.lock();
             index.charges.insert(segment, charge);
             index.locations.extend(found);
         }
-        let segments = Vec::from_iter(self.index.lock().charges.keys().copied());
-        for gone in segments.into_iter().filter(|segment| !(first..=last).contains(segment)) {
-            self.forget_all_but(gone, BTreeSet::new());
-            self.index.lock().charges.remove(&gone);
-        }
+        let mut index = self.index.lock();
+        index.charges.retain(|segment, _| (first..=last).contains(segment));
         if known.is_none() {
-            self.index.lock().progress = series.manifest.state;
-            let mut paths = (first..=last).map(|segment| segment_path(FOLDER, segment));
-            let damaged = paths.find(|path| self.files.has_damage(path));
-            if let Some(path) = damaged.filter(|_| self.losses.chunk_losses() == 0) {
-                self.losses.add(Loss::Chunks(path));
-            }
+            index.progress = series.manifest.state;
+            index.losses += u64::from(self.files.damaged().iter().any(|it| it.starts_with(FOLDER)));
         }
-        self.losses.save()?;
         Ok(series)
     }
 
-    /// Opening the series writes a last segment anew that has lost its end, and so it does a lost
-    /// manifest, which alone could tell that whole segments are gone.
-    fn record_what_opening_hides(&self, was_open: bool) -> Result<()> {
-        let manifest = Manifest::<Progress>::path(FOLDER);
-        let (_, found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
-        let lost_manifest = (!found && self.files.has_damage(&manifest)).then_some(manifest);
-        match Manifest::<Progress>::lost_end(&self.files, FOLDER, was_open)?.or(lost_manifest) {
-            Some(path) => self.losses.record(Loss::Chunks(path)),
-            None => Ok(()),
+    /// Opening the series writes a damaged last segment anew. Without a note, a rebuild or a start
+    /// that is cut short would leave no sign that chunks are gone.
+    fn note_loss(&self) -> Result<()> {
+        let (manifest, found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
+        let existed = found || self.files.has_damage(&Manifest::<Progress>::path(FOLDER));
+        let last = segment_path(FOLDER, manifest.last);
+        if existed && Segment::scan(&self.files, &last)?.is_cut_short() {
+            note::write(&self.files, LOSS, &last)?;
         }
+        if let Some(damaged) = note::read::<String>(&self.files, LOSS)? {
+            self.files.report_damage(&damaged);
+            self.index.lock().has_loss_note = true;
+        }
+        Ok(())
     }
 
-    /// Whatever the index has in `segment` besides the chunks that were `found` there is lost.
-    fn forget_all_but(&self, segment: u32, found: BTreeSet<Digest>) {
-        let mut index = self.index.lock();
-        // At a start this is every segment, and walking the index for each would take long.
-        if !index.charges.contains_key(&segment) {
-            return;
-        }
-        let before = index.locations.len();
-        index.locations.retain(|digest, at| at.segment != segment || found.contains(digest));
-        if index.locations.len() < before {
-            self.losses.add(Loss::Chunks(segment_path(FOLDER, segment)));
+    /// Call it after a commit, since a validator's first holds what it makes of a loss (rule K6).
+    pub fn drop_loss_note(&self) {
+        if std::mem::take(&mut self.index.lock().has_loss_note) {
+            // A note that stays costs only one more restoration.
+            self.files.remove(LOSS).ok();
         }
     }
 
@@ -190,20 +163,8 @@ impl Chunks {
         self.index.lock().locations.contains_key(digest)
     }
 
-    /// The numbers of its segments.
-    pub fn segments(&self) -> Range<u64> {
-        let charges = &self.index.lock().charges;
-        let ends = charges.keys().next().zip(charges.keys().next_back());
-        ends.map_or(0..0, |(first, last)| u64::from(*first)..u64::from(*last) + 1)
-    }
-
-    /// Reads the chunks of a segment only to detect damage, and says how many bytes that took.
-    pub fn scrub(&self, segment: u64) -> Result<u64> {
-        let index = self.index.lock();
-        let held = index.locations.iter().filter(|(_, at)| u64::from(at.segment) == segment);
-        let held: Vec<_> = held.map(|(digest, at)| (*digest, u64::from(at.size))).collect();
-        drop(index);
-        held.into_iter().map(|(digest, size)| self.get(&digest).map(|_| size)).sum()
+    pub fn losses(&self) -> u64 {
+        self.index.lock().losses
     }
 
     /// Makes the chunks durable, or writes nothing and says `false` if they do not fit.
@@ -275,16 +236,23 @@ impl Chunks {
             if let Some(stored) = stored.filter(|stored| stored.header.digest() == *digest) {
                 return Ok(Some(stored.chunk));
             }
-            // Unless an eviction has moved it meanwhile, it is damaged.
+            // Unless an eviction has moved it meanwhile, it is damaged. It then comes back, as part
+            // of the whole log, when its batch is retrieved.
             let mut index = self.index.lock();
             if index.locations.get(digest) == Some(&location) {
                 index.locations.remove(digest);
-                // Under the lock, so that an eviction finds either the chunk or its loss.
-                self.losses.add(Loss::Chunks(segment_path(FOLDER, location.segment)));
-                drop(index);
+                index.losses += 1;
                 location.report_damage(&self.files, FOLDER);
-                self.losses.save().ok();
             }
         }
+    }
+
+    pub fn release(&self, slots: Slot) {
+        let progress = &mut self.index.lock().progress;
+        progress.released = progress.released.max(slots);
+    }
+
+    pub fn released(&self) -> Slot {
+        self.index.lock().progress.released
     }
 }

@@ -7,20 +7,18 @@
 
 mod frame;
 pub(crate) mod note;
-mod runs;
 mod segment;
 mod series;
 mod table;
 
 pub(crate) use frame::{Draft, Frame, Scan};
-pub(crate) use runs::Runs;
 pub(crate) use segment::Segment;
 pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path};
 pub(crate) use table::Table;
 
 /// The version of everything that this crate writes.
-const VERSION: u32 = 3;
+const VERSION: u32 = 2;
 
 /// A checksum that also covers where the bytes belong, so that a write or a file in the wrong place
 /// counts as damage.

@@ -87,16 +87,6 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
         }
         Ok((Self { first, last, state: S::default() }, false))
     }
-
-    /// The path of the last segment, if frames that were synced may be gone from its end. Opening the
-    /// series mends that without a trace, so its owner asks first. `was_open` says that the series
-    /// must exist, whatever the disk shows.
-    pub fn lost_end(files: &Files, folder: &str, was_open: bool) -> Result<Option<String>> {
-        let (manifest, found) = Self::read(files, folder)?;
-        let existed = was_open || found || files.has_damage(&Self::path(folder));
-        let last = segment_path(folder, manifest.last);
-        Ok((existed && Segment::scan(files, &last)?.is_cut_short()).then_some(last))
-    }
 }
 
 /// The writing end of a series. After an error it must be dropped, and opened again.
@@ -166,7 +156,7 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Syncs the last segment and starts another.
     pub fn roll(&mut self) -> Result<()> {
-        self.last.close()?;
+        self.sync()?;
         self.manifest.last += 1;
         self.last = Segment::create(&self.files, &segment_path(self.folder, self.manifest.last))?;
         self.save()
@@ -186,12 +176,6 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         self.manifest.first += 1;
         self.save()?;
         self.files.remove(&path)
-    }
-
-    /// Changes the owner's state durably.
-    pub fn restate(&mut self, state: S) -> Result<()> {
-        self.manifest.state = state;
-        self.save()
     }
 
     fn save(&self) -> Result<()> {

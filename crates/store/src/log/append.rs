@@ -4,31 +4,25 @@
 //! frames of the last segment just what appending did, and takes no longer for a long log.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Leaf, Slot};
+use tidelog_core::{Leaf, Recoding, Slot};
 
-use super::{Archived, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge};
+use super::{Archived, FOLDER, LogEntry, Row, WholeLog, tree::Edge};
 use crate::{
     Error, Result,
     archive::packs::Section,
-    format::{Draft, Location, Manifest, Series, segment_path},
-    losses::Loss,
+    format::{Draft, Location, Series, segment_path},
 };
 
 /// While recovery walks a long run of slots, it holds no more tree nodes than these make.
 const SLOTS_AT_ONCE: u64 = 4096;
-/// The length of a log that a start finds with its end lost, until the blocks give a bound.
-pub(crate) const UNKNOWN_LENGTH: Slot = Slot(u64::MAX);
 
-/// The log as it was when its last segment began, or when it last thinned or adopted slots.
+/// The log as it was when its last segment began.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Closed {
     len: Slot,
     /// The size of the segments before the last.
     bytes: u64,
     thinned_below: Slot,
-    archived_bytes: u64,
-    /// Rows up to here may be from an adoption that was cut short, and then have no frames.
-    adopting_to: Slot,
 }
 
 pub(super) struct Appender {
@@ -49,12 +43,6 @@ pub(super) enum Replay {
 impl Appender {
     pub fn recover(log: &WholeLog, replay: Replay) -> Result<Self> {
         let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
-        let before = log.len();
-        if Manifest::<Closed>::lost_end(&log.files, FOLDER, before > Slot(0))?.is_some() {
-            // Once it is open, even an empty log has the bytes of a segment's opening.
-            let is_start = log.bytes() == 0;
-            log.losses.record(Loss::LogEnd(if is_start { UNKNOWN_LENGTH } else { before }))?;
-        }
         let series = Series::<Closed>::open(&log.files, FOLDER, segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
@@ -70,35 +58,22 @@ impl Appender {
         log.extent.lock().first_segment = first;
 
         for segment in if from_scratch { first } else { last }..=last {
-            let frames = Location::scan::<(Leaf, bool)>(&log.files, FOLDER, segment)?;
-            for (location, (leaf, mended)) in frames {
+            let frames = Location::scan::<(Leaf, Option<Recoding>)>(&log.files, FOLDER, segment)?;
+            for (location, (leaf, recoding)) in frames {
                 if appender.bridge(log, leaf.slot, replay)? {
-                    appender.note(location, leaf, mended);
+                    appender.note(location, leaf, recoding.is_some());
                 }
             }
             appender.write_tables(log)?;
         }
         // A row is written only after its frame is synced, so rows beyond the last frame prove that
         // frames were lost.
-        let proven = if rows > closed.adopting_to.0 { Slot(rows) } else { Slot(0) };
-        appender.bridge(log, closed.len.max(proven), replay)?;
-        let len = appender.len();
-        let listed_end = log.losses.look(|lost| lost.slots.last().map_or(0, |run| run.end));
-        let reached = before.max(closed.len).max(Slot(listed_end));
-        if len < reached {
-            // The log is cut back. What lay beyond is appended again, and so needs no repair.
-            log.losses.add(Loss::LogEnd(reached));
-            log.losses.strike(|lost| lost.slots.remove(len.0..u64::MAX));
-            *log.adoption.lock() = Default::default();
-        }
-        log.losses.save()?;
+        appender.bridge(log, closed.len.max(Slot(rows)), replay)?;
         if from_scratch {
             let sizes = (first..last).map(|segment| log.files.size(&segment_path(FOLDER, segment)));
             let bytes = sizes.sum::<Result<u64>>()?;
             let thinned_below = closed.thinned_below.min(appender.len());
-            let archived_bytes = if len > Slot(0) { closed.archived_bytes } else { 0 };
-            appender.series.manifest.state =
-                Closed { bytes, thinned_below, archived_bytes, ..closed };
+            appender.series.manifest.state = Closed { bytes, thinned_below, ..closed };
             appender.roll(log)?;
         }
         appender.publish(log)?;
@@ -120,7 +95,7 @@ impl Appender {
             let is_archived = missing < self.series.manifest.state.thinned_below
                 || log.rows.get(missing.0)?.is_some_and(|row| !log.is_local(&row.location));
             if !is_archived {
-                log.lose(missing);
+                log.damaged(missing);
             }
             if missing.0.is_multiple_of(SLOTS_AT_ONCE) {
                 log.tree.write(&mut self.edge)?;
@@ -138,12 +113,11 @@ impl Appender {
         if entry.leaf.slot > self.len() {
             return Err(Error::Misplaced(entry.leaf.slot));
         }
-        let frame = Outlined(entry);
-        if self.series.is_full_for(Draft::size_of(&frame)) {
+        if self.series.is_full_for(Draft::size_of(entry)) {
             self.roll(log)?;
         }
-        let location = self.series.push(&frame);
-        self.note(location, entry.leaf, entry.mended);
+        let location = self.series.push(entry);
+        self.note(location, entry.leaf, entry.recoding.is_some());
         Ok(())
     }
 
@@ -155,27 +129,6 @@ impl Appender {
         self.rows.push((leaf.slot.0, Row { leaf, mended, location, repaired }));
     }
 
-    /// Adds the next slots, which only the archive has, unless retrieval has added any meanwhile.
-    pub fn adopt(&mut self, log: &WholeLog, slots: &[Archived]) -> Result<()> {
-        let (closed, first) = (self.series.manifest.state, slots[0].leaf().slot);
-        if first != self.len() || first != closed.thinned_below {
-            return Ok(());
-        }
-        let end = first.plus(slots.len() as u64);
-        let closed = Closed { adopting_to: closed.adopting_to.max(end), ..closed };
-        self.series.restate(closed)?;
-        for archived in slots {
-            self.rows.push((self.len().0, Row::archived(archived)));
-            self.edge.push(archived.leaf().hash());
-        }
-        self.write_tables(log)?;
-        log.rows.sync()?;
-        log.tree.sync()?;
-        let archived_bytes = closed.archived_bytes + slots.iter().map(Draft::size_of).sum::<u64>();
-        self.series.restate(Closed { len: end, thinned_below: end, archived_bytes, ..closed })?;
-        self.publish(log)
-    }
-
     /// Makes all that was pushed durable, and then visible.
     pub fn publish(&mut self, log: &WholeLog) -> Result<()> {
         self.series.sync()?;
@@ -185,7 +138,6 @@ impl Appender {
         extent.len = self.len();
         extent.bytes = closed.bytes.saturating_add(self.series.last_size());
         extent.thinned_below = closed.thinned_below;
-        extent.archived_bytes = closed.archived_bytes;
         Ok(())
     }
 
@@ -193,8 +145,9 @@ impl Appender {
         log.rows.put(&self.rows)?;
         log.tree.write(&mut self.edge)?;
         for (slot, _) in self.rows.drain(..).filter(|(_, row)| row.repaired) {
-            log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
-            log.extent.lock().unreadable.remove(slot..slot + 1);
+            let mut extent = log.extent.lock();
+            extent.damaged.remove(slot..slot + 1);
+            extent.unreadable.remove(slot..slot + 1);
         }
         Ok(())
     }
@@ -218,26 +171,14 @@ impl Appender {
         Ok(self.series.manifest.first)
     }
 
-    pub fn is_closed_and_first(&self, segment: u32) -> bool {
-        self.series.manifest.first == segment && segment < self.series.manifest.last
-    }
-
-    /// Deletes the oldest segment, whose content is in the archive or on the list of losses.
-    pub fn delete_first(
-        &mut self,
-        log: &WholeLog,
-        thinned_below: Slot,
-        archived_bytes: u64,
-    ) -> Result<()> {
-        log.losses.save()?;
+    /// Deletes the oldest segment, whose content is in the archive.
+    pub fn delete_first(&mut self, log: &WholeLog, thinned_below: Slot) -> Result<()> {
         let manifest = &mut self.series.manifest;
         let size = log.files.size(&segment_path(FOLDER, manifest.first))?;
         // A damaged file may have another size than was counted; that is forgotten in the end.
         let is_only = manifest.first + 1 == manifest.last;
         manifest.state.bytes = if is_only { 0 } else { manifest.state.bytes.saturating_sub(size) };
         manifest.state.thinned_below = thinned_below;
-        manifest.state.archived_bytes =
-            manifest.state.archived_bytes.saturating_add(archived_bytes);
         log.extent.lock().first_segment = manifest.first + 1;
         self.series.delete_first()?;
         self.publish(log)

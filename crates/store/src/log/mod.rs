@@ -6,13 +6,10 @@
 //! from peers, which is then appended like any other. A slot that cannot be read is listed too, until
 //! a read succeeds or a second copy is appended.
 
-mod adopt;
 mod append;
 mod read;
 mod thin;
-mod topics;
 mod tree;
-mod verify;
 
 use std::{ops::Range, sync::Arc};
 
@@ -20,48 +17,39 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Header, Leaf, Slot, ValidatorId};
+use tidelog_core::{Chunk, Header, Leaf, Recoding, Slot, ValidatorId};
 
+pub(crate) use self::{append::Closed, thin::Archived};
 use self::{
-    adopt::Adoption,
     append::{Appender, Replay},
     tree::Tree,
-};
-pub(crate) use self::{
-    append::{Closed, UNKNOWN_LENGTH},
-    thin::Archived,
 };
 use crate::{
     Error, Result, Settings,
     archive::packs::Packs,
     disk::Files,
     format::{Location, Table},
-    losses::{Loss, Losses},
     writer::Writer,
 };
 
 pub(crate) const FOLDER: &str = "log";
-/// Unreadable slots beyond this many runs are listed when they are met again.
-const UNREADABLE_RUNS: usize = 1024;
+/// Damage beyond this many runs of slots is listed when it is met again.
+const DAMAGED_RUNS: usize = 1024;
 
 /// One judged slot. Recovery decodes only the first two fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     /// The slot and its verdict.
     pub leaf: Leaf,
-    /// Whether the batch is valid and not clean.
-    pub mended: bool,
+    /// This validator's chunk of the batch coded afresh, if it is mended (rule S3).
+    pub recoding: Option<Box<Recoding>>,
     /// The header that was ordered there.
     pub header: Header,
     /// The batch, or nothing if it is invalid.
     pub bytes: Bytes,
-    /// The k chunks by which an unclean batch was judged. They prove the verdict to a reader (rule O7),
-    /// and stand in for this validator's own chunk (rule S3).
+    /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
+    /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
     pub chunks: Vec<(ValidatorId, Chunk)>,
-    /// The batch's [outline](tidelog_core::TopicIndex::outline). It is written behind the entry, for
-    /// [`WholeLog::topic`] alone: an entry that is read back has none, and it does not move to the archive.
-    #[serde(skip)]
-    pub outline: Bytes,
 }
 
 /// How a slot was judged (rule F6).
@@ -92,7 +80,7 @@ pub enum Held {
     /// Everything.
     Whole(LogEntry),
     /// The leaf. The batch must be rebuilt from peers, since the archive has only this validator's
-    /// share of it or does not answer.
+    /// chunk of it or does not answer.
     Thinned(Leaf),
     /// Nothing that can be trusted, until [`WholeLog::repair`] is given the entry.
     Damaged,
@@ -108,10 +96,10 @@ struct Row {
 }
 
 impl Row {
-    /// The row of a slot that only the archive has. No frame has a size of zero.
+    /// The row of a slot that only the archive has. It names the first segment that was deleted.
     fn archived(slot: &Archived) -> Self {
         let location = Location { segment: 0, offset: 0, size: 0 };
-        Self { leaf: slot.leaf(), mended: slot.is_mended(), location, repaired: false }
+        Self { leaf: slot.leaf(), mended: slot.recoding().is_some(), location, repaired: false }
     }
 }
 
@@ -129,14 +117,14 @@ struct Extent {
     first_segment: u32,
     thinned_below: Slot,
     bytes: u64,
-    archived_bytes: u64,
+    damaged: RangeSet<u64>,
     /// The slots whose frames could not be read. A copy would not help an unreadable row.
     unreadable: RangeSet<u64>,
 }
 
 /// Adds `slot` to a list of slots to repair, unless that would make the list too long.
 fn list(runs: &mut RangeSet<u64>, slot: Slot) {
-    if runs.len() < UNREADABLE_RUNS || runs.contains(&slot.minus(1).0) {
+    if runs.len() < DAMAGED_RUNS || runs.contains(&slot.minus(1).0) {
         runs.insert(slot.0..slot.next().0);
     }
 }
@@ -145,7 +133,6 @@ fn list(runs: &mut RangeSet<u64>, slot: Slot) {
 pub struct WholeLog {
     files: Files,
     settings: Settings,
-    losses: Arc<Losses>,
     packs: Arc<Packs>,
     rows: Rows,
     tree: Tree,
@@ -153,55 +140,35 @@ pub struct WholeLog {
     writer: Writer<Appender>,
     /// Held throughout a thinning.
     thinning: Mutex<()>,
-    adoption: Mutex<Adoption>,
 }
 
 impl WholeLog {
-    /// It holds nothing until it is [opened](Self::open) or [rebuilt](Self::rebuild).
-    pub(crate) fn new(
-        files: &Files,
-        settings: Settings,
-        losses: Arc<Losses>,
-        packs: Arc<Packs>,
-    ) -> Self {
+    pub(crate) fn open(files: &Files, settings: Settings, packs: Arc<Packs>) -> Result<Self> {
+        let log = Self::new(files, settings, packs);
+        log.write(|_| Ok(()))?;
+        Ok(log)
+    }
+
+    /// Writes the index, the tree and the manifest anew from the segments and the archive.
+    pub(crate) fn rebuild(files: &Files, settings: Settings, packs: Arc<Packs>) -> Result<()> {
+        let log = Self::new(files, settings, packs);
+        Appender::recover(&log, Replay::Everything)?;
+        (0..log.len().0).try_for_each(|slot| log.scrub(Slot(slot)).map(drop))?;
+        log.rows.sync()?;
+        log.tree.sync()
+    }
+
+    fn new(files: &Files, settings: Settings, packs: Arc<Packs>) -> Self {
         Self {
             files: files.clone(),
             settings,
-            losses,
             packs,
             rows: rows(files),
             tree: Tree::new(files),
             extent: Mutex::default(),
             writer: Writer::new(),
             thinning: Mutex::default(),
-            adoption: Mutex::default(),
         }
-    }
-
-    pub(crate) fn open(&self) -> Result<()> {
-        self.write(|_| Ok(()))?;
-        let len = self.len();
-        self.losses.strike(|lost| {
-            if lost.log_end <= len {
-                lost.log_end = Slot(0);
-            }
-        });
-        Ok(())
-    }
-
-    /// Writes the index, the tree and the manifest anew from the segments and the archive.
-    pub(crate) fn rebuild(&self) -> Result<()> {
-        Appender::recover(self, Replay::Everything)?;
-        (0..self.len().0).try_for_each(|slot| self.scrub(Slot(slot)).map(drop))?;
-        self.rows.sync()?;
-        self.tree.sync()?;
-        // A slot may have been listed only because no row led to it.
-        for slot in self.losses.look(|lost| lost.slots.clone()).iter().cloned().flatten() {
-            if matches!(self.read(Slot(slot))?, Some(Held::Whole(_) | Held::Thinned(_))) {
-                self.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
-            }
-        }
-        Ok(())
     }
 
     fn write<T>(&self, work: impl FnOnce(&mut Appender) -> Result<T>) -> Result<T> {
@@ -246,41 +213,22 @@ impl WholeLog {
         })
     }
 
-    /// The oldest runs of slots that are known to need [`Self::repair`], and then of those that cannot be
-    /// read. There are at `most` so many.
-    pub fn damaged_runs(&self, most: usize) -> Vec<Range<Slot>> {
-        let slots = |run: &Range<u64>| Slot(run.start)..Slot(run.end);
-        let mut runs =
-            self.losses.look(|lost| Vec::from_iter(lost.slots.iter().take(most).map(slots)));
-        runs.extend(self.extent.lock().unreadable.iter().take(most - runs.len()).map(slots));
-        runs
-    }
-
-    /// The slots below this are all here, as far as is known. So no chunk of them is needed besides.
-    pub(crate) fn kept_below(&self) -> Slot {
-        let extent = self.extent.lock();
-        let (len, unreadable) = (extent.len, extent.unreadable.first().map(|run| run.start));
-        drop(extent);
-        let lost = self.losses.look(|lost| lost.slots.first().map(|run| run.start));
-        lost.into_iter().chain(unreadable).map(Slot).fold(len, Slot::min)
-    }
-
-    /// Does `work` while the log cannot be cut back.
-    pub(crate) fn while_steady(&self, work: impl FnOnce()) -> Result<()> {
-        self.write(|_| {
-            work();
-            Ok(())
-        })
-    }
-
-    /// The first of the [`Self::damaged_runs`].
+    /// The oldest run of slots that are known to need [`Self::repair`], or else that cannot be read.
     pub fn first_damaged(&self) -> Option<Range<Slot>> {
-        self.damaged_runs(1).pop()
+        let extent = self.extent.lock();
+        let run = extent.damaged.first().or(extent.unreadable.first())?;
+        Some(Slot(run.start)..Slot(run.end))
+    }
+
+    /// How many slots are known to need [`Self::repair`].
+    pub(crate) fn damaged_slots(&self) -> u64 {
+        self.extent.lock().damaged.iter().map(|run| run.end - run.start).sum()
     }
 
     /// Whether `slot` is known to be damaged, or reading it now shows damage or fails.
     pub fn needs_repair(&self, slot: Slot) -> bool {
-        self.is_lost(slot) || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
+        let is_listed = self.extent.lock().damaged.contains(&slot.0);
+        is_listed || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
     }
 
     /// Roughly where the slots begin that have not moved to the archive.
@@ -293,11 +241,6 @@ impl WholeLog {
         self.extent.lock().bytes
     }
 
-    /// The size of the slots that have moved to the archive.
-    pub(crate) fn archived_bytes(&self) -> u64 {
-        self.extent.lock().archived_bytes
-    }
-
     fn row(&self, slot: Slot) -> Result<Option<Row>> {
         let row = self.rows.get(slot.0)?;
         if row.is_none() {
@@ -307,22 +250,11 @@ impl WholeLog {
     }
 
     fn is_local(&self, location: &Location) -> bool {
-        location.size > 0 && location.segment >= self.extent.lock().first_segment
+        location.segment >= self.extent.lock().first_segment
     }
 
-    fn is_lost(&self, slot: Slot) -> bool {
-        self.losses.look(|lost| lost.slots.contains(&slot.0))
-    }
-
-    /// Lists `slot` for repair. The caller saves the list.
-    fn lose(&self, slot: Slot) {
-        self.losses.add(Loss::Slots(slot.0..slot.next().0));
-    }
-
-    /// What a reader makes of a slot that it has found damaged.
     fn damaged(&self, slot: Slot) -> Held {
-        self.lose(slot);
-        self.losses.save().ok();
+        list(&mut self.extent.lock().damaged, slot);
         Held::Damaged
     }
 }

@@ -1,9 +1,9 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
-use tidelog_core::{Digest, Leaf, Slot};
+use tidelog_core::{Digest, Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
-use crate::{Result, archive::packs::Section, format::Draft};
+use crate::{Result, archive::packs::Section};
 
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
@@ -38,9 +38,10 @@ impl WholeLog {
             (found, _) => found?,
         };
         let Some(archived) = archived else { return Ok(self.damaged(slot)) };
-        if row.is_none() {
+        let new_row = Row::archived(&archived);
+        if row.is_none() && !self.is_local(&new_row.location) {
             // If the repair cannot be written, the next reader asks the archive again.
-            self.rows.put(&[(slot.0, Row::archived(&archived))]).ok();
+            self.rows.put(&[(slot.0, new_row)]).ok();
         }
         Ok(match archived {
             Archived::Whole(entry) => Held::Whole(entry),
@@ -71,10 +72,19 @@ impl WholeLog {
             None => self.packs.find(Section::Log, slot)?.as_ref().map(Row::archived),
             row => row,
         };
-        if row.is_none() {
-            self.damaged(slot);
-        }
         Ok(row.map(|row| Judged::of(&row.leaf, row.mended)))
+    }
+
+    /// This validator's chunk of the mended batch at `slot`, coded afresh. Thinning keeps it.
+    pub fn recoding(&self, slot: Slot) -> Result<Option<Box<Recoding>>> {
+        Ok(match self.read(slot)? {
+            Some(Held::Whole(entry)) => entry.recoding,
+            Some(Held::Thinned(_)) => {
+                let archived = self.packs.find::<Archived>(Section::Log, slot)?;
+                archived.and_then(|archived| archived.recoding().cloned()).map(Box::new)
+            }
+            Some(Held::Damaged) | None => None,
+        })
     }
 
     /// The root of the tree over the first `size` slots, if the log is that long.
@@ -88,7 +98,7 @@ impl WholeLog {
     }
 
     /// Reads a slot, its row and its nodes only to detect damage, and says how many bytes that
-    /// took. It leaves out the archive, which is read at a slower pace.
+    /// took. It leaves out the archive, which in production checks itself and charges for reads.
     pub(crate) fn scrub(&self, slot: Slot) -> Result<u64> {
         if slot >= self.len() {
             return Ok(0);
@@ -100,29 +110,19 @@ impl WholeLog {
         Ok(if let Some(Held::Whole(entry)) = held { entry.bytes.len() as u64 } else { 0 })
     }
 
-    /// The same for a slot that has moved to the archive.
-    pub(crate) fn scrub_archived(&self, slot: Slot) -> Result<u64> {
-        Ok(self.archived(slot)?.as_ref().map_or(0, Draft::size_of))
-    }
-
-    /// What the archive has of `slot`. If it has nothing and should, the slot is listed for repair.
-    pub(crate) fn archived(&self, slot: Slot) -> Result<Option<Archived>> {
-        let archived = self.packs.find(Section::Log, slot)?;
-        if archived.is_none() && slot < self.thinned_below() {
-            self.read(slot)?;
-        }
-        Ok(archived)
-    }
-
     /// Reports damage anywhere in the tree.
     pub(crate) fn verify_tree(&self) -> Result<()> {
         self.tree.verify(self.len())
     }
 
-    /// Whether the log can give this validator's [share](crate::Share) of `slot`.
-    pub(crate) fn keeps(&self, slot: Slot) -> Result<bool> {
-        let is_unreadable = self.extent.lock().unreadable.contains(&slot.0);
-        let is_held = slot < self.len() && !is_unreadable && !self.is_lost(slot);
-        Ok(is_held && self.row(slot)?.is_some())
+    /// Whether the log can give back this validator's chunk of `slot`. Never so for an unclean
+    /// batch, since no bytes encode to its chunks.
+    pub(crate) fn can_encode(&self, slot: Slot) -> Result<bool> {
+        let extent = self.extent.lock();
+        let in_doubt = extent.damaged.contains(&slot.0) || extent.unreadable.contains(&slot.0);
+        let is_held = slot < extent.len && !in_doubt;
+        drop(extent);
+        let is_clean = |row: Row| Judged::of(&row.leaf, row.mended) == Judged::Clean;
+        Ok(is_held && self.row(slot)?.is_some_and(is_clean))
     }
 }

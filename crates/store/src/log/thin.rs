@@ -1,16 +1,17 @@
 //! Keeping the whole log within its budget, by moving its oldest segment to the archive.
 //!
-//! The log has taken the place of the chunks that the validator voted for. So the segment is deleted
-//! only once the archive holds, for each slot, the batch or the validator's [`Share`] of it (rule S4).
+//! A validator that signed a checkpoint over a valid batch must be able to produce its chunk for
+//! ever. So the segment is deleted only once the archive holds, for each slot, the batch or that
+//! chunk. Of a mended batch, it is the chunk of the mended bytes (rule S3).
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Encoding, Header, Leaf, Slot};
+use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
 
 use super::{FOLDER, LogEntry, WholeLog};
 use crate::{
-    Result, Retention, Settings, Share,
+    Result, Retention, Settings,
     archive::packs::Section,
     format::{Draft, Location},
 };
@@ -19,56 +20,58 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Archived {
     Whole(LogEntry),
-    Thinned { leaf: Leaf, mended: bool, share: Share },
+    Thinned { leaf: Leaf, header: Header, chunk: Chunk },
+    Recoded { leaf: Leaf, header: Header, recoding: Box<Recoding> },
 }
 
 impl Archived {
     fn of(entry: LogEntry, settings: &Settings) -> Self {
-        if settings.is_mirror()
-            || settings.retention == Retention::Whole
-            || entry.header.length == 0
-        {
-            return Self::Whole(entry);
+        if settings.retention == Retention::Whole || entry.bytes.is_empty() {
+            return Self::Whole(LogEntry { chunks: Vec::new(), ..entry });
         }
-        Self::Thinned { leaf: entry.leaf, mended: entry.mended, share: entry.share(settings) }
+        let LogEntry { leaf, recoding, header, bytes, .. } = entry;
+        match recoding {
+            Some(recoding) => Self::Recoded { leaf, header, recoding },
+            None => Self::Thinned { leaf, header, chunk: own_chunk(&bytes, settings) },
+        }
     }
 
     pub fn leaf(&self) -> Leaf {
-        let (Self::Whole(LogEntry { leaf, .. }) | Self::Thinned { leaf, .. }) = self;
-        *leaf
+        match self {
+            Self::Whole(LogEntry { leaf, .. })
+            | Self::Thinned { leaf, .. }
+            | Self::Recoded { leaf, .. } => *leaf,
+        }
     }
 
     pub fn header(&self) -> &Header {
         match self {
-            Self::Whole(entry) => &entry.header,
-            Self::Thinned { share, .. } => &share.header,
+            Self::Whole(LogEntry { header, .. })
+            | Self::Thinned { header, .. }
+            | Self::Recoded { header, .. } => header,
         }
     }
 
-    pub fn is_mended(&self) -> bool {
-        let (Self::Whole(LogEntry { mended, .. }) | Self::Thinned { mended, .. }) = self;
-        *mended
+    pub fn recoding(&self) -> Option<&Recoding> {
+        match self {
+            Self::Whole(entry) => entry.recoding.as_deref(),
+            Self::Thinned { .. } => None,
+            Self::Recoded { recoding, .. } => Some(recoding),
+        }
     }
 
-    pub fn into_share(self, settings: &Settings) -> Share {
+    /// The own chunk under the header's root, which only a clean batch gives.
+    pub fn into_chunk(self, settings: &Settings) -> Option<Chunk> {
         match self {
-            Self::Whole(entry) => entry.share(settings),
-            Self::Thinned { share, .. } => share,
+            Self::Whole(LogEntry { recoding: Some(_), .. }) | Self::Recoded { .. } => None,
+            Self::Whole(entry) => entry.leaf.contents.map(|_| own_chunk(&entry.bytes, settings)),
+            Self::Thinned { chunk, .. } => Some(chunk),
         }
     }
 }
 
-impl LogEntry {
-    /// The least that a validator can keep in its place.
-    pub(crate) fn share(&self, &Settings { thresholds, me, .. }: &Settings) -> Share {
-        let own = if self.chunks.is_empty() {
-            Some(Encoding::of(thresholds, &self.bytes).chunk_without_row_path(me))
-        } else {
-            self.chunks.iter().find(|(holder, _)| *holder == me).map(|(_, chunk)| chunk.clone())
-        };
-        let all = || Share { header: self.header, chunks: self.chunks.clone() };
-        own.map_or_else(all, |chunk| Share::own(self.header, me, chunk))
-    }
+fn own_chunk(batch: &[u8], settings: &Settings) -> Chunk {
+    Encoding::of(settings.thresholds, batch).chunk_without_row_path(settings.me)
 }
 
 impl WholeLog {
@@ -80,23 +83,18 @@ impl WholeLog {
 
     /// Moves the oldest segment to the archive if the log is crowded, and says whether it did.
     pub(crate) fn thin(&self) -> Result<bool> {
-        if self.is_crowded() { self.thin_oldest().map(|()| true) } else { Ok(false) }
-    }
-
-    pub(super) fn thin_oldest(&self) -> Result<()> {
         let _alone = self.thinning.lock();
+        if !self.is_crowded() {
+            return Ok(false);
+        }
         let segment = self.write(|appender| appender.close_first(self))?;
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
             .collect();
         self.packs.put(Section::Log, &archived)?;
         let thinned_below = self.audit(segment, &archived)?;
-        let bytes = archived.values().map(Draft::size_of).sum();
-        self.write(|appender| {
-            // The segment may have been lost meanwhile, and the log opened again without it.
-            let is_first = appender.is_closed_and_first(segment);
-            if is_first { appender.delete_first(self, thinned_below, bytes) } else { Ok(()) }
-        })
+        self.write(|appender| appender.delete_first(self, thinned_below))?;
+        Ok(true)
     }
 
     /// Lists for repair the slots that `segment` should have held and did not, and returns the
@@ -106,9 +104,9 @@ impl WholeLog {
         while slot < len {
             match self.row(slot)? {
                 Some(row) if row.location.segment > segment && !row.repaired => break,
-                Some(row) if row.location.segment != segment || row.location.size == 0 => {}
+                Some(row) if row.location.segment != segment => {}
                 _ if archived.contains_key(&slot) => {}
-                _ => self.lose(slot),
+                _ => drop(self.damaged(slot)),
             }
             slot = slot.next();
         }

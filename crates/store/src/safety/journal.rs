@@ -111,7 +111,7 @@ impl State {
                 Change::OwnBatch(root, Some(kept)) => drop(self.own.insert(root, kept)),
                 Change::OwnBatch(root, None) => drop(self.own.remove(&root)),
                 Change::NewestBlock(number) => self.newest_block = self.newest_block.max(number),
-                Change::LogLength(slots) => self.log_length = slots,
+                Change::LogLength(slots) => self.log_length = self.log_length.max(slots),
             }
         }
     }

@@ -59,6 +59,7 @@ pub(crate) struct Safety {
     files: Files,
     settings: Settings,
     state: RwLock<State>,
+    log_lost_up_to: RwLock<Slot>,
     writer: Writer<Writing>,
 }
 
@@ -86,11 +87,12 @@ impl Safety {
     /// It holds nothing until [`Self::reopen`].
     pub fn new(files: &Files, settings: Settings) -> Self {
         let state = State::new(settings.owner(), None).into();
-        Self { files: files.clone(), settings, state, writer: Writer::new() }
+        let log_lost_up_to = RwLock::default();
+        Self { files: files.clone(), settings, state, log_lost_up_to, writer: Writer::new() }
     }
 
     /// Call it last, when all other series are open.
-    pub fn reopen(&self, blocks: &Blocks) -> Result<Found> {
+    pub fn reopen(&self, blocks: &Blocks, log_length: Slot) -> Result<Found> {
         self.writer.reset(|| {
             let own = open_own(&self.files, &self.settings)?;
             let state = match State::read(&self.files)? {
@@ -98,7 +100,13 @@ impl Safety {
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
-            let state = State { was_opened: true, ..state };
+            let mut state = State { was_opened: true, ..state };
+            if log_length < state.log_length {
+                // The log may have grown after the last commit, as far as the blocks go.
+                let ordered = blocks.newest()?.map(|newest| newest.block.end_slot());
+                state.log_length = state.log_length.max(ordered.unwrap_or_default());
+                *self.log_lost_up_to.write() = state.log_length;
+            }
             let journal = self.rewrite(&state)?;
             let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
             let batches_in_segment = state.own.values().filter(in_last).count();
@@ -163,8 +171,7 @@ impl Safety {
         let mut changes: Vec<_> =
             own.chain(records).chain(newest.map(Change::NewestBlock)).collect();
         // It is not worth a sync of its own.
-        // It falls only after a loss, which is on the list of losses by now.
-        if !changes.is_empty() && log_length != self.state.read().log_length {
+        if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));
         }
         self.change(writing, changes)?;
@@ -238,9 +245,9 @@ impl Safety {
         Ok(())
     }
 
-    /// The greatest length that the whole log has had at a commit.
-    pub fn log_length(&self) -> Slot {
-        self.state.read().log_length
+    /// How long the whole log may have been, if an opening found it shorter than the journal says.
+    pub fn log_lost_up_to(&self) -> Slot {
+        *self.log_lost_up_to.read()
     }
 
     pub fn own_batches(&self) -> Vec<OwnBatch> {

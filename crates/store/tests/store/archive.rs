@@ -15,7 +15,6 @@ use tidelog_store::{
 };
 
 use crate::{
-    faults::aged,
     history::{History, settings},
     machine::{Machine, tidy},
     whole_log::{BUDGET, thinned},
@@ -84,44 +83,6 @@ fn a_mistake_in_the_bucket_settings_is_refused_at_once() {
     let refusal = |url, options: &[_]| BucketArchive::new(url, options.to_vec()).err().unwrap();
     assert!(refusal("tidelog/node-1", &[]).to_string().ends_with("write s3://BUCKET/PREFIX"));
     assert!(refusal("s3://tidelog", &[("endpiont", "x")]).to_string().contains("endpiont"));
-    let remedy = |endpoint| refusal("s3://tidelog", &[("endpoint", endpoint)]).to_string();
-    assert!(remedy("http://minio.example:9000").ends_with("allow_http = \"true\""));
-    assert!(remedy("minio.example:9000").ends_with("as https://HOST"));
-    let allowed = [("endpoint", "http://minio.example:9000"), ("allow_http", "true")];
-    assert!(BucketArchive::new("s3://tidelog", allowed).is_ok());
-}
-
-#[test]
-fn a_bucket_on_this_machine_needs_no_tls() {
-    let server = TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = format!("http://{}", server.local_addr().unwrap());
-    thread::spawn(move || {
-        let (mut stream, _) = server.accept().unwrap();
-        assert!(stream.read(&mut [0; 4096]).unwrap() > 0);
-        stream.write_all(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n").unwrap();
-    });
-    let options = [("endpoint", &*endpoint), ("skip_signature", "true")];
-    assert_eq!(BucketArchive::new("s3://tidelog", options).unwrap().get("owner").unwrap(), None);
-}
-
-#[test]
-fn the_size_of_the_archive_outlasts_a_restart_and_falls_as_the_log_replaces_spilled_chunks() {
-    let workload = Workload::new();
-    let machine = aged(&workload);
-    let store = machine.open();
-    let assert_near = || {
-        let real = machine.bytes_in("archive/log") + machine.bytes_in("archive/spilled");
-        let said = machine.snapshot().open().health().archived_bytes;
-        assert!((real * 8 / 10..=real).contains(&said), "it says {said} of {real} bytes");
-        assert_eq!(store.health().archived_bytes, said);
-        said
-    };
-    let before = assert_near();
-    let (spilled, thinned) = (machine.bytes_in("archive/spilled"), machine.bytes_in("archive/log"));
-    workload.repair(&store);
-    tidy(&store).unwrap();
-    assert!(machine.bytes_in("archive/spilled") < spilled);
-    assert!(assert_near() < before + machine.bytes_in("archive/log") - thinned);
 }
 
 #[test]
@@ -130,6 +91,7 @@ fn a_whole_life_is_archived_in_s3_and_a_dead_server_raises_the_alarm() {
     let server = Moto::start();
     let options = [
         ("endpoint", &*format!("http://{}", server.address)),
+        ("allow_http", "true"),
         ("access_key_id", "test"),
         ("secret_access_key", "test"),
     ];

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Chunk, Digest, Encoding, Fingerprinter, FullBlock, Generation, Header, Invalid, Layout,
-    Leaf, Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree, row_tree,
+    Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Invalid, Layout, Leaf, Recoding,
+    Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree,
 };
 use tidelog_store::{Commit, Judged, LogEntry, Settings};
 
@@ -26,11 +26,8 @@ pub struct Dispersed {
     pub bytes: Bytes,
     pub chunk: Chunk,
     pub judged: Judged,
-    /// All n chunks with both paths, if it is unclean.
-    pub unclean: Vec<Chunk>,
 }
 
-#[derive(Clone)]
 pub struct History {
     proposed: Vec<Tip>,
     pub blocks: Vec<Arc<FullBlock>>,
@@ -63,20 +60,16 @@ impl History {
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         self.proposed[lane] = header.tip();
         let (bytes, chunk) = (batch.bytes().clone(), encoding.chunk_without_row_path(ME));
-        Dispersed { header, bytes, chunk, judged: Judged::Clean, unclean: Vec::new() }
+        Dispersed { header, bytes, chunk, judged: Judged::Clean }
     }
 
-    /// An unclean batch whose fingerprints are no codeword either.
+    /// An unclean batch, which retrieval is to call invalid.
     pub fn disperse_invalid(&mut self, lane: usize, size: usize) -> Dispersed {
-        self.disperse_unclean(lane, size, Judged::Invalid)
+        Dispersed { judged: Judged::Invalid, ..self.disperse_mended(lane, size) }
     }
 
     /// A batch whose padding is not zero, so that no bytes code to its root.
     pub fn disperse_mended(&mut self, lane: usize, size: usize) -> Dispersed {
-        self.disperse_unclean(lane, size, Judged::Mended)
-    }
-
-    fn disperse_unclean(&mut self, lane: usize, size: usize, judged: Judged) -> Dispersed {
         let Dispersed { header, bytes, .. } = self.disperse(lane, size);
         let layout = Layout::new(thresholds(), header.length);
         let mut padded = bytes.to_vec();
@@ -85,15 +78,10 @@ impl History {
         let chunks =
             Vec::from_iter(thresholds().validators().map(|id| encoding.chunk_without_row_path(id)));
         let tree = chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it.data[..])));
-        let fingerprinter = Fingerprinter::new(&layout, &tree.root());
-        let mut rows = Vec::from_iter(chunks.iter().map(|chunk| fingerprinter.row(&chunk.data)));
-        rows[3][0] ^= u8::from(judged == Judged::Invalid);
-        let rows = row_tree(&rows);
-        let header = Header { root: tree.root(), prints: rows.root(), ..header };
+        let header = Header { root: tree.root(), ..header };
         self.proposed[lane] = header.tip();
-        let with_paths = |(at, it)| Chunk { path: tree.path(at), row_path: rows.path(at), ..it };
-        let unclean = Vec::from_iter(chunks.into_iter().enumerate().map(with_paths));
-        Dispersed { header, bytes, chunk: unclean[ME.index()].clone(), judged, unclean }
+        let chunk = Chunk { path: tree.path(ME.index()), ..chunks[ME.index()].clone() };
+        Dispersed { header, bytes, chunk, judged: Judged::Mended }
     }
 
     /// Voids what `lane` has not had ordered, as soon as its next batch is.
@@ -114,14 +102,9 @@ impl History {
     }
 
     pub fn entry(&self, slot: u64) -> LogEntry {
-        self.entry_by(slot, [ValidatorId(0), ME])
-    }
-
-    /// The entry at `slot`, judged by the chunks of these `holders` if it is unclean.
-    pub fn entry_by(&self, slot: u64, holders: [ValidatorId; 2]) -> LogEntry {
-        let Dispersed { header, bytes, judged, unclean, .. } = self.slots[slot as usize].clone();
-        let chunks =
-            holders.into_iter().filter_map(|id| Some((id, unclean.get(id.index())?.clone())));
+        let Dispersed { header, bytes, judged, .. } = self.slots[slot as usize].clone();
+        let recoding =
+            (judged == Judged::Mended).then(|| Recoding::of(thresholds(), &bytes, ME).into());
         let verdict = match judged {
             Judged::Invalid => Err(Invalid::Prints),
             _ => Batch::framed(&header, bytes),
@@ -129,10 +112,9 @@ impl History {
         let leaf = Leaf::new(Slot(slot), &header, &verdict);
         LogEntry {
             leaf,
-            mended: judged == Judged::Mended,
+            recoding,
             header,
-            chunks: chunks.collect(),
-            outline: Default::default(),
+            chunks: Vec::new(),
             bytes: verdict.unwrap_or_default().bytes().clone(),
         }
     }

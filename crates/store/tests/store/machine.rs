@@ -15,7 +15,7 @@ use tidelog_store::{
     Settings, Store,
 };
 
-use crate::history::{Dispersed, History, ME, thresholds};
+use crate::history::{Dispersed, ME, thresholds};
 
 pub struct Machine {
     pub disk: Arc<MemoryDisk>,
@@ -91,25 +91,13 @@ pub fn tidy(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// Plays the peers of a validator that restores, and returns the slots for which it has asked them.
-pub fn fetch_shares(store: &Store, history: &History) -> Vec<u64> {
-    let mut asked = Vec::new();
-    tidy(store).unwrap();
-    while let Some(run) = store.to_restore(Slot(0)) {
-        asked.extend(run.start.0..run.end.0);
-        store.restore_from(&history.entries(run.start.0..run.end.0)).unwrap();
-        tidy(store).unwrap();
-    }
-    asked
-}
-
 /// The own chunk as a validator would serve it: stored, or else encoded from the whole batch.
 pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
     store.chunk(&batch.header, Slot(slot)).unwrap().or_else(|| {
         match store.log().read(Slot(slot)).unwrap()? {
             Held::Whole(entry) if entry.header == batch.header && entry.leaf.contents.is_some() => {
                 let encoding = Encoding::of(thresholds(), &entry.bytes);
-                entry.chunks.is_empty().then(|| encoding.chunk_without_row_path(ME))
+                entry.recoding.is_none().then(|| encoding.chunk_without_row_path(ME))
             }
             _ => None,
         }

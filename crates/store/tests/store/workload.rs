@@ -18,6 +18,7 @@ enum Step {
     Vote(Vec<Dispersed>),
     Decide(Arc<FullBlock>),
     Retrieve(Vec<LogEntry>),
+    Release(Slot),
     Tidy,
 }
 
@@ -49,7 +50,7 @@ impl Workload {
             steps.extend([Step::Decide(history.order(&batches)), Step::Tidy]);
             if round >= 10 {
                 steps.push(Step::Retrieve(history.entries(retrieved..retrieved + 6)));
-                steps.push(Step::Tidy);
+                steps.extend([Step::Release(Slot(retrieved / 6)), Step::Tidy]);
                 retrieved += 6;
             }
         }
@@ -83,6 +84,10 @@ impl Workload {
                 commit
             }
             Step::Retrieve(entries) => return store.log().append(entries),
+            Step::Release(slots) => {
+                store.release(*slots);
+                return Ok(());
+            }
             Step::Tidy => return tidy(store),
         };
         commit.put_record([step as u8 % 4], vec![step as u8; 20]);
@@ -104,6 +109,8 @@ impl Workload {
 
     /// Asserts that the store holds all that the first `done` steps were told is durable.
     pub fn assert_kept(&self, store: &Store, done: usize) {
+        let released = |step: &Step| if let Step::Release(slots) = step { slots.0 } else { 0 };
+        let released = self.steps[..done].iter().map(released).max().unwrap_or(0);
         for step in &self.steps[..done] {
             match step {
                 Step::Vote(batches) => {
@@ -111,7 +118,7 @@ impl Workload {
                         let ordered = |other: &Dispersed| other.header == batch.header;
                         let slot = self.history.slots.iter().position(ordered).unwrap() as u64;
                         let is_kept = produce(store, batch, slot).as_ref() == Some(&batch.chunk);
-                        assert!(is_kept, "the chunk of slot {slot} is lost");
+                        assert!(is_kept || slot < released, "the chunk of slot {slot} is lost");
                     }
                     let own = &batches[0];
                     let orders = |full: &Arc<FullBlock>| full.headers.contains(&own.header);
@@ -134,7 +141,7 @@ impl Workload {
                         ));
                     }
                 }
-                Step::Tidy => {}
+                Step::Release(_) | Step::Tidy => {}
             }
         }
         self.assert_nothing_wrong_is_served(store);
@@ -190,16 +197,22 @@ impl Workload {
         store.log().append(&self.history.entries(store.log().len().0..end.0)).unwrap();
     }
 
-    /// Asserts that every block, every slot and the chunk of every batch can be served.
+    /// Asserts that every block, every slot and the chunk of every valid batch can be served.
     pub fn assert_complete(&self, store: &Store) {
         for (slot, batch) in (0..).zip(&self.history.slots) {
-            let LogEntry { leaf, .. } = self.history.entry(slot);
+            let LogEntry { leaf, recoding, .. } = self.history.entry(slot);
             assert!(
                 store.blocks().containing(Slot(slot)).unwrap().is_some(),
                 "slot {slot} has no block"
             );
             assert_eq!(store.log().leaf(Slot(slot)).unwrap(), Some(leaf));
-            assert!(produce(store, batch, slot).is_some(), "slot {slot}");
+            assert_eq!(store.log().recoding(Slot(slot)).unwrap(), recoding);
+            assert!(
+                leaf.contents.is_none()
+                    || recoding.is_some()
+                    || produce(store, batch, slot).is_some(),
+                "slot {slot}"
+            );
         }
         self.assert_nothing_wrong_is_served(store);
     }

@@ -4,8 +4,8 @@ use std::fs;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
+use super::postgres::Postgres;
 use crate::harness::Cluster;
-use crate::postgres::Postgres;
 
 type Authority = CertifiedIssuer<'static, KeyPair>;
 
@@ -96,8 +96,7 @@ fn it_verifies_the_server_and_takes_no_password_from_the_command_line() {
     }
 
     postgres.query(
-        "GRANT INSERT ON tidelog TO robot; GRANT SELECT, UPDATE ON tidelog_position TO robot;
-         GRANT SELECT, INSERT, DELETE ON tidelog_memos TO robot",
+        "GRANT INSERT ON tidelog TO robot; GRANT SELECT, UPDATE ON tidelog_position TO robot",
     );
     cluster.submit(1, "pay alice 10");
     let said = run("robot@localhost", "--database-ca ours.pem --database-identity robot.pem", &[]);

@@ -2,6 +2,7 @@
 
 mod access;
 mod load;
+mod postgres;
 
 use std::fs::{self, File};
 use std::path::PathBuf;
@@ -11,8 +12,8 @@ use rustix::process::Signal;
 use tidelog_core::{Payment, Slot, Validity};
 
 use crate::harness::{Cluster, Process, until};
-use crate::postgres::Postgres;
 use load::{Load, ROWS, block_on, client, expected, save};
+use postgres::Postgres;
 
 /// An exporter that follows.
 struct Exporter {
@@ -212,50 +213,4 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
     );
     assert!(refusal(&cluster, &postgres, &[]).contains("is gone"));
     assert!(export(&cluster, &postgres, &["--table", "bank.order"]).starts_with("exported 1 rows"));
-}
-
-#[test]
-#[ignore = "needs PostgreSQL: run checks/all"]
-fn a_row_has_the_topics_of_the_application_and_none_of_its_gateway() {
-    let cluster = Cluster::running(4);
-    let mut postgres = Postgres::created(cluster.spare_port() + 1);
-    postgres.start();
-    let (_gateway, app) = crate::gateway::harness::start(&cluster, &[]);
-    block_on(async {
-        app.pay("1", "?topic=bob", "10").await;
-        app.pay("2", "", "10").await;
-    });
-    export(&cluster, &postgres, &[]);
-    let topics = postgres.query("SELECT cardinality(topics), topics[1] FROM tidelog ORDER BY key");
-    assert_eq!(topics, "1|\\x626f62\n0|");
-}
-
-#[test]
-#[ignore = "needs PostgreSQL: run checks/all"]
-fn a_restarted_exporter_knows_a_second_copy_without_reading_the_first_again() {
-    let cluster = Cluster::running(4);
-    let postgres = Postgres::running(cluster.spare_port());
-    let validity = Validity::after(Slot(0), Validity::LONGEST);
-    let payment = Payment::new(validity, b"17", ["alice"], &[7; 500_000]).unwrap();
-    let copy_at = |node| block_on(async { client(&cluster, node)().pay(&payment).await.unwrap() });
-    let first = copy_at(1).slot;
-    assert!(export(&cluster, &postgres, &["--node", "0"]).starts_with("exported 1 rows"));
-    assert!(copy_at(2).slot > first);
-
-    let sent = || {
-        let url = format!("http://127.0.0.1:{}/metrics", cluster.client_port(0));
-        let get = async { reqwest::get(url).await.unwrap().text().await.unwrap() };
-        let metrics = block_on(get);
-        let sent =
-            metrics.lines().find_map(|it| it.strip_prefix("tidelog_client_sent_bytes_total "));
-        sent.unwrap().parse::<f64>().unwrap()
-    };
-    let before = sent();
-    assert!(export(&cluster, &postgres, &["--node", "0"]).starts_with("exported 0 rows"));
-    assert!((500e3..900e3).contains(&(sent() - before)), "{}", sent() - before);
-
-    // Memos save time and nothing else.
-    postgres.query("DROP TABLE tidelog_memos");
-    assert!(copy_at(3).slot > first);
-    assert!(export(&cluster, &postgres, &[]).starts_with("exported 0 rows"));
 }

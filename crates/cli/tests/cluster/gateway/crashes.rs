@@ -25,7 +25,7 @@ struct Load {
     is_over: AtomicBool,
 }
 
-pub fn data_of(key: &str) -> String {
+fn data_of(key: &str) -> String {
     format!("{key:.<100}")
 }
 
@@ -37,7 +37,7 @@ fn fate(outcome: &Outcome) -> Option<Position> {
 }
 
 /// Sends `keys` on one stream, and on new ones until one has answered them all.
-pub async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
+async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
     let payment =
         |key: &String| Payment { key: key.clone(), data: data_of(key).into(), topics: vec![] };
     let request = |keys: &[String]| SubmitRequest { payments: keys.iter().map(payment).collect() };
@@ -81,7 +81,7 @@ async fn over_http(app: App, name: usize, load: Arc<Load>) -> Vec<(String, Value
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn each_payment_counts_once_and_has_a_valid_copy_where_its_application_was_told() {
+async fn each_payment_counts_once_at_the_position_that_its_application_was_told() {
     let mut cluster = Cluster::running(4);
     // Segments of 4 MB, so that kills also meet their ends and the index.
     let flags = ["--disk-mb", "64"];
@@ -133,8 +133,8 @@ async fn each_payment_counts_once_and_has_a_valid_copy_where_its_application_was
     let repeated = copies.values().filter(|positions| positions.len() > 1).count();
     eprintln!("{} payments, of which {repeated} are in the log more than once", told.len());
     assert!(copies.keys().eq(told.keys()));
-    assert!(copies.iter().all(|(key, positions)| positions.contains(&told[key])));
-    let mut expected: Vec<_> = copies.iter().map(|(key, at)| (at[0], data_of(key))).collect();
+    assert!(copies.iter().all(|(key, positions)| positions[0] == told[key]));
+    let mut expected: Vec<_> = told.iter().map(|(key, at)| (*at, data_of(key))).collect();
     expected.sort();
     assert!(app.log(0, "&limit=5000").await == expected);
 }
@@ -185,7 +185,6 @@ async fn with_any_validators_killed_and_short_lives_a_payment_is_expired_only_if
     eprintln!("{} payments, of which {expired} have expired", told.len());
     assert!(expired < told.len() && copies.keys().all(|key| told.contains_key(key)));
     for (key, told) in &told {
-        let valid = copies.get(key).map_or(&[][..], Vec::as_slice);
-        assert!(told.map_or(valid.is_empty(), |told| valid.contains(&told)), "{key}");
+        assert_eq!(told.as_ref(), copies.get(key).and_then(|valid| valid.first()), "{key}");
     }
 }

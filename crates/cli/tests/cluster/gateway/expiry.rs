@@ -1,30 +1,27 @@
 //! A gateway that was killed after sending: what the log holds decides, however long it was down.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::json;
 use tidelog_core::{Payment, Validity};
-use tidelog_gateway::outbox::Limits;
-use tidelog_gateway::outbox::folder::Records;
+use tidelog_gateway::outbox::{Limits, Outbox};
 use tidelog_store::FolderDisk;
 
 use super::harness::*;
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::Cluster;
 
 const KEYS: [&str; 5] = ["0", "1", "2", "3", "4"];
 
 /// Leaves the outbox as a gateway would that is killed just as it sends [`KEYS`], and returns those.
 async fn killed_while_sending(cluster: &Cluster, lifetime: u16) -> Vec<Payment> {
     let folder = cluster.path("outbox");
-    let disk = Arc::new(FolderDisk::open(&folder).unwrap()) as _;
-    Records::create(&disk, committee(cluster).id()).unwrap();
+    let disk = Arc::new(FolderDisk::open(&folder).unwrap());
     let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let opened = Records::open(disk, &folder.join("index"), committee(cluster).id(), limits);
+    let opened = Outbox::open(disk, &folder.join("index"), committee(cluster).id(), limits);
     let mut outbox = opened.unwrap();
-    let drafts = KEYS
-        .map(|key| outbox.identity().draft(&key.parse().unwrap(), &[], key.as_bytes()).unwrap());
-    outbox.accept(&drafts).unwrap();
+    let drafts = KEYS.map(|key| outbox.identity().draft(key, &[], key.as_bytes()).unwrap());
+    outbox.accept(&drafts, 0).unwrap();
     let head = direct(cluster, 1).head().await.unwrap();
     let payments = outbox.stamp(Validity::after(head, lifetime)).unwrap();
     outbox.sync().unwrap();
@@ -32,8 +29,8 @@ async fn killed_while_sending(cluster: &Cluster, lifetime: u16) -> Vec<Payment> 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_that_is_sent_again_waits_for_no_download_and_counts_once() {
-    let cluster = hardly_downloading();
+async fn a_payment_that_is_in_the_log_twice_is_answered_with_the_copy_that_readers_see() {
+    let cluster = Cluster::running(4);
     let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
     let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
 
@@ -44,41 +41,37 @@ async fn a_payment_that_is_sent_again_waits_for_no_download_and_counts_once() {
         assert_eq!(proven(&committee(&cluster), &answer), payment);
         answers.push((position(&answer), key.to_owned()));
     }
-    assert_eq!(copies(&cluster, 0).await["2"], [first.position, answers[2].0]);
-    // Readers see it once, at the first copy.
-    answers[2].0 = first.position;
+    assert_eq!(answers[2].0, first.position);
+    assert_eq!(copies(&cluster, 1).await["2"].len(), 2);
     answers.sort();
     assert_eq!(app.log(0, "").await, answers);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_past_its_expiry_waits_for_proof_and_holds_up_no_other() {
-    let mut cluster = hardly_downloading();
-    let payments = killed_while_sending(&cluster, 5).await;
-    let elsewhere = direct(&cluster, 1);
-    let first = elsewhere.submit(payments[2].bytes().clone()).await.unwrap().position;
-    let mut slot = first.slot;
-    while slot <= payments[0].validity().expiry {
-        slot = elsewhere.submit(slot.to_string().into()).await.unwrap().position.slot;
+async fn while_too_few_validators_have_downloaded_a_first_copy_no_other_is_given_in_its_place() {
+    let mut cluster = Cluster::created(4);
+    let config = |node| format!(".tidelog/node-{node}/node.toml");
+    for node in 1..4 {
+        cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config(node), "[limits]", "[limits]\nwhole_log_mb = 1024");
     }
+    cluster.start_all();
+    let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
+    let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
 
     let (_gateway, app) = start(&cluster, &[]);
-    let searching = "tidelog_gateway_searched_total 5\n";
-    let began = Instant::now();
-    while !send(app.get("/metrics")).await.1.as_str().unwrap().contains(searching) {
-        assert!(began.elapsed() < TIMEOUT);
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    app.pay("new", "", "waits for no download").await;
-    for key in KEYS {
-        assert_eq!(app.state(key).await, json!({"state": "pending"}));
-    }
+    let (status, answer) = send(app.post("2", "", "2")).await;
+    assert_eq!(
+        status, 504,
+        "it counts at {}, and the answer is {}",
+        first.position, answer["slot"]
+    );
+    app.pay("new", "", "a payment that is sent once waits for no download").await;
 
     cluster.kill(1);
     cluster.edit(&config(1), "vote_only = true", "vote_only = false");
     cluster.start(1);
-    assert_eq!(position(&app.pay("2", "", "2").await), first);
-    assert_eq!(insist(app.post("3", "", "3")).await.0, 410);
+    assert_eq!(position(&app.pay("2", "", "2").await), first.position);
 }
 
 #[tokio::test(flavor = "multi_thread")]

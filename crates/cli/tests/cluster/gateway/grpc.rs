@@ -1,19 +1,17 @@
 //! The gRPC service.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::Value;
 use tidelog_gateway::api::*;
-use tokio::time::timeout;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
 use super::harness::{App, copies, position, send, start};
-use crate::harness::{Cluster, TIMEOUT};
+use crate::harness::Cluster;
 
 fn payment(key: &str, data: &str) -> Payment {
     Payment { key: key.into(), data: data.to_owned().into(), topics: vec![format!("to {data}")] }
@@ -42,7 +40,7 @@ async fn each_request_is_answered_in_order_and_as_over_http() {
 
     let over_http = app.pay("2", "?topic=to%20bob", "bob").await;
     assert_eq!((position(&over_http).slot.0, position(&over_http).index), (bob.slot, bob.index));
-    let ask = |key: &str| TransactionRequest { key: key.into(), compact: false };
+    let ask = |key: &str| TransactionRequest { key: key.into() };
     let known = app.grpc().get_transaction(ask("2")).await.unwrap().into_inner();
     assert_eq!(known.outcome.as_ref(), Some(bob));
     assert_eq!(serde_json::from_str::<Value>(&known.receipt).unwrap(), over_http["receipt"]);
@@ -62,28 +60,6 @@ async fn each_request_is_answered_in_order_and_as_over_http() {
 
     let health = HealthClient::new(app.channel()).check(HealthCheckRequest::default()).await;
     assert_eq!(health.unwrap().get_ref().status(), ServingStatus::Serving);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_payment_that_is_stuck_holds_back_no_other_answer() {
-    let mut cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &[]);
-    app.pay("old", "?topic=to%20bob", "bob").await;
-    (2..4).for_each(|node| cluster.kill(node));
-
-    let requests = [
-        vec![payment("stuck", "alice"), payment("old", "bob")],
-        vec![payment("", "bob"), payment("old", "carol")],
-    ];
-    let requests = stream::iter(requests.map(|payments| SubmitRequest { payments }));
-    let responses = app.grpc().pay(requests).await.unwrap().into_inner();
-    let answers = responses.flat_map(|response| stream::iter(response.unwrap().answers));
-    let mut answers = answers.map(|it| (it.number, it.outcome.unwrap().state()));
-    let early = timeout(TIMEOUT, answers.by_ref().take(3).collect::<BTreeSet<_>>()).await;
-    assert_eq!(early, Ok([(1, State::Saved), (2, State::Invalid), (3, State::Conflict)].into()));
-
-    cluster.start(2);
-    assert_eq!(answers.collect::<Vec<_>>().await, [(0, State::Saved)]);
 }
 
 async fn metric(app: &App, name: &str) -> usize {

@@ -20,15 +20,9 @@ use crate::harness::{Cluster, Process, TIMEOUT};
 /// Starts a gateway with its outbox in `dir`, on the port `offset` after the validators', and waits
 /// until it serves.
 pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (Process, App) {
-    let new = (!cluster.path(dir).exists()).then_some("--new");
-    start_with(cluster, offset, &[&["--dir", dir], new.as_slice(), flags].concat())
-}
-
-/// The same with the outbox that `flags` name.
-pub fn start_with(cluster: &Cluster, offset: u16, flags: &[&str]) -> (Process, App) {
     let listen = format!("127.0.0.1:{}", cluster.spare_port() + offset);
     let log = File::options().create(true).append(true).open(cluster.path("gateway.log")).unwrap();
-    let mut command = cluster.command(&["gateway", "--listen", &listen]);
+    let mut command = cluster.command(&["gateway", "--listen", &listen, "--dir", dir]);
     command.arg("--stop-with-input").args(flags);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
     let mut process = Process(command.spawn().unwrap());
@@ -180,19 +174,4 @@ pub async fn copies(cluster: &Cluster, node: u16) -> BTreeMap<String, Vec<Positi
         }
     }
     found.into_iter().map(|(key, (_, positions))| (key, positions)).collect()
-}
-
-/// Leaves validator 0 as the only one that downloads, which is too few for a verified read by topic.
-pub fn hardly_downloading() -> Cluster {
-    let mut cluster = Cluster::created(4);
-    for node in 1..4 {
-        cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = ");
-        cluster.edit(&config(node), "[limits]", "[limits]\nwhole_log_mb = 1024");
-    }
-    cluster.start_all();
-    cluster
-}
-
-pub fn config(node: usize) -> String {
-    format!(".tidelog/node-{node}/node.toml")
 }

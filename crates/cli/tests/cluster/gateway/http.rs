@@ -86,7 +86,6 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         (app.post(&"k".repeat(256), "", "x"), 400),
         (app.post("k", "", ""), 400),
         (app.post("k", "?topic=", "x"), 400),
-        (app.post("k", "?topic=%e9", "x"), 400),
         (app.post("k", "?topik=a", "x"), 400),
         (app.post("k", &eight_topics, "x"), 400),
         (app.post("k", "", vec![b'x'; 999_969]), 413),
@@ -101,8 +100,6 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         let (status, problem) = send(request).await;
         assert_eq!((status, &problem["status"]), (expected, &json!(expected)), "{problem}");
     }
-    let (status, problem) = send(app.post("k", "", vec![b'x'; 1_000_000])).await;
-    assert!(status == 413 && problem.to_string().contains("at most 999968 bytes"), "{problem}");
     let largest = "x".repeat(999_968);
     app.pay("k", "", &largest).await;
     assert!(app.log(0, "").await.into_iter().map(|(_, data)| data).eq([largest]));

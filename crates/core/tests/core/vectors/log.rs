@@ -111,12 +111,6 @@ impl Log {
         CheckpointProof { checkpoint, acks, leaf, path: self.tree.path(slot) }
     }
 
-    /// k chunks of a miscoded batch: data and parity chunks both, and not the first, which is the false one.
-    pub fn chunks(&self, slot: usize) -> Body {
-        let held = self.slots[slot].chunks.iter().skip(1).step_by(2).take(self.thresholds().k);
-        Body::Chunks(held.cloned().collect())
-    }
-
     /// The page proof that an honest owner of the batch would give.
     pub fn pages(&self, slot: usize, indices: impl IntoIterator<Item = u32>) -> PageProof {
         Pages::of(self.thresholds(), &self.slots[slot].batch).prove(indices).unwrap()

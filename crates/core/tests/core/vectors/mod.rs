@@ -1,9 +1,7 @@
-//! Makes `docs/vectors/`: true and forged proofs of every kind, at five sizes of cluster. What each
+//! Makes `docs/vectors/`: true and forged proofs of every kind, at four sizes of cluster. What each
 //! must prove is stated here by hand, and no verifier is asked. `crates/client/tests/vectors.rs` and the
 //! Python package check them. Run with `UPDATE_VECTORS=1` to write them anew.
 
-mod attested;
-mod forms;
 mod log;
 mod payments;
 mod reads;
@@ -16,18 +14,6 @@ use serde_json::{Value, json};
 
 use log::Log;
 
-/// At n = 260 a validator's number no longer fits a byte. Proofs are large there, so few are published.
-const AT_THE_LARGEST_SIZE: [&str; 8] = [
-    "a page receipt",
-    "a page receipt, with an ack to spare",
-    "a page receipt, with only f acks",
-    "a page receipt, with an ack of validator n",
-    "a page receipt in a batch of one byte",
-    "a compact receipt",
-    "a compact receipt, with only f acks",
-    "a read of a clean batch",
-];
-
 /// The lines of one file.
 #[derive(Default)]
 struct Cases(Vec<Value>);
@@ -36,7 +22,7 @@ struct Cases(Vec<Value>);
 struct Base<'a> {
     cases: &'a mut Cases,
     kind: &'static str,
-    name: &'a str,
+    name: &'static str,
     value: Value,
     proves: Value,
 }
@@ -135,23 +121,16 @@ fn base64(bytes: &[u8]) -> Value {
 
 #[test]
 fn the_proofs_at_every_size_of_cluster_are_the_published_ones() {
-    for n in [4, 16, 40, 128, 260] {
+    for n in [4, 16, 40, 128] {
         let (log, mut cases) = (Log::new(n), Cases::default());
         receipts::by_pages(&log, &mut cases);
         receipts::compact(&log, &mut cases);
-        receipts::whole(&log, &mut cases);
         runs::all(&log, &mut cases);
         reads::all(&log, &mut cases);
         payments::receipts(&log, &mut cases);
         payments::never(&log, &mut cases);
         payments::topics(&log, &mut cases);
-        attested::all(&log, &mut cases);
         payments::head(&log, &mut cases);
-        match n {
-            4 => forms::all(&log, &mut cases),
-            260 => cases.0.retain(|case| AT_THE_LARGEST_SIZE.iter().any(|it| case["name"] == *it)),
-            _ => {}
-        }
 
         // One case a line keeps the files small, and their diffs readable.
         let cases = Vec::from_iter(cases.0.iter().map(Value::to_string)).join(",\n");

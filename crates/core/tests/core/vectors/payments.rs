@@ -36,10 +36,10 @@ pub fn receipts(log: &Log, cases: &mut Cases) {
     );
 }
 
-fn page(log: &Log, topic: impl AsRef<[u8]>, slots: Range<usize>) -> TopicPage {
+fn page(log: &Log, topic: &str, slots: Range<usize>) -> TopicPage {
     let narrow = |slot: usize| {
         let index = TopicIndex::of(&log.slots[slot].batch);
-        TopicSlot::new(&log.checkpointed(slot).leaf, &index, topic.as_ref())
+        TopicSlot::new(&log.checkpointed(slot).leaf, &index, topic.as_bytes())
     };
     TopicPage {
         slots: slots.clone().map(narrow).collect(),
@@ -81,23 +81,13 @@ pub fn topics(log: &Log, cases: &mut Cases) {
     let value = read("");
     cases.valid("topic", "a read of the payments with no topic", value, log.entries(PAYMENTS, [1]));
 
-    let binary = |topic: &[u8]| json!({ "topic": topic, "from": slots.start, "page": page(log, topic, slots.clone()) });
-    let cohort = |index| {
-        Payment::parse(log.transaction(PAYMENTS, index).to_vec().into())
-            .map(|it| it.cohort().to_vec())
-    };
-    let (first, cohorts) =
-        (cohort(0).unwrap(), Vec::from_iter((0..log.slots[PAYMENTS].batch.count()).map(cohort)));
-    let members =
-        (0..).zip(&cohorts).filter(|(_, it)| it.as_ref() == Some(&first)).map(|(index, _)| index);
-    cases.valid("topic", "a read of a cohort", binary(&first), log.entries(PAYMENTS, members));
-
-    for (name, value, lower) in [
-        ("a read of an absent topic", read("carol"), json!("bob")),
-        ("a read of a topic above all", binary(b"\xff\xff"), json!(cohorts.iter().max())),
-    ] {
-        let mut base = cases.valid("topic", name, value, json!([]));
-        base.forged("the lower neighbour's topic", "/topic", |it| *it = lower);
+    for (name, absent) in
+        [("a read of an absent topic", "carol"), ("a read of a topic above all", "zoe")]
+    {
+        let mut base = cases.valid("topic", name, read(absent), json!([]));
+        base.forged("the lower neighbour's topic", "/topic", |it| {
+            *it = json!(if absent == "zoe" { "frank" } else { "bob" })
+        });
         base.forged("a topic that lies elsewhere", "/topic", |it| *it = json!("alice"));
     }
 

@@ -1,5 +1,6 @@
 //! What a verified read is sent for one slot (rule O7).
 
+use bytes::Bytes;
 use serde_json::{Value, json};
 use tidelog_core::*;
 
@@ -16,7 +17,13 @@ pub fn all(log: &Log, cases: &mut Cases) {
     };
     let bytes = |slot: usize| log.slots[slot].batch.bytes().clone();
     let whole = |slot| read(slot, Body::Batch(bytes(slot)));
-    let chunks = |slot| read(slot, log.chunks(slot));
+    // Data and parity chunks both, and not the first, which is the false one.
+    let chunks = |slot: usize| {
+        let held = log.slots[slot].chunks.iter().skip(1).step_by(2).take(log.thresholds().k);
+        read(slot, Body::Chunks(held.cloned().collect()))
+    };
+    let checkpointed =
+        |slot, batch| read(slot, Body::Checkpoint { log: log.checkpointed(slot), batch });
     let every = |slot: usize| log.entries(slot, 0..log.slots[slot].batch.count());
     let nothing = Value::Array(Vec::new());
 
@@ -27,23 +34,17 @@ pub fn all(log: &Log, cases: &mut Cases) {
         whole(GAPS),
         log.entries(GAPS, [0, 2]),
     );
-    let mut base = cases.valid(
+    cases.valid(
         "read",
         "a read of a batch with false prints",
         chunks(FALSE_PRINTS),
         every(FALSE_PRINTS),
     );
-    let batch = whole(FALSE_PRINTS)["proof"]["body"]["batch"].take();
-    base.forged("two bodies", "/proof/body", |it| it["batch"] = batch);
 
     let mut base = cases.valid("read", "a read of a clean batch", whole(SMALL), every(SMALL));
     forge_acks(log, &mut base, "/proof/chain/acks", &statement);
-    base.forged("the chunks of an invalid batch", "/proof/body", |it| {
-        *it = json!(log.chunks(INVALID))
-    });
-    base.forged("a leaf under a checkpoint", "/proof/body", |it| {
-        let batch = it["batch"].take();
-        *it = json!({ "checkpoint": { "log": log.checkpointed(SMALL), "batch": batch } });
+    base.forged("two bodies", "/proof/body", |it| {
+        it["checkpoint"] = checkpointed(SMALL, bytes(SMALL))["proof"]["body"]["checkpoint"].take()
     });
     base.forged("another slot", "/slot", increment);
     base.forged("another header", "/proof/header/count", increment);
@@ -64,9 +65,20 @@ pub fn all(log: &Log, cases: &mut Cases) {
     base.forged_path("a row", &format!("{held}/0/1/row_path"));
     let unvoted = json!(log.slots[MENDED].chunks[0]);
     base.forged("a chunk that is only under root", held, |it| list(it)[0] = unvoted);
-    base.forged("its bytes, as if it were clean", "", |it| *it = whole(MENDED));
 
-    let mut base = cases.valid("read", "a read of an invalid batch", chunks(INVALID), nothing);
-    base.forged("k - 1 chunks", held, pop);
-    base.forged("no second path", &format!("{held}/0/1/row_path"), |it| *it = json!([]));
+    cases.valid("read", "a read of an invalid batch", chunks(INVALID), nothing.clone());
+
+    let value = checkpointed(MENDED, bytes(MENDED));
+    let mut base =
+        cases.valid("read", "a read of a mended batch by checkpoint", value, every(MENDED));
+    base.forged_bytes("its batch", "/proof/body/checkpoint/batch");
+    base.forged("only f checkpoint acks", "/proof/body/checkpoint/log/acks", pop);
+    base.forged("its contents denied", "/proof/body/checkpoint/log/leaf/contents", |it| {
+        *it = Value::Null
+    });
+    let invalid = json!(log.checkpointed(INVALID));
+    base.forged("the leaf of an invalid slot", "/proof/body/checkpoint/log", |it| *it = invalid);
+
+    let value = checkpointed(INVALID, Bytes::new());
+    cases.valid("read", "a read of an invalid batch by checkpoint", value, nothing);
 }

@@ -1,11 +1,11 @@
-//! Receipts of all three kinds (rule F11).
+//! Receipts of both kinds (rule F11).
 
 use bytes::Bytes;
 use serde_json::{Value, json};
 use tidelog_core::*;
 
 use super::log::*;
-use super::{Base, Cases, base64, flip_base64, flip_hex, increment, list, pop, repeat_first};
+use super::{Base, Cases, base64, flip_hex, increment, list, pop, repeat_first};
 
 /// A transaction of 295 bytes, far from both ends of the large batch.
 const INDEX: u32 = 61;
@@ -143,54 +143,6 @@ pub fn compact(log: &Log, cases: &mut Cases) {
         (it["transaction"], it["index"]) = (base64(&children.concat()), json!(INDEX / 2));
         list(&mut it["proof"]["compact"]["path"]).remove(0);
     });
-}
-
-pub fn whole(log: &Log, cases: &mut Cases) {
-    let bytes = |slot: usize| Body::Batch(log.slots[slot].batch.bytes().clone());
-    let with = |slot, index, transaction: &[u8], body| {
-        receipt(slot, index, transaction, Proof::Whole { order: log.order(slot), body })
-    };
-    let of = |slot, index, body| with(slot, index, log.transaction(slot, index), body);
-    let at = |part: &str| format!("/proof/whole/{part}");
-
-    let (name, value) = ("a whole-batch receipt after an empty index", of(GAPS, 2, bytes(GAPS)));
-    let mut base = cases.valid("receipt", name, value, log.entries(GAPS, [2]));
-    base.forged("no bytes claimed for the empty index", "", |it| *it = of(GAPS, 1, bytes(GAPS)));
-    base.forged("a transaction that ends beyond the batch", "", |it| {
-        *it = with(GAPS, 3, b"carol", bytes(GAPS));
-    });
-    base.forged("an index beyond the count", "", |it| {
-        *it = with(UNCOUNTED, 1, b"x", bytes(UNCOUNTED))
-    });
-    base.forged("a header that is not well formed", "", |it| {
-        *it = with(ILL_FORMED, 0, b"x", Body::Batch(ILL_FORMED_BYTES.into()));
-    });
-
-    let name = "a whole-batch receipt in a batch with false prints";
-    let value = of(FALSE_PRINTS, 1, bytes(FALSE_PRINTS));
-    let mut base = cases.valid("receipt", name, value, log.entries(FALSE_PRINTS, [1]));
-    base.harmless("its chunks instead", &at("body"), |it| *it = json!(log.chunks(FALSE_PRINTS)));
-    base.forged("another slot", "/slot", increment);
-    base.forged("another index", "/index", increment);
-    base.forged_bytes("its transaction", "/transaction");
-    base.forged_bytes("its batch", &at("body/batch"));
-    let chunks = json!(log.chunks(FALSE_PRINTS))["chunks"].take();
-    base.forged("two bodies", &at("body"), |it| it["chunks"] = chunks);
-    base.forged("only f acks", &at("order/acks"), pop);
-    base.forged("another nonce in its header", &at("order/header/nonce"), flip_hex);
-    base.forged("the bytes of an invalid batch", "", |it| *it = of(INVALID, 1, bytes(INVALID)));
-
-    let (name, value) =
-        ("a whole-batch receipt in a mended batch", of(MENDED, 0, log.chunks(MENDED)));
-    let mut base = cases.valid("receipt", name, value, log.entries(MENDED, [0]));
-    base.forged("k - 1 chunks", &at("body/chunks"), pop);
-    base.forged("a false byte in a chunk", &at("body/chunks/0/1/data"), flip_base64);
-    base.forged("no second path", &at("body/chunks/0/1/row_path"), |it| *it = json!([]));
-    base.forged("a field that has no meaning", &at("body/chunks/0/1"), |it| {
-        it["amount"] = json!(10)
-    });
-    base.forged("its bytes, as if it were clean", &at("body"), |it| *it = json!(bytes(MENDED)));
-    base.forged("an invalid batch", "", |it| *it = of(INVALID, 1, log.chunks(INVALID)));
 }
 
 fn forge_claims(log: &Log, base: &mut Base) {

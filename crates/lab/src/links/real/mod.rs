@@ -32,7 +32,6 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::agenda::{Agenda, Item};
-use super::tcp::TcpCounters;
 use super::{Dialer, Route, Setup, Site, Sites, Tally};
 use crate::machines::Machine;
 use crate::scenario::{Fault, Node, Scenario};
@@ -56,7 +55,6 @@ pub struct Real {
     /// The sites whose links are capped here: the member's, and then those of outside clients.
     capped: Vec<Site>,
     caps: Caps,
-    tcp: TcpCounters,
     round_trips: Vec<(Node, Duration)>,
     epoch: Instant,
     agenda: Option<Agenda>,
@@ -68,7 +66,7 @@ pub fn check(scenario: &Scenario, machine: Machine) -> anyhow::Result<()> {
     let (nodes, machines) = (scenario.nodes, machine.count);
     ensure!(
         usize::from(nodes) == machines,
-        "--links real runs one validator or mirror a machine: give {nodes} --hosts, not {machines}"
+        "--links real runs one validator a machine: give {nodes} --hosts, not {machines}"
     );
     for episode in &scenario.episodes {
         if matches!(episode.fault, Fault::Delay(_) | Fault::Cut { .. }) {
@@ -135,9 +133,9 @@ impl Real {
         });
         let round_trips = join_all(round_trips).await.into_iter().collect::<anyhow::Result<_>>()?;
         let capped = [node.into()].into_iter().chain(outside_sites).collect();
-        let (epoch, agenda, tcp) = (Instant::now(), None, TcpCounters::open()?);
+        let (epoch, agenda) = (Instant::now(), None);
         let mut real =
-            Self { sites, node, hosts, capped, caps, tcp, round_trips, epoch, agenda, relays };
+            Self { sites, node, hosts, capped, caps, round_trips, epoch, agenda, relays };
         real.set_rates(None)?;
         Ok(real)
     }
@@ -207,10 +205,9 @@ impl Real {
                 }
                 Some(Item::Tally) => {
                     let traffic = vec![(self.node, self.caps.take_traffic()?)];
-                    let repairs = vec![(self.node, self.tcp.take()?)];
-                    return Ok(Tally { late, traffic, repairs, lost_packets: 0 });
+                    return Ok(Tally { late, traffic, lost_packets: 0 });
                 }
-                Some(Item::Start) | None => drop((self.caps.take_traffic()?, self.tcp.take()?)),
+                Some(Item::Start) | None => drop(self.caps.take_traffic()?),
             }
         }
     }

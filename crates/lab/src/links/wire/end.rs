@@ -6,12 +6,14 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 
 use super::pace::Pace;
-use super::packet::{EndId, Segment};
+use super::packet::{EndId, PAYLOAD_BYTES, Segment};
 use super::sender::Sender;
 use crate::links::{Route, Site, Sites};
 
 /// The sender is told of the socket's progress in steps of this, a fraction of its window.
 const TAKEN_STEP: u64 = 1 << 20;
+/// So many full reads in a row mark a backlog. Fewer are one large message among small ones.
+const BACKLOG_READS: u8 = 8;
 
 pub struct End {
     pub route: Route,
@@ -24,6 +26,8 @@ pub struct End {
     pub pace: Pace,
     /// Whether the socket may have more to read.
     pub has_input: bool,
+    /// Goes up with each read that fills a packet, and down with each that does not.
+    full_reads: u8,
     pub hung_up: bool,
     pub listed_for_reading: bool,
     pub listed_for_writing: bool,
@@ -69,6 +73,7 @@ impl End {
             sender: if route.is_free() { Sender::unlimited() } else { Sender::new() },
             pace: Pace::default(),
             has_input: false,
+            full_reads: 0,
             hung_up: false,
             listed_for_reading: false,
             listed_for_writing: false,
@@ -89,6 +94,16 @@ impl End {
             State::Ended => self.sender.has_lost() || self.sender.is_done(),
             State::Closing => false,
         }
+    }
+
+    pub fn note_read(&mut self, bytes: usize) {
+        let step = if bytes < PAYLOAD_BYTES { -1 } else { 1 };
+        self.full_reads = self.full_reads.saturating_add_signed(step).min(2 * BACKLOG_READS);
+    }
+
+    /// Whether it mostly sends less than a packet at a time.
+    pub fn is_sparse(&self) -> bool {
+        self.full_reads < BACKLOG_READS
     }
 
     pub fn has_output(&self) -> bool {

@@ -90,7 +90,7 @@ impl Wire {
                     && (!link.waiting.is_empty() || !link.up.has_room(now))
                 {
                     (end.listed_for_reading, end.pace.is_behind) = (true, true);
-                    return link.waiting.push_back(id);
+                    return link.waiting.push(id, end.is_sparse());
                 }
                 let room = link.up.room(now) / PAYLOAD_BYTES * PAYLOAD_BYTES;
                 let share = if link.waiting.is_empty() { room } else { 0 };
@@ -127,6 +127,7 @@ impl Wire {
             Ok(count) => count,
         };
         end.has_input = end.hung_up || count >= allowance.min(SMALL_READ_BYTES);
+        end.note_read(count);
         let mut start = 0;
         while start < count {
             let Some(end) = self.ends.get_mut(&id) else { return };

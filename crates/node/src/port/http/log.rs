@@ -1,4 +1,4 @@
-//! `GET /v1/log`, `GET /v1/attestations`, `GET /v1/head` and `GET /v1/receipts`.
+//! `GET /v1/log`, `GET /v1/head` and `GET /v1/receipts`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,14 +14,12 @@ use percent_encoding::percent_decode_str;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tidelog_api::{Match, ReadRequest, digests};
-use tidelog_core::{
-    Attestation, AttestedPage, Digest, OrderProof, Position, Receipt, Slot, SlotProof, TopicPage,
-};
+use tidelog_core::{Digest, OrderProof, Position, Receipt, Slot, SlotProof, TopicPage};
 use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
 use crate::port::Right;
-use crate::port::permit::Permit;
+use crate::port::listener::Permit;
 use crate::port::position_receipt;
 use crate::port::read_stream::ReadStream;
 use crate::port::rejection::Rejection;
@@ -55,9 +53,6 @@ pub struct Range {
     /// `topic_pages`. It may be any bytes, percent-encoded. The empty topic stands for payments that have none.
     #[param(nullable = false)]
     topic: Option<String>,
-    /// With `topic` and `proofs`: sends `attested_pages`, for a reader that has signers of its own.
-    #[param(nullable = false)]
-    attested: Option<bool>,
 }
 
 /// A transaction in the log.
@@ -92,10 +87,6 @@ pub struct Entries {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Object>>, nullable = false)]
     topic_pages: Option<Vec<TopicPage>>,
-    /// Instead of those if the read is `attested`. They are verified by rule E9.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<Object>>, nullable = false)]
-    attested_pages: Option<Vec<AttestedPage>>,
 }
 
 /// Reads a part of the log, which cannot be verified unless proofs are asked for.
@@ -115,10 +106,8 @@ pub async fn read(
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
-    let attested = range.attested.unwrap_or(false);
     let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
-    let request =
-        ReadRequest { from, limit, current, proofs, topic, attested, ..ReadRequest::default() };
+    let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
     let mut read_stream = ReadStream::open(shared.services()?, permit, &request).await?;
 
     let mut answer = Entries {
@@ -127,8 +116,7 @@ pub async fn read(
         retrieved: 0,
         current,
         proofs: (proofs && request.topic.is_none()).then(Vec::new),
-        topic_pages: (proofs && request.topic.is_some() && !attested).then(Vec::new),
-        attested_pages: (proofs && request.topic.is_some() && attested).then(Vec::new),
+        topic_pages: (proofs && request.topic.is_some()).then(Vec::new),
     };
     let deadline = Instant::now() + LONGEST_SEARCH;
     let (mut bytes, mut charges) = (0, Vec::new());
@@ -139,16 +127,6 @@ pub async fn read(
         if let Some((pages, page)) = answer.topic_pages.as_mut().zip(page.topic) {
             bytes += page.encoded_len();
             pages.push(page.try_into().map_err(|_| Rejection::away())?);
-        }
-        if let Some((pages, page)) = answer.attested_pages.as_mut().zip(page.attested) {
-            bytes += page.encoded_len();
-            pages.push(page.try_into().map_err(|_| Rejection::away())?);
-        }
-        // An answer without a slot would look like the end of the log.
-        if page.awaits_checkpoint && answer.next == from {
-            charges.clear();
-            next = read_stream.next().await?;
-            continue;
         }
         for Match { slot, index, transaction } in page.matches {
             bytes += transaction.len();
@@ -172,31 +150,6 @@ pub async fn read(
         next = if full { None } else { read_stream.next_if_room().await? };
     }
     Ok(Json(answer))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct FirstBlock {
-    /// A slot of the first block.
-    from: u64,
-}
-
-/// This node's word on what blocks hold (rule E8). It waits up to 10 s for the first to be retrieved.
-#[utoipa::path(
-    get,
-    path = "/v1/attestations",
-    params(FirstBlock),
-    responses((status = 200, description = "Those of up to 256 blocks.", body = Vec<Object>), Failure)
-)]
-pub async fn attestations(
-    State(shared): State<Arc<Shared>>,
-    query: Result<Query<FirstBlock>, QueryRejection>,
-    request: Parts,
-) -> Result<Json<Vec<Attestation>>, Rejection> {
-    let permit = Permit::of(&request.extensions)?.require(Right::Read)?;
-    let from = Slot(query.map_err(|error| Rejection::Invalid(error.body_text()))?.from);
-    Ok(Json(crate::port::attest::attestations(&*shared.services()?, &permit, from).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -258,7 +211,7 @@ pub async fn receipt(
 ) -> Result<Json<Receipt>, Rejection> {
     let permit = Permit::of(&request.extensions)?.require(Right::Read)?;
     let Path((slot, index)) = position.map_err(|error| Rejection::Invalid(error.body_text()))?;
-    Ok(Json(position_receipt::receipt(&shared, &permit, Position { slot, index }, false).await?))
+    Ok(Json(position_receipt::receipt(&shared, &permit, Position { slot, index }).await?))
 }
 
 /// The topic of a query, byte for byte. Taken as text, it would become another unless it is UTF-8.

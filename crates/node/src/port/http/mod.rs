@@ -19,14 +19,14 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::failure::Failure;
-use super::permit::Permit;
+use super::listener::Permit;
 use super::rejection::{Problem, Rejection};
 use super::shared::Shared;
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Tidelog", description = "The HTTP side of a validator's client port."),
-    paths(transactions::submit, log::head, log::read, log::attestations, log::receipt, status, cluster, livez, readyz, metrics),
+    paths(transactions::submit, log::head, log::read, log::receipt, status, cluster, livez, readyz, metrics),
     components(schemas(Problem)),
     security((), ("token" = [])),
 )]
@@ -46,7 +46,6 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .route("/v1/transactions", post(transactions::submit))
         .route("/v1/head", get(log::head))
         .route("/v1/log", get(log::read))
-        .route("/v1/attestations", get(log::attestations))
         .merge(without_parameters)
         .merge(page::routes())
         .method_not_allowed_fallback(async || Rejection::Method)

@@ -17,7 +17,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
 use crate::port::Right;
-use crate::port::permit::Permit;
+use crate::port::listener::Permit;
+use crate::port::messages::Messages;
 use crate::port::receipts::ReadyReceipts;
 use crate::port::rejection::Rejection;
 use crate::port::shared::{Services, Shared};
@@ -79,8 +80,7 @@ pub async fn submit(
         Some(Kind::Compact) => ReceiptKind::Compact,
         Some(Kind::Pages) | None => ReceiptKind::Pages,
     };
-    let transaction = permit.messages(body).transaction().await?;
-    Rejection::check_size(&transaction)?;
+    let transaction = Messages::new(body, permit.clone()).transaction().await?;
     let id = Digest::of(&transaction);
     let receipt = timeout(RECEIPT_TIMEOUT, save(&shared, &permit, transaction, kind)).await;
     let receipt = receipt.map_err(|_| Rejection::Timeout)??;
@@ -125,7 +125,7 @@ async fn settle(
     permit: &Permit,
     transaction: Bytes,
 ) -> Result<Settled, Rejection> {
-    let (mailbox, mut notices) = Mailbox::new(permit);
+    let (mailbox, mut notices) = Mailbox::new();
     let room = permit.room(1, transaction.len())?;
     services.submissions.submit(&mailbox, 0, vec![transaction], room).await?;
     drop(mailbox);

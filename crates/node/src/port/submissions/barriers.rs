@@ -4,15 +4,11 @@
 //! a time waits for its batch, and all reads that arrive meanwhile share the next. Its nonce is the
 //! Merkle root of their challenges, which lets each reader verify that the batch is younger than
 //! its request. However many read, the lane makes no more batches than it would under load.
-//!
-//! A mirror has no lane. Its root becomes one leaf of a validator's nonce, and the two trees then make
-//! one, since each has a power of two of leaves (rule U5).
 
 use std::collections::HashMap;
 
 use tidelog_core::merkle::Tree;
 use tidelog_core::{Digest, Slot};
-use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Input, Ticket};
 use tokio::sync::oneshot;
 
@@ -33,7 +29,6 @@ type Reply = oneshot::Sender<Result<Barrier, Rejection>>;
 
 #[derive(Default)]
 pub struct Barriers {
-    is_mirror: bool,
     /// With the leaf of each one's challenge.
     waiting: Vec<(Digest, Reply)>,
     /// The barrier that is not yet in a batch, and its nonce.
@@ -43,10 +38,6 @@ pub struct Barriers {
 }
 
 impl Barriers {
-    pub fn new(is_mirror: bool) -> Self {
-        Self { is_mirror, ..Self::default() }
-    }
-
     pub fn join(&mut self, challenge: Digest, reply: Reply) {
         if self.waiting.len() >= SHARERS {
             self.waiting.retain(|(_, reply)| !reply.is_closed());
@@ -65,7 +56,7 @@ impl Barriers {
     pub fn issue(&mut self, ticket: Ticket) -> Input {
         let (mut challenges, replies): (Vec<_>, _) = self.waiting.drain(..).unzip();
         // A leaf of our own makes the nonce fresh even if no reader sent a challenge.
-        challenges.resize(self.leaves(challenges.len()), Digest(rand::random()));
+        challenges.push(Digest(rand::random()));
         let tree = Tree::new(challenges);
         let nonce = tree.root();
         self.unsealed = Some((ticket, nonce));
@@ -73,23 +64,15 @@ impl Barriers {
         Input::Barrier { ticket, nonce }
     }
 
-    /// How many leaves the tree for so many `reads` has.
-    fn leaves(&self, reads: usize) -> usize {
-        if self.is_mirror { (reads + 1).next_power_of_two() } else { reads + 1 }
-    }
-
     pub fn sealed(&mut self, nonce: Digest) {
         self.unsealed.take_if(|(_, unsealed)| *unsealed == nonce);
     }
 
-    /// `outer` leads from the barrier's root to the nonce. At a validator they are the same.
-    pub fn passed(&mut self, ticket: Ticket, outer: SharedBarrier) {
+    pub fn passed(&mut self, ticket: Ticket, slot: Slot) {
         let Some((tree, replies)) = self.finish(ticket) else { return };
-        let leaves = self.leaves(replies.len()) as u32;
-        let (slot, first, count) = (outer.slot, outer.index * leaves, leaves << outer.path.len());
+        let count = replies.len() as u32 + 1;
         for (index, reply) in (0..).zip(replies) {
-            let path = [&tree.path(index as usize)[..], &outer.path].concat();
-            let _ = reply.send(Ok(Barrier { slot, index: first + index, count, path }));
+            let _ = reply.send(Ok(Barrier { slot, index, count, path: tree.path(index as usize) }));
         }
     }
 

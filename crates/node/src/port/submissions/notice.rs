@@ -1,13 +1,11 @@
 //! How a session learns what becomes of its transactions.
 
-use crate::port::permit::Permit;
 use crate::port::rejection::Rejection;
 use crate::port::timing::Timing;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tidelog_core::OrderProof;
-use tidelog_protocol::Session;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 /// Transactions with consecutive numbers in a session, at consecutive indices of a batch.
@@ -44,16 +42,16 @@ pub enum Notice {
 /// Where one session gets its notices.
 #[derive(Clone)]
 pub struct Mailbox {
-    pub(super) session: Session,
+    pub(super) id: u64,
     notices: mpsc::UnboundedSender<Notice>,
 }
 
 impl Mailbox {
     /// The receiver ends when the mailbox is dropped and all its transactions have been answered.
-    pub fn new(permit: &Permit) -> (Self, mpsc::UnboundedReceiver<Notice>) {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Notice>) {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let (notices, receiver) = mpsc::unbounded_channel();
-        (Self { session: permit.session(NEXT.fetch_add(1, Ordering::Relaxed)), notices }, receiver)
+        (Self { id: NEXT.fetch_add(1, Ordering::Relaxed), notices }, receiver)
     }
 
     pub(super) fn post(&self, notice: Notice) {

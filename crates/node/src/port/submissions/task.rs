@@ -5,8 +5,7 @@ use super::notice::Mailbox;
 use super::retry_cache::{Id, RetryCache};
 use super::tracker::{Group, Tracker};
 use super::window::WINDOW_EVERY;
-use crate::port::member_metrics::OverviewSource;
-use crate::port::metrics::Metrics;
+use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::order_acks::OrderAcks;
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
@@ -16,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidelog_api::Window;
 use tidelog_core::Digest;
-use tidelog_protocol::wire::SharedBarrier;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
 use tidelog_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -47,11 +45,10 @@ impl Submissions {
         receipts: Arc<Receipts>,
         acks: Arc<OrderAcks>,
         metrics: Arc<Metrics>,
-        overview: OverviewSource,
+        status: StatusSource,
     ) -> Self {
         let (submissions, requests) = mpsc::channel(INBOX);
         let (window, windows) = watch::channel(Window::default());
-        let is_mirror = store.thresholds().is_mirror(store.validator());
         tokio::spawn(async move {
             // With part of the retry cache unread, a retry would be taken for new and saved twice.
             let retry_cache = loop {
@@ -62,8 +59,7 @@ impl Submissions {
                     Err(_) => tokio::time::sleep(ASK_AGAIN).await,
                 }
             };
-            let (tracker, barriers) =
-                (Tracker::new(retry_cache, metrics), Barriers::new(is_mirror));
+            let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
             let task = Task {
                 tracker,
                 barriers,
@@ -71,7 +67,7 @@ impl Submissions {
                 acks,
                 store,
                 inputs,
-                overview,
+                status,
                 window,
                 tickets: 0,
             };
@@ -126,7 +122,7 @@ struct Task {
     acks: Arc<OrderAcks>,
     store: Arc<Store>,
     inputs: mpsc::Sender<Input>,
-    overview: OverviewSource,
+    status: StatusSource,
     window: watch::Sender<Window>,
     tickets: u64,
 }
@@ -149,7 +145,7 @@ impl Task {
                 event = events.recv() => self.handle_event(event?),
                 _ = reminder.tick() => self.tracker.ask_again(),
                 _ = windows.tick() => {
-                    self.window.send_replace(self.tracker.demand.window(&(self.overview)()));
+                    self.window.send_replace(self.tracker.demand.window(&(self.status)()));
                 }
                 request = requests.recv() => match request? {
                     Request::Submit(group) => {
@@ -208,10 +204,7 @@ impl Task {
                     self.tracker.saved(Arc::new(order));
                 }
             }
-            Event::BarrierPassed { ticket, slot } => {
-                self.barriers.passed(ticket, SharedBarrier { slot, index: 0, path: Vec::new() })
-            }
-            Event::BarrierShared { ticket, barrier } => self.barriers.passed(ticket, barrier),
+            Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
             Event::Block(_) => {}
         }
     }

@@ -44,13 +44,6 @@ struct Claim {
     timing: Timing,
 }
 
-/// Consecutive numbers that a session is about to be told are accepted.
-struct Accepted {
-    mailbox: Mailbox,
-    first: u64,
-    count: u32,
-}
-
 #[derive(Default)]
 struct Queued {
     ids: Vec<Id>,
@@ -131,7 +124,7 @@ impl Tracker {
             self.queued.insert(ticket, new);
         }
 
-        let (arrived, mut accepted) = (Instant::now(), Vec::new());
+        let arrived = Instant::now();
         for (at, mut place) in runs {
             place.room = room.split((place.count + RUN_COST) as usize);
             let timing = Timing::new(place.count, arrived);
@@ -144,14 +137,13 @@ impl Tracker {
                     // If others are waiting already, the proof is on its way.
                     let unasked = slot.filter(|_| !self.claims.contains_key(&root));
                     self.to_prove.extend(unasked);
-                    self.await_proof(root, claim, &mut accepted);
+                    self.await_proof(root, claim);
                 }
             }
         }
-        announce(accepted);
         (!transactions.is_empty()).then_some(Input::Submit {
             ticket,
-            session: mailbox.session,
+            session: mailbox.id,
             transactions,
         })
     }
@@ -178,14 +170,13 @@ impl Tracker {
         let Some(Queued { ids, bytes, claims }) = self.dequeue(ticket) else { return };
         self.metrics.accepted.inc_by(ids.len() as u64);
         self.retry_cache.add(root, first_index, ids, bytes);
-        let (now, mut accepted) = (Instant::now(), Vec::new());
+        let now = Instant::now();
         for mut claim in claims {
-            self.demand.on_accepted(claim.mailbox.session.id, claim.place.bytes);
+            self.demand.on_accepted(claim.mailbox.id, claim.place.bytes);
             claim.timing.accepted = Some(now);
             claim.place.index += first_index;
-            self.await_proof(root, claim, &mut accepted);
+            self.await_proof(root, claim);
         }
-        announce(accepted);
     }
 
     pub fn certified(&mut self, root: Digest) {
@@ -204,7 +195,7 @@ impl Tracker {
             let Claim { mailbox, mut place, timing } = claim;
             self.metrics.save_seconds.observe(now - timing.arrived, timing.transactions);
             place.timings.push(Timing { saved: Some(now), ..timing });
-            sessions.entry(mailbox.session.id).or_insert((mailbox, Vec::new())).1.push(place);
+            sessions.entry(mailbox.id).or_insert((mailbox, Vec::new())).1.push(place);
         }
         for (mailbox, places) in sessions.into_values() {
             mailbox.post(Notice::Settled(Settled { order: order.clone(), places: join(places) }));
@@ -235,26 +226,10 @@ impl Tracker {
         Some(queued)
     }
 
-    /// Adds the claim's numbers to `accepted`. Those that follow each other share a notice, since a client's HTTP/2
-    /// library hangs up if tens of thousands of tiny answers wait for it.
-    fn await_proof(&mut self, root: Digest, claim: Claim, accepted: &mut Vec<Accepted>) {
+    fn await_proof(&mut self, root: Digest, claim: Claim) {
         let Place { first, count, .. } = claim.place;
-        match accepted.last_mut() {
-            Some(last)
-                if last.mailbox.session.id == claim.mailbox.session.id
-                    && last.first.checked_add(last.count.into()) == Some(first) =>
-            {
-                last.count += count;
-            }
-            _ => accepted.push(Accepted { mailbox: claim.mailbox.clone(), first, count }),
-        }
+        claim.mailbox.post(Notice::Accepted { first, count });
         self.claims.entry(root).or_default().push(claim);
-    }
-}
-
-fn announce(accepted: Vec<Accepted>) {
-    for Accepted { mailbox, first, count } in accepted {
-        mailbox.post(Notice::Accepted { first, count });
     }
 }
 

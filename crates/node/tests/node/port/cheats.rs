@@ -15,7 +15,7 @@ use tidelog_core::{Batch, Slot, ValidatorId, Validity};
 use tidelog_node::port::{PortConfig, Tamper};
 
 use super::payments::{copy, counted, make};
-use crate::cluster::{Cluster, LONG, eventually, own_address, payments, positions, read, save};
+use crate::cluster::{Cluster, LONG, own_address, payments, positions, read, save};
 
 enum Cheat {
     Submission(fn(&mut SubmitRequest)),
@@ -85,21 +85,13 @@ async fn cheating(cheat: Cheat) -> (Cluster, Arc<Cheater>) {
 async fn submissions_survive(cheat: impl Fn() -> Cheat) {
     for receipts in [Receipts::Compact, Receipts::Pages] {
         let (cluster, cheater) = cheating(cheat()).await;
-        // On a busy machine a client can leave the cheater for being slow, before it has lied. A new one goes back.
-        let rounds = AtomicUsize::new(0);
-        let meets_the_lie = async || {
-            let client = cluster.client(Options { receipts, timeout: LONG, ..Options::default() });
-            let first = 20 * rounds.fetch_add(1, Ordering::Relaxed);
-            let sent = payments(first..first + 20);
-            let told = cheater.told.load(Ordering::Relaxed);
-            let saved = save(&client, &sent).await;
-            let has_lied = cheater.told.load(Ordering::Relaxed) > told;
-            assert!(saved.iter().all(|saved| saved.validator != ValidatorId(0)));
-            let log = cluster.log().await;
-            assert!(positions(&saved).into_iter().zip(sent).all(|entry| log.contains(&entry)));
-            has_lied.then_some(())
-        };
-        eventually(meets_the_lie).await;
+        let client = cluster.client(Options { receipts, timeout: LONG, ..Options::default() });
+        let sent = payments(0..20);
+        let saved = save(&client, &sent).await;
+        assert!(cheater.told.load(Ordering::Relaxed) > 0);
+        assert!(saved.iter().all(|saved| saved.validator != ValidatorId(0)));
+        let log = cluster.log().await;
+        assert!(positions(&saved).into_iter().zip(sent).all(|entry| log.contains(&entry)));
     }
 }
 

@@ -134,15 +134,13 @@ async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bo
 }
 
 #[tokio::test]
-async fn a_valid_batch_that_has_no_page_proof_has_a_whole_batch_receipt_and_a_compact_one() {
+async fn a_valid_batch_that_has_no_page_proof_has_a_compact_receipt() {
     for (false_chunk, false_row) in [(false, true), (true, false)] {
         let (cluster, slot, is_valid) = with_miscoded(false_chunk, false_row).await;
         let (client, position) = (cluster.pinned(0), Position { slot, index: 2 });
         assert!(is_valid);
         assert_eq!(read(&client, Read::default()).await.unwrap(), [(position, PAYMENT)]);
         let receipt = client.receipt(position).await.unwrap();
-        assert!(receipt.transaction == PAYMENT && matches!(receipt.proof, Proof::Whole { .. }));
-        let receipt = client.compact_receipt(position).await.unwrap();
         assert!(receipt.transaction == PAYMENT && matches!(receipt.proof, Proof::Compact { .. }));
     }
 }

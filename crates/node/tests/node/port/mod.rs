@@ -14,7 +14,6 @@ mod raw;
 mod reads;
 mod reload;
 mod retry_cache;
-mod signers;
 mod stalls;
 mod submissions;
 mod topics;

@@ -9,8 +9,8 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_client::Receipts;
 use tidelog_core::{
-    Ack, Digest, FullBlock, Header, Keyring, Position, Proof, Rules, Signer, Slot, Thresholds,
-    ValidatorId, deal,
+    Ack, Digest, FullBlock, Header, Keyring, Proof, Rules, Signer, Slot, Thresholds, ValidatorId,
+    deal,
 };
 use tidelog_node::port::{PortConfig, Tamper};
 
@@ -37,21 +37,6 @@ async fn a_client_is_not_sent_back_what_it_submitted() {
     // A length for each, and a short path for each batch.
     let batches = BTreeSet::from_iter(saved.iter().map(|saved| saved.position.slot)).len() as u64;
     assert!(bytes_sent_in_page_proofs(&cluster).await <= 3 * 5000 + 500 * batches);
-}
-
-#[tokio::test]
-async fn the_receipts_of_neighbours_cost_one_coding_of_their_batch() {
-    let cluster = Cluster::start();
-    let client = cluster.pinned(0);
-    let saved = save(&client, &payments(0..100)).await;
-    let saved = saved.iter().max_by_key(|saved| saved.transactions().len()).unwrap();
-    let mut coded = BTreeSet::new();
-    for (index, transaction) in (saved.position.index..).zip(saved.transactions()) {
-        let receipt = client.receipt(Position { index, ..saved.position }).await.unwrap();
-        assert_eq!(&receipt.transaction, transaction);
-        coded.insert(metric(&cluster, "tidelog_receipt_coded_bytes_total").await);
-    }
-    assert!(saved.transactions().len() > 1 && coded.len() == 1 && !coded.contains(&0));
 }
 
 /// Each retry is a stream of its own, whose one transaction is somewhere in a large batch.

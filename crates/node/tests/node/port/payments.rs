@@ -1,10 +1,7 @@
 //! Payments count once, whoever repeats them (rules E3 and E4).
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use futures::FutureExt;
-use tidelog_client::{Client, Entry, Error, Options, Outcome, Read, Select};
+use tidelog_client::{Client, Entry, Error, Options, Outcome, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
 
 use crate::cluster::{Cluster, pinned, positions, save};
@@ -64,45 +61,6 @@ async fn every_reader_counts_the_first_copy_wherever_it_starts() {
 }
 
 #[tokio::test]
-async fn readers_that_share_their_looks_back_find_the_same_as_those_that_do_not() {
-    let cluster = Cluster::start();
-    let alone = cluster.pinned(0);
-    let mut payments = make(&alone, Validity::LONGEST, &[&["alice"], &["bob"], &[]]).await;
-    // Its first copies come too early, and must void nothing.
-    let late = Validity::after(alone.head().await.unwrap().plus(10), 1000);
-    payments.insert(0, Payment::new(late, b"17", ["alice"], b"10").unwrap());
-    pass(&alone, late.first().minus(8)).await;
-    assert!(copy(&alone, &payments[..2]).await[0].slot < late.first());
-    pass(&alone, late.first()).await;
-    let mut last = Slot(0);
-    // A validator that has saved a payment makes no second copy of it.
-    for (validator, count) in [(1, 3), (2, 4), (3, 4)] {
-        last = copy(&cluster.pinned(validator), &payments[..count]).await[0].slot;
-    }
-
-    let mut reads = Vec::new();
-    for from in (0..=last.0).map(Slot) {
-        for topic in [Some("bob"), None, Some("alice")] {
-            reads.push((from, topic, counted(&alone, from, topic).await.unwrap()));
-        }
-    }
-    for memo_bytes in [13_000, 1_000_000] {
-        for _ in 0..2 {
-            let sharing = cluster.client(Options { memo_bytes, ..pinned(0) });
-            // What this one leaves behind must serve those that want more than it does.
-            let select = Select { from: late.first(), current: true, ..Select::default() };
-            let mut picky = sharing.entries(select).keep_only(|it| it.topics().next().is_none());
-            while picky.next().await.transpose().unwrap().is_some() {}
-            for (from, topic, due) in &reads {
-                let found = counted(&sharing, *from, *topic).await.unwrap();
-                assert_eq!(found, *due, "{topic:?} from {from}");
-            }
-            reads.reverse();
-        }
-    }
-}
-
-#[tokio::test]
 async fn after_its_expiry_a_payment_has_counted_or_never_will() {
     let cluster = Cluster::start();
     let client = cluster.pinned(0);
@@ -153,18 +111,6 @@ async fn a_head_needs_no_download_and_no_particular_validator() {
     let saved = cluster.pinned(1).submit("before".into()).await.unwrap().position;
     cluster.stop(0);
     assert!(cluster.roaming().head().await.unwrap() > saved.slot);
-}
-
-#[tokio::test]
-async fn a_payer_that_has_paused_for_longer_than_a_head_lasts_has_one_at_hand() {
-    let cluster = Cluster::start();
-    let client = cluster.pinned(0);
-    let first = client.head().await.unwrap();
-    // Nothing else is ordered, so the third slot from there is the third renewal, after 15 s.
-    let mut log = client.read(Read { follow: true, ..Read::default() });
-    let renewed = async { while log.next().await.unwrap().unwrap().next <= first.plus(3) {} };
-    tokio::time::timeout(Duration::from_secs(120), renewed).await.unwrap();
-    assert!(client.head().now_or_never().unwrap().unwrap() > first);
 }
 
 #[tokio::test]

@@ -52,7 +52,7 @@ async fn retrying_one_byte_over_http_is_refused_for_the_proofs_that_it_draws() {
 #[tokio::test]
 async fn retries_on_a_stream_and_receipts_of_positions_are_held_to_the_rate() {
     let (cluster, teller, position) = limited().await;
-    let receipt = eventually(async || cluster.pinned(1).receipt(position).await.ok()).await;
+    let receipt = cluster.pinned(1).receipt(position).await.unwrap();
     let bytes = codec::encode(&receipt.proof).len() / 2;
     assert_paced(bytes, async || _ = teller.submit("x".into()).await.unwrap()).await;
     assert_paced(bytes, async || _ = teller.receipt(position).await.unwrap()).await;

@@ -196,7 +196,7 @@ async fn scattered_retries_cost_more_than_one_run_of_as_many_transactions() {
     let intern = ClientEntry { submit_transactions_per_s: Some(u64::MAX), ..client("intern") };
     let (mut cluster, address) = start(intern, 0).await;
     (1..4).for_each(|id| cluster.stop(id));
-    // Each is a retry of the first, and so needs a place and a Merkle path of its own.
+    // Each is a retry of the first, and so needs a notice and a Merkle path of its own.
     let request = SubmitRequest { transactions: vec!["x".into(); 300_000], ..Default::default() };
     let request = request.encode_to_vec();
     let message = [&[0][..], &(request.len() as u32).to_be_bytes(), &request].concat();
@@ -204,11 +204,9 @@ async fn scattered_retries_cost_more_than_one_run_of_as_many_transactions() {
     let (answers, mut body) = intern.begin("POST", "/tidelog.v1.Tidelog/Submit").await;
     body.send_data(message.into(), false).unwrap();
 
-    let (mut answers, mut all) = (soon(answers).await.unwrap().into_body(), Vec::new());
+    let mut answers = soon(answers).await.unwrap().into_body();
     while let Some(answer) = soon(answers.data()).await {
-        all.extend(answer.unwrap());
-        assert!(all.len() < 100_000, "each retry is told by itself that it is accepted");
-        if String::from_utf8_lossy(&all).contains("too many transactions waiting") {
+        if String::from_utf8_lossy(&answer.unwrap()).contains("too many transactions waiting") {
             return;
         }
     }

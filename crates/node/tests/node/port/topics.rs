@@ -12,10 +12,10 @@ use tidelog_core::{
 use super::http::{get, json};
 use super::metrics::scrape;
 use super::payments::{copy, counted, make};
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::Cluster;
 
 /// Saves `count` payments of about `bytes`, which go round the topics 0 to 99.
-pub async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
+async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
     let payment = |number: usize| {
         let (key, topic) = (rand::random::<[u8; 16]>(), (number % 100).to_string());
@@ -24,7 +24,7 @@ pub async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
     copy(client, &Vec::from_iter((0..count).map(payment))).await
 }
 
-pub fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
+fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
     let mut positions = Vec::from_iter(saved.iter().copied().skip(topic).step_by(100));
     positions.sort();
     positions
@@ -42,43 +42,13 @@ async fn a_hundredth_of_the_log_costs_little_more_than_its_bytes_and_a_bounded_p
 }
 
 #[tokio::test]
-async fn sixteen_late_readers_together_read_less_than_one_pass_over_the_log() {
-    let mut cluster = Cluster::start();
-    let saved = pay(&cluster.pinned(0), 40_000, 1000).await;
-    cluster.stop(0);
-    cluster.run(0);
-    cluster.wait_until_ready().await;
-    let topics = "0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15".split(' ');
-    let client = cluster.pinned(0);
-    let read = async |topic| {
-        let found = eventually(async || counted(&client, Slot(0), Some(topic)).await.ok()).await;
-        assert_eq!(found, of_topic(&saved, topic.parse().unwrap()));
-    };
-    join_all(topics.map(read)).await;
-    let bytes = scrape(&cluster, 0).await["topic_indexed_bytes_total"];
-    assert!((6e6..25e6).contains(&bytes), "{bytes}");
-}
-
-/// The same as [`pay`], with so many long topics more that no batch gets an outline.
-async fn pay_densely(client: &Client, count: usize) -> Vec<Position> {
-    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let payment = |number: usize| {
-        let more = (0..7).map(|_| Vec::from(rand::random::<[u8; 64]>()));
-        let topics = more.chain([(number % 100).to_string().into_bytes()]);
-        Payment::new(validity, &rand::random::<[u8; 16]>(), topics, &[7; 1520]).unwrap()
-    };
-    copy(client, &Vec::from_iter((0..count).map(payment))).await
-}
-
-#[tokio::test]
-async fn many_readers_share_one_pass_over_batches_without_outlines_and_a_reader_of_old_slots_does_not_spoil_it()
- {
+async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does_not_spoil_it() {
     let cluster = Cluster::start();
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // This is more than the validator keeps indexes for.
-    let old = [pay_densely(&client, 20_000).await, pay_densely(&client, 20_000).await].concat();
-    let new = pay_densely(&client, 5000).await;
+    let old = [pay(&client, 4000, 10_000).await, pay(&client, 4000, 10_000).await].concat();
+    let new = pay(&client, 1000, 10_000).await;
     let from = new.iter().min().unwrap().slot;
     let read_new = async |topic: usize| {
         let topic = Some(format!("unused {topic}").into());

@@ -11,15 +11,12 @@ pub mod links {
 
     /// Each validator sends about this many pings a second, however many peers it has.
     pub const PINGS_PER_S: u32 = 64;
-    /// A peer is pinged no more often than this. A leader that is quiet for as long is checked on, and
-    /// is silent once its answer is as much later than two round trips.
-    pub const QUIET: Duration = ms(250);
-    /// A peer that is heard from is silent even so once its answer is this much later than two round trips.
-    pub const STALE: Duration = ms(1000);
-    /// No distance on earth explains a longer round trip. It is assumed until one is measured.
-    pub const LONGEST_ROUND_TRIP: Duration = ms(400);
+    /// In a small committee, a peer is still pinged no more often than this.
+    pub const SHORTEST_PING_INTERVAL: Duration = ms(250);
     /// Pings stop this long after the last work, so that an idle cluster is quiet.
     pub const PING_WHILE_IDLE: Duration = ms(10_000);
+    /// A peer whose pong is this much later than two round trips is not counted on.
+    pub const SILENT: Duration = ms(800);
     /// About what a leader sends each peer for one block, with the certificates that it is asked
     /// for.
     pub const LEADER_BYTES: f64 = 4000.0;
@@ -29,32 +26,46 @@ pub mod links {
     pub const LONGEST_DELAY: Duration = ms(5000);
 }
 
-pub mod batching {
+pub mod batch_timer {
     use super::{Duration, ms};
 
-    /// In byte-seconds for each validator. A batch is sealed when the bytes that wait, times the time
-    /// since the last batch, reach this. A log of R bytes a second then has up to √(R / this) batches
-    /// a second, whatever n is.
-    pub const BATCH_COST: f64 = 400.0;
-    /// What a batch costs its owner's uplink for each validator, whatever it holds, and the share of
-    /// the uplink that this may take.
-    pub const FIXED_BYTES: f64 = 1100.0;
-    pub const FIXED_SHARE: f64 = 0.2;
-    /// No batch waits longer than this for each busy lane: about 200 batches a second at a light load.
+    /// The interval grows by this much for each busy lane: about 200 batches a second in all.
     pub const EACH_LANE: Duration = ms(5);
     /// A lane counts as busy for this long after a block took a batch from it.
     pub const BUSY: Duration = ms(2000);
-    /// The interval grows by whatever the oldest unordered batch has waited beyond this, up to as much.
+    /// With this many bytes waiting, in all and for each chunk, a third of the interval is enough.
+    pub const HEAVY_BATCH_BYTES: usize = 256_000;
+    pub const HEAVY_CHUNK_BYTES: usize = 8_000;
+    /// Smaller chunks are mostly overhead, so they go half as often when many lanes are busy.
+    pub const TINY_CHUNK_BYTES: usize = 256;
+    pub const MANY_LANES: u32 = 32;
+    /// No distance on earth explains a longer round trip, so a longer one means congestion.
+    pub const LONGEST_ROUND_TRIP: Duration = ms(400);
+    /// The interval grows by whatever the oldest unordered batch has waited beyond this.
     pub const ORDERED_WITHIN: Duration = ms(2500);
+    /// However late the order is, a lane seals a batch this often.
+    pub const LONGEST_INTERVAL: Duration = ms(4000);
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
     pub const QUOTA_BURST: Duration = ms(500);
     /// A submission that has waited this much longer than the interval is refused (rule D5).
     pub const LONGEST_WAIT: Duration = ms(900);
+}
+
+pub mod batch_limit {
+    use super::{Duration, ms};
+
+    /// No batch is made larger, however fast the links are.
+    pub const LARGEST_BATCH_BYTES: usize = 4_000_000;
+    /// However slow the uplink is, a batch may have this size, or headers would outweigh it.
+    pub const SMALLEST_LIMIT_BYTES: usize = 32_000;
+    /// Chunks of this size are small on any member's link, so late votes do not shrink them
+    /// further.
+    pub const SMALL_CHUNK_BYTES: usize = 28_000;
+    /// The votes are late if they take this much longer than a round trip after the last offer.
+    pub const LATE: Duration = ms(300);
     /// A batch takes the uplink at most this long, and the pending queue at most twice as long.
     pub const BATCH_TIME: Duration = ms(220);
-    /// The batch limit on the slowest uplink, where headers would outweigh less, and on the fastest.
-    pub const BATCH_BYTES: (usize, usize) = (32_000, 4_000_000);
 }
 
 pub mod offers {
@@ -62,23 +73,31 @@ pub mod offers {
 
     /// The most batches without a certificate. Voters keep room for two more than this.
     pub const MOST_IN_FLIGHT: usize = 6;
-    /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it. An
-    /// overdue peer is tried as often.
+    /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
     pub const OFFER_AGAIN: Duration = ms(2000);
     /// How much later than their round trips the votes may be before more peers get an offer.
     pub const HEDGE_AFTER: Duration = ms(200);
-    /// A peer whose vote has taken this much longer than those of a quorum is asked last.
-    pub const OVERDUE: Duration = ms(600);
     /// In bytes a second: the uplink's rate until the mesh has given one.
     pub const FIRST_RATE: f64 = 25e6;
     /// Offers that take the uplink this long may leave at once.
     pub const BURST: Duration = ms(4);
-    /// An offer besides its chunk: two Merkle paths, header, signature, and the packet around them.
-    pub const OVERHEAD_BYTES: usize = 700;
-    /// If the offers of the whole log would take more of a peer's downlink, it is left out of some.
-    pub const OFFERS_SHARE: f64 = 0.4;
-    /// The log's rate, and an offer that may be on its way, are remembered for about this long.
+    /// An offer besides its chunk and path: header, signature, and the packet around them.
+    pub const OVERHEAD_BYTES: usize = 300;
+}
+
+pub mod peer_selection {
+    use super::{Duration, ms};
+
+    /// A peer gets chunks that no quorum needs only if all chunks take at most this share of its downlink.
+    pub const OPTIONAL_SHARE: f64 = 0.1;
+    /// If they would take more than this share, it is left out of quorums too, as far as possible.
+    pub const CHUNKS_SHARE: f64 = 1.0 / 3.0;
+    /// The log's rate and a peer's slowness are remembered for about this long.
     pub const MEMORY: Duration = ms(4000);
+    /// A peer whose votes take this much longer than a round trip is asked last.
+    pub const OVERDUE: Duration = ms(600);
+    /// An offer that is unanswered for this long is taken as lost.
+    pub const LOST: Duration = ms(5000);
 }
 
 pub mod views {
@@ -94,14 +113,12 @@ pub mod views {
     /// How long a failed leader is first passed over, and a slow asynchronous view remembered. For
     /// half as long after a failure, no better leader is looked for.
     pub const MEMORY: Duration = ms(10_000);
+    /// Each further ban is four times as long, up to this.
+    pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
-    /// After a leader has failed, only certified batches are proposed for this long.
+    /// After slow votes, a leader proposes only certified batches for this long.
     pub const EARLY_PAUSE: Duration = ms(5000);
-    /// Early tips may hold the order up for one part in so many of the time, and for so long at once.
-    pub const HOLD_UPS: (u32, Duration) = (40, ms(2200));
-    /// A withdrawal counts as a hold-up of this length: it takes a view change and a new proposal.
-    pub const WITHDRAWAL: Duration = ms(1500);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }

@@ -17,8 +17,9 @@ pub mod sources {
     /// In seconds: how long a source's rate is remembered, and for how much of that the guess counts
     /// that it has an even share of the pace.
     pub const MEMORY: (f64, f64) = (4.0, 0.05);
-    /// The first ban of a late source. A liar gets the longest at once.
-    pub const REST: Duration = Duration::from_secs(1);
+    /// A late source rests for the first time, and twice as long at each failure that follows within
+    /// the second. That is also how long a liar rests.
+    pub const REST: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(64));
     /// A batch may come whole if that is at most this many times the bytes of its missing chunks.
     pub const WHOLE_BYTES: f64 = 1.03;
     /// A reader keeps up while it asks for slots that were ordered within this time.
@@ -40,9 +41,6 @@ pub mod search {
     pub const OWN_CHUNK_ROUNDS: u32 = 3;
     /// The pause after no peer had a block or a leaf, or the disk did not take a write.
     pub const RETRY: Duration = Duration::from_millis(500);
-    /// The most bytes of batches that one request has a helper code. It answers only when it has coded
-    /// them all, and must do so well within its timeout.
-    pub const CODED_BYTES: usize = 8 << 20;
     /// How long f + 1 peers get to agree on a block's hash, before a gap is filled from its end.
     pub const HASH_TIMEOUT: Duration = Duration::from_secs(3);
 }
@@ -63,4 +61,6 @@ pub mod schedule {
     pub const ACK_RESEND: Duration = Duration::from_millis(125);
     /// The least n for that, which makes it a second.
     pub const ACK_RESEND_LEAST_N: usize = 8;
+    /// Chunks are released once in this many of those intervals. Nobody waits for that.
+    pub const RESENDS_PER_RELEASE: u32 = 2;
 }

@@ -16,10 +16,10 @@ use super::search::{Pause, Search};
 use super::sources::{End, Sources};
 use crate::policy::parameters::retrieval::search::*;
 use crate::timer::Timer;
-use crate::wire::retrieval::{Form, Question};
+use crate::wire::retrieval::Question;
 
 pub(super) struct Downloads {
-    pub thresholds: Thresholds,
+    thresholds: Thresholds,
     /// One for each slot that the download buffer is gathering.
     pub searches: BTreeMap<Slot, Search>,
     new: BTreeSet<Slot>,
@@ -69,16 +69,15 @@ impl Downloads {
     }
 
     /// Ends the search for `slot`, and cancels the requests that served nothing else.
-    pub fn finish(&mut self, slot: Slot, sources: &mut Sources) {
+    pub fn finish(&mut self, now: Duration, slot: Slot, sources: &mut Sources) {
         let Some(search) = self.searches.remove(&slot) else { return };
         let is_wanted = |question: &Question| match question {
-            Question::Batches { form: Form::Coded(_), .. } => true,
             Question::Batches { slots, .. } => {
                 slots.iter().any(|it| self.searches.contains_key(it))
             }
             _ => true,
         };
-        search.open.iter().for_each(|peer| sources.cancel(peer, is_wanted));
+        search.open.iter().for_each(|peer| sources.cancel(now, peer, is_wanted));
     }
 
     pub fn looked_up(&mut self, slots: &[Slot]) {
@@ -125,8 +124,7 @@ impl Downloads {
         if self.short.is_empty() && room.is_none() {
             return;
         }
-        let is_behind = self.unasked_bytes > sources.ahead() / 2;
-        let mut plan = Plan::new(timer.now, self.thresholds, sources, is_behind);
+        let mut plan = Plan::new(timer.now, self.thresholds, sources);
         for slot in mem::take(&mut self.short) {
             if self.ask(slot, &mut plan, sources, timer).is_none() {
                 self.short.insert(slot);

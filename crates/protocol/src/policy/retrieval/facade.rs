@@ -1,76 +1,63 @@
-//! All that the retriever may tell the policy or ask of it. The policy is shown only copies and shared
-//! references, and the rules check every answer against their own record of its question.
+//! The whole interface of retrieval's policy. Another policy needs these methods and no more.
 
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Header, Slot, Thresholds, ValidatorId, ValidatorSet};
 
 use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
-use super::helpers::Helpers;
-use super::interface::{Action, Needs, News};
+use super::interface::{Action, Reply};
 use super::readers::RecentBlocks;
-use super::sources::{Report, Sources};
+use super::sources::{End, Report, Sources};
 use crate::timer::Timer;
-use crate::wire::retrieval::{Form, Question};
+use crate::wire::retrieval::{Question, RequestId};
 
 /// Decides whom to ask for what, and when.
 pub struct RetrievalPolicy {
     sources: Sources,
     downloads: Downloads,
-    helpers: Helpers,
     blocks: BlockFetch,
     leaves: LeafFetches,
     recent: RecentBlocks,
 }
 
+/// Peers, the link and time.
 impl RetrievalPolicy {
     pub fn new(me: ValidatorId, thresholds: Thresholds) -> Self {
         Self {
             sources: Sources::new(me, thresholds),
             downloads: Downloads::new(thresholds),
-            helpers: Helpers::new(me, thresholds),
             blocks: BlockFetch::default(),
             leaves: LeafFetches::default(),
             recent: RecentBlocks::default(),
         }
     }
 
-    pub fn tell(&mut self, now: Duration, news: News) {
-        let Self { sources, downloads, .. } = self;
-        match news {
-            News::Budget(bytes_per_s) => sources.budget = bytes_per_s,
-            News::Connected(peer) => sources.handle_connected(now, peer),
-            News::Progress(peer, whole) => sources.handle_progress(peer, whole),
-            News::Block(first_slot) => self.recent.add(now, first_slot),
-            News::Wanted(batches) => downloads.start(now, batches),
-            News::FalseBytes(slot, header, source) => {
-                downloads.restart(slot, header);
-                source.into_iter().for_each(|peer| sources.lied(now, peer));
-            }
-            News::Unclean(slot, header) => {
-                downloads.start(now, &[(slot, header)]);
-                downloads.searches.entry(slot).and_modify(|search| search.unclean());
-            }
-            News::Chunk { slot, from, owner } => {
-                if let Some(search) = downloads.searches.get_mut(&slot) {
-                    search.got_chunk(downloads.thresholds, from, owner);
-                }
-            }
-            News::LookedUp(slots) => downloads.looked_up(slots),
-            News::Unwanted(slots) => {
-                while let Some((&slot, _)) = downloads.searches.range(slots.clone()).next() {
-                    downloads.finish(slot, sources);
-                }
-            }
-            News::Owed(batches) => self.helpers.start(now, batches),
-            News::Settled(slot) => self.helpers.finish(slot),
-            News::Reply(from, id, reply) => sources.handle_reply(now, from, id, reply),
-            News::Lie(peer) => sources.lied(now, peer),
-            News::BlocksFound => self.blocks = BlockFetch::default(),
-        }
-        self.note_ended_requests();
+    /// What it has decided since the last call, in order.
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        mem::take(&mut self.sources.actions)
+    }
+
+    /// The downlink has so many bytes a second for downloads.
+    pub fn handle_budget(&mut self, bytes_per_s: f64) {
+        self.sources.budget = bytes_per_s;
+    }
+
+    /// A new connection to `peer` is up, and all that was under way on the old one is lost.
+    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
+        self.sources.handle_connected(now, peer);
+    }
+
+    /// `peer` says that it has these slots `whole`.
+    pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
+        self.sources.handle_progress(peer, whole);
+    }
+
+    /// A new block begins with `first_slot`.
+    pub fn handle_block(&mut self, now: Duration, first_slot: Slot) {
+        self.recent.add(now, first_slot);
     }
 
     /// Whether a peer's `question` is to be answered before those that are not.
@@ -78,6 +65,19 @@ impl RetrievalPolicy {
         self.recent.is_urgent(question)
     }
 
+    /// Begins a poll: times requests out.
+    pub fn advance(&mut self, now: Duration) {
+        self.sources.advance(now);
+    }
+
+    /// Ends a poll: sets the timer for the next timeout.
+    pub fn set_timer(&self, timer: &mut Timer) {
+        timer.next = timer.next.into_iter().chain(self.sources.deadlines().map(|it| it.0)).min();
+    }
+}
+
+/// What is wanted.
+impl RetrievalPolicy {
     /// How many bytes of new slots to take on now. Their own chunks are read at once, and would only
     /// fill the memory if they came long before their turn.
     pub fn bytes_to_admit(&self) -> usize {
@@ -85,40 +85,112 @@ impl RetrievalPolicy {
         if self.downloads.unasked_bytes < ahead { ahead } else { 0 }
     }
 
-    /// What to do now, in order.
-    pub fn poll(&mut self, now: Duration, needs: &Needs) -> Vec<Action> {
-        self.sources.advance(now);
-        self.note_ended_requests();
-        let (sources, timer) = (&mut self.sources, &mut Timer { now, next: None });
-        if let Some(number) = needs.hash {
-            for forecast in sources.forecasts(now).iter().filter(|it| it.room > 0) {
-                sources.ask(now, forecast.peer, Question::BlockHash(number), 1);
-            }
-        }
-        if let Some(blocks) = needs.blocks {
-            self.blocks.poll(now, blocks, sources);
-        }
-        sources.mirrored = self.recent.first_fresh(now);
-        // Restoring goes first, since the validator counts among the f until it is done.
-        self.helpers.poll(needs.download_end, sources, timer);
-        self.downloads.poll(needs.retrieved, sources, timer);
-        self.leaves.poll(&needs.leaves, sources, timer);
-        let next = sources.deadlines().map(|it| it.0).chain(timer.next).min();
-        sources.actions.extend(next.map(Action::WakeAt));
-        mem::take(&mut sources.actions)
+    /// These batches are wanted, whether newly ordered or recalled.
+    pub fn want(&mut self, now: Duration, batches: &[(Slot, Header)]) {
+        self.downloads.start(now, batches);
     }
 
-    fn note_ended_requests(&mut self) {
-        for Report { peer, question, end } in self.sources.reports.drain(..) {
+    /// This batch is still wanted, because the bytes from `source`, or the own disk, were false.
+    pub fn want_again(
+        &mut self,
+        now: Duration,
+        slot: Slot,
+        header: Header,
+        source: Option<ValidatorId>,
+    ) {
+        self.downloads.restart(slot, header);
+        if let Some(peer) = source {
+            self.sources.lied(now, peer);
+        }
+    }
+
+    /// This batch is unclean. The search starts again, in the own stores and for `Form::Unclean`.
+    pub fn want_unclean(&mut self, now: Duration, slot: Slot, header: Header) {
+        self.downloads.start(now, &[(slot, header)]);
+        self.downloads.searches.entry(slot).and_modify(|search| search.unclean());
+    }
+
+    /// The buffer has the chunk of `owner` at `slot`, which `from` gave.
+    pub fn handle_chunk(&mut self, slot: Slot, from: ValidatorId, owner: ValidatorId) {
+        if let Some(search) = self.downloads.searches.get_mut(&slot) {
+            search.got_chunk(from, owner);
+        }
+    }
+
+    /// An [`Action::LookUp`] of these slots is done.
+    pub fn handle_looked_up(&mut self, slots: &[Slot]) {
+        self.downloads.looked_up(slots);
+    }
+
+    /// Nothing more is wanted for the batch at `slot`.
+    pub fn cancel(&mut self, now: Duration, slot: Slot) {
+        self.downloads.finish(now, slot, &mut self.sources);
+    }
+
+    /// Nothing more is wanted for any batch so far.
+    pub fn cancel_all(&mut self, now: Duration) {
+        while let Some((&slot, _)) = self.downloads.searches.first_key_value() {
+            self.cancel(now, slot);
+        }
+    }
+
+    /// Asks for the wanted batches, as far as it is time to. `retrieved` slots are durable here.
+    pub fn fetch_batches(&mut self, retrieved: Slot, timer: &mut Timer) {
+        self.downloads.poll(retrieved, &mut self.sources, timer);
+    }
+
+    /// Asks every peer for the hash of a block.
+    pub fn fetch_hash(&mut self, now: Duration, number: BlockNumber) {
+        for forecast in self.sources.forecasts(now).iter().filter(|it| it.room > 0) {
+            self.sources.ask(now, forecast.peer, Question::BlockHash(number), 1);
+        }
+    }
+
+    /// Goes on asking for the blocks from a first to a last. `false` once it has asked everybody.
+    pub fn fetch_blocks(&mut self, blocks: (BlockNumber, BlockNumber), timer: &mut Timer) -> bool {
+        self.blocks.poll(blocks, &mut self.sources, timer)
+    }
+
+    /// Goes on asking for leaves, each given as its slot and its checkpoint's length and signers.
+    pub fn fetch_leaves<'a>(
+        &mut self,
+        leaves: impl Iterator<Item = (Slot, Slot, &'a ValidatorSet)>,
+        timer: &mut Timer,
+    ) {
+        self.leaves.poll(leaves, &mut self.sources, timer);
+    }
+}
+
+/// How requests fared.
+impl RetrievalPolicy {
+    pub fn handle_reply(&mut self, now: Duration, from: ValidatorId, id: RequestId, reply: Reply) {
+        self.sources.average(now);
+        self.sources.handle_reply(now, from, id, reply);
+    }
+
+    /// Works through the requests that have ended, up to the next that has an answer to be checked.
+    pub fn next_answer(&mut self) -> Option<(ValidatorId, RequestId)> {
+        loop {
+            let Report { id, peer, question, end } = self.sources.reports.pop_front()?;
             match &question {
-                Question::Batches { form: Form::Coded(_), slots, .. } => {
-                    self.helpers.report(peer, slots, end);
-                }
                 Question::Batches { slots, .. } => self.downloads.report(peer, slots, end),
                 Question::Blocks { last, .. } => self.blocks.report(peer, *last, end),
                 Question::Leaf { slot, .. } => self.leaves.report(peer, *slot, end),
                 Question::BlockHash(_) => {}
             }
+            if end == End::Answered {
+                return Some((peer, id));
+            }
         }
+    }
+
+    /// An answer had a lie in it.
+    pub fn handle_lie(&mut self, now: Duration, from: ValidatorId) {
+        self.sources.lied(now, from);
+    }
+
+    /// An answer had blocks that were wanted, so the search for the next begins afresh.
+    pub fn handle_blocks(&mut self) {
+        self.blocks = BlockFetch::default();
     }
 }

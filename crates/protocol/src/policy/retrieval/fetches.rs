@@ -6,11 +6,30 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Slot, ValidatorId, ValidatorSet};
 
-use super::interface::Action;
-use super::sources::{End, Patience, Sources};
+use super::sources::{End, Sources};
 use crate::policy::parameters::retrieval::search::RETRY;
 use crate::timer::Timer;
 use crate::wire::retrieval::Question;
+
+/// How often timeouts are doubled in this round, and in the next. Only a late answer raises that. If
+/// quick rounds of empty answers did, one silent peer could afterwards hold a search up for minutes.
+#[derive(Clone, Copy, Default)]
+struct Patience {
+    now: u32,
+    next: u32,
+}
+
+impl Patience {
+    fn report(&mut self, end: End) {
+        if let End::Late(patience) = end {
+            self.next = self.next.max(patience.saturating_add(1));
+        }
+    }
+
+    fn for_next_round(self) -> Self {
+        Self { now: self.next, ..self }
+    }
+}
 
 /// The search for the next blocks of a gap.
 #[derive(Default)]
@@ -22,24 +41,24 @@ pub(super) struct BlockFetch {
 }
 
 impl BlockFetch {
-    /// Asks the next peer if it is time to.
+    /// Asks the next peer if it is time to. `false` once everybody has been asked in vain.
     pub fn poll(
         &mut self,
-        now: Duration,
-        blocks: (BlockNumber, BlockNumber),
+        (first, last): (BlockNumber, BlockNumber),
         sources: &mut Sources,
-    ) {
+        timer: &mut Timer,
+    ) -> bool {
         if self.awaited.is_some() {
-            return;
+            return true;
         }
-        let Some(peer) = sources.best(now, |peer| !self.tried.contains(peer)) else {
+        let Some(peer) = sources.best(timer.now, |peer| !self.tried.contains(peer)) else {
             *self = Self { patience: self.patience.for_next_round(), ..Self::default() };
-            return sources.actions.push(Action::PostponeBlocks);
+            return false;
         };
-        let (first, last) = blocks;
         self.tried.insert(peer);
         self.awaited = Some((peer, last));
-        sources.ask(now, peer, Question::Blocks { first, last }, self.patience.now);
+        sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
+        true
     }
 
     /// The request to `peer` for the blocks up to `last` has ended.
@@ -63,14 +82,14 @@ pub(super) struct LeafFetches(BTreeMap<Slot, LeafFetch>);
 
 impl LeafFetches {
     /// Goes on with the `wanted` leaves, and forgets all others.
-    pub fn poll(
+    pub fn poll<'a>(
         &mut self,
-        wanted: &[(Slot, Slot, &ValidatorSet)],
+        wanted: impl Iterator<Item = (Slot, Slot, &'a ValidatorSet)>,
         sources: &mut Sources,
         timer: &mut Timer,
     ) {
         let (now, mut earlier) = (timer.now, mem::take(&mut self.0));
-        for &(slot, slots, signers) in wanted {
+        for (slot, slots, signers) in wanted {
             let fetch = self.0.entry(slot).or_insert(earlier.remove(&slot).unwrap_or_default());
             if fetch.awaited.is_some() || !timer.reached(fetch.ask_after) {
                 continue;
@@ -103,35 +122,47 @@ impl LeafFetches {
 mod tests {
     use tidelog_core::Thresholds;
 
-    use super::super::{Needs, News, Reply, RetrievalPolicy};
+    use super::super::{Action, Reply, RetrievalPolicy};
     use super::*;
 
     /// How long the first request may take after ten rounds, in which peers answer emptily or not at all.
-    fn timeout_after_ten_rounds(do_answer: bool, needs: &Needs) -> Duration {
+    fn timeout_after_ten_rounds(
+        do_answer: bool,
+        fetch: impl Fn(&mut RetrievalPolicy, &mut Timer),
+    ) -> Duration {
         let mut policy = RetrievalPolicy::new(ValidatorId(0), Thresholds::of(4));
         let (mut now, mut asked) = (Duration::ZERO, 0);
         loop {
-            let actions = policy.poll(now, needs);
-            let next = if let Some(Action::WakeAt(at)) = actions.last() { *at } else { now };
-            match actions.iter().find(|it| matches!(it, Action::Request(..))) {
-                Some(_) if asked == 30 => return next - now,
-                Some(Action::Request(peer, request)) if do_answer => {
-                    asked += 1;
-                    policy.tell(now, News::Reply(*peer, request.id, Reply::Last(1)));
+            let mut timer = Timer { now, next: None };
+            policy.advance(now);
+            while policy.next_answer().is_some() {}
+            fetch(&mut policy, &mut timer);
+            policy.set_timer(&mut timer);
+            now = timer.next.unwrap_or(now);
+            for action in policy.take_actions() {
+                let Action::Request(peer, request) = action else { continue };
+                asked += 1;
+                if asked > 30 {
+                    return now - timer.now;
+                } else if do_answer {
+                    now = timer.now;
+                    policy.handle_reply(now, peer, request.id, Reply::Last(1));
                 }
-                request => (now, asked) = (next, asked + usize::from(request.is_some())),
             }
         }
     }
 
     #[test]
     fn only_late_answers_lengthen_the_timeout() {
-        let nobody = ValidatorSet::default();
-        let blocks = Needs { blocks: Some((BlockNumber(1), BlockNumber(2))), ..Needs::default() };
-        let leaf = Needs { leaves: vec![(Slot(0), Slot(1), &nobody)], ..Needs::default() };
-        for needs in [blocks, leaf] {
-            assert!(timeout_after_ten_rounds(true, &needs) < Duration::from_secs(2));
-            assert!(timeout_after_ten_rounds(false, &needs) > Duration::from_secs(100));
+        let blocks = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
+            policy.fetch_blocks((BlockNumber(1), BlockNumber(2)), timer);
+        };
+        let leaf = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
+            policy.fetch_leaves([(Slot(0), Slot(1), &ValidatorSet::default())].into_iter(), timer);
+        };
+        for fetch in [blocks, leaf] {
+            assert!(timeout_after_ten_rounds(true, fetch) < Duration::from_secs(2));
+            assert!(timeout_after_ten_rounds(false, fetch) > Duration::from_secs(100));
         }
     }
 }

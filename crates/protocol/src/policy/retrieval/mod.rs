@@ -1,7 +1,7 @@
 //! Retrieval's policy: whom to ask for what, and when (rules R1, R4 and R5). How fast the answers come
 //! is up to the mesh, which shares the link among all that uses it.
 //!
-//! [`RetrievalPolicy`] is told the [`News`], is shown the rules' [`Needs`], and replies with [`Action`]s.
+//! [`RetrievalPolicy`] is told what is wanted and how requests fared, and replies with [`Action`]s.
 //! It never sees a chunk, a block, a signature or the disk, so a mistake here costs only time. Its
 //! constants are in [`parameters::retrieval`](super::parameters::retrieval).
 //!
@@ -10,14 +10,12 @@
 //! | `interface`, `facade` | are all that the rest of the crate sees |
 //! | `sources` | knows what each peer has been asked and how soon it answers, and times requests out |
 //! | `downloads`, `search`, `plan` | choose when to ask for each batch, and whom |
-//! | `helpers` | chooses whom to ask for the own chunks after a loss, and when to rebuild instead |
 //! | `fetches` | chooses whom to ask for blocks and leaves |
 //! | `readers` | says which peers to serve first |
 
 mod downloads;
 mod facade;
 mod fetches;
-mod helpers;
 mod interface;
 mod plan;
 mod readers;
@@ -25,4 +23,4 @@ mod search;
 mod sources;
 
 pub use self::facade::RetrievalPolicy;
-pub use self::interface::{Action, Needs, News, Reply};
+pub use self::interface::{Action, Reply};

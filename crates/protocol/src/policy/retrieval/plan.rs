@@ -1,7 +1,6 @@
 //! Dividing some batches among the sources (rule R1).
 //!
-//! A batch that is not new comes whole from a mirror that has it and has time, which spares the
-//! members' uplinks (rule U6). Or it comes whole from one peer that has it, if that is no more bytes and the peer has time.
+//! A batch comes whole from one peer that has it, if that is no more bytes and the peer has time.
 //! Otherwise its missing chunks come from the peers that would finish soonest. Chunks exist as soon
 //! as a batch is ordered and use everybody's uplink, but each carries a path. All that one peer is
 //! to give goes into as few requests as will hold it.
@@ -18,11 +17,7 @@ use crate::wire::retrieval::{ANSWER_BYTES, Form, Question, REQUEST_SLOTS};
 
 pub(super) struct Plan {
     thresholds: Thresholds,
-    /// Whether more is wanted than the downlink has room for.
-    is_behind: bool,
-    /// Those of the validators, and from the place `first_mirror` on, those of the mirrors.
     forecasts: Vec<Forecast>,
-    first_mirror: usize,
     drafts: Vec<Draft>,
     /// The draft to which more can be added, for each kind of request.
     newest: BTreeMap<Kind, usize>,
@@ -44,37 +39,27 @@ struct Draft {
 }
 
 impl Plan {
-    pub fn new(now: Duration, thresholds: Thresholds, sources: &Sources, is_behind: bool) -> Self {
-        let mut forecasts = sources.forecasts(now);
-        let first_mirror = forecasts.len();
-        forecasts.extend(sources.mirror_forecasts(now));
-        Self {
-            thresholds,
-            is_behind,
-            forecasts,
-            first_mirror,
-            drafts: Vec::new(),
-            newest: BTreeMap::new(),
-        }
+    pub fn new(now: Duration, thresholds: Thresholds, sources: &Sources) -> Self {
+        let forecasts = sources.forecasts(now);
+        Self { thresholds, forecasts, drafts: Vec::new(), newest: BTreeMap::new() }
     }
 
     /// Finds sources for as much as it can of what `search` needs, and returns how many bytes that is.
     /// `None` if it must wait, because the best of them have as many requests as they may.
     pub fn add(&mut self, slot: Slot, search: &mut Search, sources: &Sources) -> Option<usize> {
-        let (thresholds, header, patience) = (self.thresholds, search.header, search.patience.now);
+        let (thresholds, header, patience) = (self.thresholds, search.header, search.patience);
         if let Some(source) =
-            self.validators().iter().position(|it| it.is_due_for_trial && it.room > 0)
+            self.forecasts.iter().position(|it| it.is_due_for_trial && it.room > 0)
         {
             self.forecasts[source].is_due_for_trial = false;
             self.draft(Kind { source, form: Form::Chunk, patience: 0 }, slot, &header);
         }
-        let mirror = self.mirror_source(slot, search, sources);
-        if let Some(source) = mirror.or_else(|| self.whole_source(slot, search, sources)) {
+        if let Some(source) = self.whole_source(slot, search, sources) {
             search.asked(self.forecasts[source].peer, Form::Whole);
             return Some(self.draft(Kind { source, form: Form::Whole, patience }, slot, &header));
         }
         let weight = Form::Chunk.weight(thresholds, &header);
-        let places = self.validators().iter().enumerate().filter(|(_, it)| search.may_ask(it.peer));
+        let places = self.forecasts.iter().enumerate().filter(|(_, it)| search.may_ask(it.peer));
         let mut ranked: Vec<_> = places.map(|(place, it)| (it.time_for(weight), place)).collect();
         ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
         ranked.truncate(search.needs(thresholds));
@@ -90,25 +75,6 @@ impl Plan {
         Some(ranked.into_iter().map(ask).sum())
     }
 
-    fn validators(&self) -> &[Forecast] {
-        &self.forecasts[..self.first_mirror]
-    }
-
-    /// A suspect that has rested is given one batch to prove itself with.
-    fn mirror_source(&mut self, slot: Slot, search: &Search, sources: &Sources) -> Option<usize> {
-        let whole = Form::Whole.weight(self.thresholds, &search.header);
-        if !search.may_ask_whole() || whole > ANSWER_BYTES || slot >= sources.mirrored {
-            return None;
-        }
-        let mirrors = self.forecasts.iter_mut().enumerate().skip(self.first_mirror);
-        let holders = mirrors.filter(|(_, it)| sources.has_whole(it.peer, slot));
-        let time = |it: &Forecast| if it.is_due_for_trial { 0.0 } else { it.time_for(whole) };
-        let (place, best) = holders.min_by(|a, b| time(a.1).total_cmp(&time(b.1)))?;
-        let has_time = time(best) < 3.0 * AHEAD;
-        best.is_due_for_trial = false;
-        has_time.then_some(place)
-    }
-
     fn whole_source(&self, slot: Slot, search: &Search, sources: &Sources) -> Option<usize> {
         let (thresholds, header) = (self.thresholds, &search.header);
         let whole = Form::Whole.weight(thresholds, header);
@@ -119,18 +85,16 @@ impl Plan {
         {
             return None;
         }
-        // Only the owner has a new batch whole. A reader that keeps up is in a hurry, and waits for the
-        // owner the longer, the more of the chunks' bytes would be paths. One that is behind is not.
+        // Only the owner has a new batch whole, and then the reader may be in a hurry. It is the
+        // more patient, the more of the chunks' bytes would be paths.
         let patience = AHEAD / 2.0 * chunks as f64 / whole as f64;
-        let has_time = |it: &Forecast| match sources.has_whole(it.peer, slot)
-            || (self.is_behind && it.peer == header.lane)
-        {
+        let has_time = |it: &Forecast| match sources.has_whole(it.peer, slot) {
             // A source that shares a thin downlink with all the others looks slow, but is not.
             true => it.is_idle() || it.time_for(whole) < 3.0 * AHEAD,
             false => it.peer == header.lane && it.time_for(whole) < patience,
         };
         let holders =
-            self.validators().iter().enumerate().filter(|(_, it)| it.room > 0 && has_time(it));
+            self.forecasts.iter().enumerate().filter(|(_, it)| it.room > 0 && has_time(it));
         let times = holders.map(|(place, it)| (place, it.time_for(whole)));
         times.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(place, _)| place)
     }

@@ -1,11 +1,10 @@
 //! The search for one batch: who has been asked, and what to ask for next.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{Header, Thresholds, ValidatorId, ValidatorSet};
 
-use super::sources::{End, Patience};
+use super::sources::End;
 use crate::policy::parameters::retrieval::search::*;
 use crate::wire::retrieval::Form;
 
@@ -31,9 +30,6 @@ pub(super) struct Search {
     held: ValidatorSet,
     /// Who has been asked for a chunk in this round.
     tried: ValidatorSet,
-    /// For the peers that have given others' chunks in this round: how many numbers from their own on
-    /// they have been through.
-    passed: BTreeMap<ValidatorId, usize>,
     /// Who has not answered yet.
     pub open: ValidatorSet,
     /// How many of its requests have been late.
@@ -41,24 +37,26 @@ pub(super) struct Search {
     whole: WholeRequest,
     is_unclean: bool,
     round: u32,
-    pub patience: Patience,
+    /// How often the timeouts of this round are doubled, and those of the next.
+    pub patience: u32,
+    next_patience: u32,
     pub pause: Option<Pause>,
 }
 
 impl Search {
     pub fn new(header: Header) -> Self {
-        let (held, tried, passed, open) = Default::default();
+        let (held, tried, open) = Default::default();
         Self {
             header,
             held,
             tried,
-            passed,
             open,
             late: 0,
             whole: WholeRequest::Possible,
             is_unclean: false,
             round: 0,
-            patience: Patience::default(),
+            patience: 0,
+            next_patience: 0,
             pause: None,
         }
     }
@@ -89,14 +87,16 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
-        let passed = self.passed.get(&peer).copied().unwrap_or(0);
+        if self.is_unclean {
+            return Form::Unclean;
+        }
         let in_vain = self.tried.len().saturating_sub(self.open.len() + self.held.len());
-        if !self.is_unclean && self.round == 0 && passed == 0 && 2 * in_vain < thresholds.k {
+        if self.round == 0 && 2 * in_vain < thresholds.k {
             return Form::Chunk;
         }
-        let from_peer_on = thresholds.validators().cycle().skip(peer.index()).take(thresholds.n);
-        let owner = from_peer_on.skip(passed).find(|id| !self.held.contains(*id)).unwrap_or(peer);
-        if self.is_unclean { Form::BothPaths(owner) } else { Form::ChunkOf(owner) }
+        let mut from_peer_on =
+            thresholds.validators().cycle().skip(peer.index()).take(thresholds.n);
+        Form::ChunkOf(from_peer_on.find(|id| !self.held.contains(*id)).unwrap_or(peer))
     }
 
     pub fn may_ask(&self, peer: ValidatorId) -> bool {
@@ -116,12 +116,10 @@ impl Search {
     }
 
     /// `peer` has given the chunk of `owner`.
-    pub fn got_chunk(&mut self, thresholds: Thresholds, peer: ValidatorId, owner: ValidatorId) {
+    pub fn got_chunk(&mut self, peer: ValidatorId, owner: ValidatorId) {
         self.held.insert(owner);
-        // A peer that gave another's chunk has the whole batch or k chunks, and can give more.
-        let distance = (owner.index() + thresholds.n - peer.index() % thresholds.n) % thresholds.n;
-        if distance > 0 && self.passed.get(&peer).is_none_or(|passed| distance >= *passed) {
-            self.passed.insert(peer, distance + 1);
+        // A peer that gave another's chunk has the whole batch, and can give more.
+        if owner != peer {
             self.tried.remove(peer);
         }
     }
@@ -130,8 +128,10 @@ impl Search {
         if self.open.contains(peer) {
             self.open.remove(peer);
             self.whole = WholeRequest::Spent;
-            self.late += usize::from(matches!(end, End::Late(_)));
-            self.patience.report(end);
+            if let End::Late(patience) = end {
+                self.late += 1;
+                self.next_patience = self.next_patience.max(patience + 1);
+            }
         }
     }
 
@@ -140,9 +140,7 @@ impl Search {
         let pause =
             ROUND_PAUSE.0.saturating_mul(2u32.saturating_pow(self.round)).min(ROUND_PAUSE.1);
         (self.tried, self.pause) = (ValidatorSet::default(), Some(Pause::NextRound));
-        self.passed.clear();
-        (self.round, self.patience) =
-            (self.round.saturating_add(1), self.patience.for_next_round());
+        (self.round, self.patience) = (self.round.saturating_add(1), self.next_patience);
         pause
     }
 }

@@ -1,7 +1,7 @@
 //! The peers as sources: what each has been asked for, and how soon it would answer (rule R4).
 //!
-//! A source is expected to go on at the rate that it has lately shown while it owed something, which
-//! takes in its distance. Each question goes to the one that would finish it first. So a reader keeps to the sources that serve it well, and turns to
+//! A source is expected to go on at the rate that it has lately shown, and each question goes to the
+//! one that would finish it first. So a reader keeps to the sources that serve it well, and turns to
 //! farther ones as the near ones fill up. Nothing that a peer says of its own speed is used.
 //!
 //! A source that falls below half its share of the pace is *late*. All its requests are cancelled,
@@ -13,7 +13,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{Ban, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Slot, Thresholds, ValidatorId};
 
 use super::interface::{Action, Reply};
 use crate::policy::parameters::retrieval::sources::*;
@@ -21,6 +21,7 @@ use crate::wire::retrieval::{OPEN_REQUESTS, PART_BYTES, Question, Request, Reque
 
 /// How a request ended.
 pub(super) struct Report {
+    pub id: RequestId,
     pub peer: ValidatorId,
     pub question: Question,
     pub end: End,
@@ -35,46 +36,30 @@ pub(super) enum End {
     Lost,
 }
 
-/// How often timeouts are doubled in this round of a search, and in the next. Only a late answer raises
-/// that. If quick rounds of empty answers did, one silent peer could afterwards hold it up for minutes.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Patience {
-    pub now: u32,
-    next: u32,
-}
-
-impl Patience {
-    pub fn report(&mut self, end: End) {
-        if let End::Late(patience) = end {
-            self.next = self.next.max(patience.saturating_add(1));
-        }
-    }
-
-    pub fn for_next_round(self) -> Self {
-        Self { now: self.next, ..self }
-    }
-}
-
 struct Open {
     id: RequestId,
     question: Question,
     received: usize,
     asked_at: Duration,
-    /// The bytes that have come since then, for this request and those before it.
-    progress: usize,
     /// How often its timeout is doubled.
     patience: u32,
 }
 
 #[derive(Default)]
 struct Source {
-    /// In the order in which they are answered.
+    /// A source answers in order, so the time for each runs from when the first became the first.
     open: VecDeque<Open>,
+    first_since: Duration,
+    /// When it was asked, if nothing else was open then and nothing has come since.
+    asked_idle: Option<Duration>,
+    /// In seconds: about the least time that it takes to begin an answer.
+    distance: Option<f64>,
     /// The bytes that it has lately sent, and the seconds that it took for them.
     sent: f64,
     took: f64,
     is_suspect: bool,
-    rest: Ban,
+    rest: Duration,
+    rest_until: Duration,
     /// What it says that it has whole.
     whole: Range<Slot>,
 }
@@ -85,8 +70,9 @@ impl Source {
     }
 
     fn fail(&mut self, now: Duration) {
-        self.is_suspect = true;
-        self.rest.impose(now, REST);
+        let is_repeated = now < self.rest_until + REST.1;
+        self.rest = if is_repeated { 2 * self.rest } else { REST.0 }.clamp(REST.0, REST.1);
+        (self.is_suspect, self.rest_until) = (true, now + self.rest);
     }
 }
 
@@ -97,7 +83,7 @@ pub(super) struct Forecast {
     /// In seconds: when it will have answered all that it has been asked.
     busy_for: f64,
     rate: f64,
-    pub is_suspect: bool,
+    is_suspect: bool,
     /// Whether it is a suspect that has rested.
     pub is_due_for_trial: bool,
     /// How many more requests it may be sent.
@@ -125,17 +111,14 @@ impl Forecast {
 pub(super) struct Sources {
     me: ValidatorId,
     thresholds: Thresholds,
-    /// By id: the validators, and then the mirrors up to the last that has been heard.
     sources: Vec<Source>,
-    /// Mirrors are asked only for the slots before this.
-    pub mirrored: Slot,
     next_id: RequestId,
     /// In bytes a second: what the downlink has for downloads.
     pub budget: f64,
     /// In bytes a second: what all sources together have sent in about the last second.
     rate: f64,
     averaged_at: Duration,
-    pub reports: Vec<Report>,
+    pub reports: VecDeque<Report>,
     /// What the policy wants done, in order.
     pub actions: Vec<Action>,
 }
@@ -146,12 +129,11 @@ impl Sources {
             me,
             thresholds,
             sources: thresholds.validators().map(|_| Source::default()).collect(),
-            mirrored: Slot(0),
             next_id: RequestId(0),
             budget: f64::INFINITY,
             rate: 0.0,
             averaged_at: Duration::ZERO,
-            reports: Vec::new(),
+            reports: VecDeque::new(),
             actions: Vec::new(),
         }
     }
@@ -172,35 +154,27 @@ impl Sources {
         (owed <= most / 4 * 3).then(|| most - owed)
     }
 
-    /// All other validators, beginning after this one, so that not everybody starts with the same.
+    /// All peers, beginning after this validator, so that not everybody
+    /// starts with the same.
     pub fn forecasts(&self, now: Duration) -> Vec<Forecast> {
         let share = self.pace() / self.thresholds.n as f64;
         let all = self.thresholds.validators();
-        let peers = all.cycle().skip(self.me.index() + 1).take(self.thresholds.n);
-        peers.filter(|peer| *peer != self.me).map(|peer| self.forecast(now, peer, share)).collect()
-    }
-
-    /// The mirrors that say they have anything. One is expected to keep the whole pace by itself.
-    pub fn mirror_forecasts(&self, now: Duration) -> Vec<Forecast> {
-        let mirrors = (0..).map(ValidatorId).zip(&self.sources).skip(self.thresholds.n);
-        let mirrors = mirrors.filter(|(_, source)| !source.whole.is_empty());
-        mirrors.map(|(peer, _)| self.forecast(now, peer, self.pace())).collect()
-    }
-
-    /// `share` is the rate that is expected of a source that has shown none.
-    fn forecast(&self, now: Duration, peer: ValidatorId, share: f64) -> Forecast {
-        let source = &self.sources[peer.index()];
-        let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
-        Forecast {
-            peer,
-            busy_for: source.owed() as f64 / rate,
-            rate,
-            is_suspect: source.is_suspect,
-            is_due_for_trial: source.is_suspect
-                && !source.rest.holds(now)
-                && source.open.is_empty(),
-            room: OPEN_REQUESTS - source.open.len(),
-        }
+        let peers = all.cycle().skip(self.me.index() + 1).take(self.thresholds.n - 1);
+        let forecast = |peer: ValidatorId| {
+            let source = &self.sources[peer.index()];
+            let rate = (source.sent + MEMORY.1 * share) / (source.took + MEMORY.1);
+            Forecast {
+                peer,
+                busy_for: source.distance.unwrap_or(0.0) + source.owed() as f64 / rate,
+                rate,
+                is_suspect: source.is_suspect,
+                is_due_for_trial: source.is_suspect
+                    && now >= source.rest_until
+                    && source.open.is_empty(),
+                room: OPEN_REQUESTS - source.open.len(),
+            }
+        };
+        peers.map(forecast).collect()
     }
 
     /// Of the peers that are `eligible`, the one that would answer a small question first.
@@ -219,71 +193,68 @@ impl Sources {
     }
 
     pub fn handle_progress(&mut self, peer: ValidatorId, whole: Range<Slot>) {
-        self.meet(peer);
         self.sources[peer.index()].whole = whole;
-    }
-
-    fn meet(&mut self, peer: ValidatorId) {
-        if self.sources.len() <= peer.index() {
-            self.sources.resize_with(peer.index() + 1, Source::default);
-        }
     }
 
     pub fn ask(&mut self, now: Duration, peer: ValidatorId, question: Question, patience: u32) {
         let (id, source) = (self.next_id, &mut self.sources[peer.index()]);
         self.next_id.0 += 1;
+        if source.open.is_empty() {
+            (source.first_since, source.asked_idle) = (now, Some(now));
+        }
         source.open.push_back(Open {
             id,
             question: question.clone(),
             received: 0,
             asked_at: now,
-            progress: 0,
             patience,
         });
         self.actions.push(Action::Request(peer, Request { id, question }));
     }
 
     /// Cancels the requests to `peer` that are no longer `wanted`.
-    pub fn cancel(&mut self, peer: ValidatorId, wanted: impl Fn(&Question) -> bool) {
+    pub fn cancel(&mut self, now: Duration, peer: ValidatorId, wanted: impl Fn(&Question) -> bool) {
         let open = self.sources[peer.index()].open.iter();
         for id in open.filter(|it| !wanted(&it.question)).map(|it| it.id).collect::<Vec<_>>() {
-            self.close(peer, id);
+            self.close(now, peer, id);
             self.actions.push(Action::Cancel(peer, id));
         }
     }
 
     pub fn handle_reply(&mut self, now: Duration, peer: ValidatorId, id: RequestId, reply: Reply) {
-        self.average(now);
         let source = &mut self.sources[peer.index()];
         let Some(open) = source.open.iter_mut().find(|open| open.id == id) else { return };
         let (Reply::Part(bytes) | Reply::Last(bytes)) = reply else {
             self.lied(now, peer);
             self.actions.push(Action::Cancel(peer, id));
-            return self.end(peer, id, End::Lost);
+            return self.end(now, peer, id, End::Lost);
         };
         open.received += bytes;
-        source.open.iter_mut().filter(|it| it.id >= id).for_each(|it| it.progress += bytes);
         source.sent += bytes as f64;
         self.rate += bytes as f64;
+        if let Some(asked) = source.asked_idle.take() {
+            let took = (now - asked).as_secs_f64();
+            source.distance =
+                Some(source.distance.map_or(took, |it| took.min((7.0 * it + took) / 8.0)));
+        }
         if matches!(reply, Reply::Last(_)) {
-            source.is_suspect &= source.rest.holds(now);
-            self.end(peer, id, End::Answered);
+            source.is_suspect &= now < source.rest_until;
+            self.end(now, peer, id, End::Answered);
         }
     }
 
     /// All that was under way with `peer` is lost.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
-        self.meet(peer);
         self.give_up(now, peer, |_| Some(End::Lost));
     }
 
     pub fn lied(&mut self, now: Duration, peer: ValidatorId) {
         let source = &mut self.sources[peer.index()];
-        (source.is_suspect, source.rest) = (true, Ban::longest(now, REST));
+        (source.is_suspect, source.rest, source.rest_until) = (true, REST.1, now + REST.1);
     }
 
     /// Brings the rates up to date.
-    fn average(&mut self, now: Duration) {
+    pub fn average(&mut self, now: Duration) {
         if now == self.averaged_at {
             return;
         }
@@ -292,7 +263,12 @@ impl Sources {
         let kept = (-passed / MEMORY.0).exp();
         for source in &mut self.sources {
             (source.sent, source.took) = (kept * source.sent, kept * source.took);
-            source.took += if source.open.is_empty() { 0.0 } else { passed };
+            // The time that a request is on its way says nothing about the rate.
+            let distance = source.asked_idle.and(source.distance).unwrap_or(0.0);
+            if !source.open.is_empty() {
+                source.took +=
+                    passed.min((now - source.first_since).as_secs_f64() - distance).max(0.0);
+            }
         }
     }
 
@@ -311,12 +287,11 @@ impl Sources {
     pub fn deadlines(&self) -> impl Iterator<Item = (Duration, ValidatorId, u32)> {
         let asked = self.sources.iter().filter(|source| !source.open.is_empty()).count();
         let slowest = self.pace() / (2 * asked) as f64;
-        (0..).map(ValidatorId).zip(&self.sources).filter_map(move |(peer, source)| {
-            // Only bytes buy time, so that no source can draw a download out with many small answers.
+        self.thresholds.validators().zip(&self.sources).filter_map(move |(peer, source)| {
+            let progress = source.open.front()?.received + PART_BYTES;
+            let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
             let deadline = |it: &Open| {
-                let progress = it.progress + PART_BYTES;
-                let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
-                it.asked_at + timeout * (1 << it.patience.min(20))
+                it.asked_at.max(source.first_since) + timeout * (1 << it.patience.min(20))
             };
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
         })
@@ -331,18 +306,21 @@ impl Sources {
         }
         for (id, end) in ended {
             self.actions.push(Action::Cancel(peer, id));
-            self.end(peer, id, end);
+            self.end(now, peer, id, end);
         }
     }
 
-    fn end(&mut self, peer: ValidatorId, id: RequestId, end: End) {
-        let question = self.close(peer, id);
-        self.reports.extend(question.map(|question| Report { peer, question, end }));
+    fn end(&mut self, now: Duration, peer: ValidatorId, id: RequestId, end: End) {
+        let question = self.close(now, peer, id);
+        self.reports.extend(question.map(|question| Report { id, peer, question, end }));
     }
 
-    fn close(&mut self, peer: ValidatorId, id: RequestId) -> Option<Question> {
+    fn close(&mut self, now: Duration, peer: ValidatorId, id: RequestId) -> Option<Question> {
         let source = &mut self.sources[peer.index()];
         let place = source.open.iter().position(|open| open.id == id)?;
+        if place == 0 {
+            (source.first_since, source.asked_idle) = (now, None);
+        }
         source.open.remove(place).map(|open| open.question)
     }
 }

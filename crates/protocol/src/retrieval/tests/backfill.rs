@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, Thresholds, ValidatorId};
 
-use super::{INTERVALS, SECOND, at, only, thresholds};
+use super::{INTERVALS, SECOND, at, thresholds};
 use crate::retrieval::backfill::Backfill;
 use crate::retrieval::requests::Check;
 use crate::retrieval::step::{Step, Storage, Task};
@@ -44,12 +44,8 @@ impl Storage for Gap {
         Some(BlockNumber(1)..BlockNumber(self.1)).filter(|gap| !gap.is_empty())
     }
 
-    fn durable(&self) -> Slot {
-        Slot(0)
-    }
-
-    fn damaged(&self, _: usize) -> Vec<Range<Slot>> {
-        Vec::new()
+    fn first_damaged(&self) -> Option<Range<Slot>> {
+        None
     }
 
     fn first_whole(&self) -> Slot {
@@ -63,13 +59,6 @@ impl Storage for Gap {
 
 fn backfill() -> Backfill {
     Backfill::new(Thresholds::of(N), INTERVALS)
-}
-
-/// Gives it the blocks that it wants. In second 5 they are `stored`, or fail to be.
-fn store(backfill: &mut Backfill, stored: bool) {
-    let mut step = Step::default();
-    backfill.handle_blocks(BlockNumber(3), Answer::Blocks([3, 2, 1].map(block).into()), &mut step);
-    backfill.stored(5 * SECOND, &only(step.jobs).0, stored);
 }
 
 fn newest_wanted(backfill: &Backfill) -> Option<u64> {
@@ -95,7 +84,7 @@ fn only_the_consistent_chain_below_the_anchor_is_stored_and_without_its_decision
     assert!(matches!(answer(3, [3, 2, 1].map(block).into()), Check::Passed));
 
     let stored = [1, 2, 3].map(|it| Arc::new(FullBlock { decision: Bytes::new(), ..block(it) }));
-    assert!(matches!(only(step.jobs).1, Task::Backfill(blocks) if blocks == stored));
+    assert!(matches!(&step.tasks[..], [Task::Backfill(blocks)] if *blocks == stored));
 }
 
 #[test]
@@ -112,7 +101,6 @@ fn the_start_of_a_long_gap_is_anchored_by_f_plus_one_equal_hashes() {
     assert_eq!(tell(0..334, 16, block(16).block.hash()), None);
     assert_eq!([(); 2].map(|()| tell(0..333, 17, Digest::ZERO)), [None; 2]);
     assert_eq!(tell(333..666, 17, true_hash), None);
-    assert_eq!(tell(1000..1064, 17, true_hash), None, "mirrors do not count");
     assert_eq!(tell(666..667, 17, true_hash), Some(17));
 }
 
@@ -128,10 +116,10 @@ fn if_the_peers_do_not_agree_the_block_after_the_gap_is_the_anchor() {
 fn after_any_failure_it_wakes_up_and_tries_again() {
     let failures: [fn(&mut Backfill); 3] = [
         |it| it.retry_later(&mut at(5)),
-        |it| store(it, false),
+        |it| it.stored(5 * SECOND, false),
         |it| {
             let mut timer = at(5);
-            store(it, true);
+            it.stored(timer.now, true);
             it.poll(&Gap(None, 4), &mut timer);
             assert_eq!(timer.next, Some(6 * SECOND));
         },

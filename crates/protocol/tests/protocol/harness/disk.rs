@@ -36,7 +36,6 @@ impl Disk {
                 Write::Chunk(header, _) => disk.chunks.push(header),
                 Write::Block(block) => _ = disk.blocks.insert(block.block.number, block),
                 Write::OwnBatch(header, bytes) => _ = disk.own_batches.insert(header.root, bytes),
-                Write::TakeOverLosses(_) => {}
                 Write::Retire { root, .. } => _ = disk.own_batches.remove(&root),
             }
         }

@@ -11,9 +11,7 @@ use tidelog_core::{
     Slot, ValidatorId, chunk_tree, codec, row_tree,
 };
 use tidelog_protocol::retrieval::{Entry, Event, Input, Outcome, Storage, Task};
-use tidelog_protocol::wire::retrieval::{
-    Answer, Envelope, Form, Holding, Message, Part, Question, Request,
-};
+use tidelog_protocol::wire::retrieval::{Answer, Envelope, Form, Holding, Message, Part, Question};
 use tidelog_protocol::{Retriever, Retrieving};
 
 use super::{THRESHOLDS, opening, signer, verifier, with_leaders};
@@ -60,9 +58,9 @@ impl Stored {
     /// What a voter that has not judged the batch gives for `form`.
     pub fn voted(&self, voter: ValidatorId, form: Form) -> Holding {
         match form {
-            _ if form.owner(voter) != voter => Holding::Missing,
-            Form::BothPaths(_) => Holding::Chunk(self.chunks[voter.index()].clone()),
-            _ => self.chunk(voter),
+            Form::Unclean => Holding::Chunk(self.chunks[voter.index()].clone()),
+            _ if form.owner(voter) == voter => self.chunk(voter),
+            _ => Holding::Missing,
         }
     }
 
@@ -93,30 +91,20 @@ pub struct Reader {
     pub peers_have_whole: Range<Slot>,
     /// All its events so far.
     pub events: Vec<Event>,
-    /// The own chunks that it has got back from others.
-    pub kept: Vec<Chunk>,
 }
 
 struct Log {
     block: Arc<FullBlock>,
     entries: Vec<Entry>,
-    only_votes: bool,
-    is_owed: bool,
 }
 
 impl Reader {
     /// It has just learned that `header` is ordered at slot 0.
     pub fn new(header: Header) -> Self {
-        Self::started_with(header, 0)
-    }
-
-    /// The same, with the `random` number that it drew at its start.
-    pub fn started_with(header: Header, random: u64) -> Self {
         let genesis = FullBlock::genesis(THRESHOLDS);
         let block = genesis.child(Digest::ZERO, vec![header], genesis.tips.clone(), Bytes::new());
-        let log =
-            Log { block: Arc::new(block), entries: Vec::new(), only_votes: false, is_owed: false };
-        let mut retriever = Retriever::new(verifier(with_leaders()), signer(0), Slot(0), random);
+        let log = Log { block: Arc::new(block), entries: Vec::new() };
+        let mut retriever = Retriever::new(verifier(with_leaders()), signer(0), Slot(0));
         retriever.handle(Duration::ZERO, Input::Block(log.block.clone()));
         Self {
             retriever,
@@ -126,15 +114,7 @@ impl Reader {
             appends_fail: false,
             peers_have_whole: Range::default(),
             events: Vec::new(),
-            kept: Vec::new(),
         }
-    }
-
-    /// It only votes, and has lost its chunk of the batch.
-    pub fn restoring(header: Header) -> Self {
-        let mut reader = Self::new(header);
-        (reader.log.only_votes, reader.log.is_owed) = (true, true);
-        reader
     }
 
     /// The entry at slot 0, once that is retrieved.
@@ -161,11 +141,11 @@ impl Reader {
         let (end, mut sent) = (self.now + time, Vec::new());
         while self.now < end {
             let step = self.retriever.poll(self.now, &self.log);
-            let is_idle = step.jobs.is_empty() && step.sends.is_empty();
+            let is_idle = step.tasks.is_empty() && step.sends.is_empty();
             self.events.extend(step.events);
-            for job in step.jobs {
-                let done = job.run(|task| self.perform(task));
-                self.input(done);
+            for task in step.tasks {
+                let outcome = self.perform(task);
+                self.input(Input::Done(outcome));
             }
             for (to, envelope) in step.sends {
                 if let Message::Request(request) = envelope.message {
@@ -184,27 +164,7 @@ impl Reader {
         sent
     }
 
-    /// Polls until it asks its peers for something, and returns the requests unanswered.
-    pub fn requests(&mut self) -> Vec<(u16, Request)> {
-        loop {
-            let step = self.retriever.poll(self.now, &self.log);
-            for job in step.jobs {
-                let done = job.run(|task| self.perform(task));
-                self.input(done);
-            }
-            let requests = step.sends.into_iter().filter_map(|(to, it)| match it.message {
-                Message::Request(request) => Some((to.0, request)),
-                _ => None,
-            });
-            let requests = Vec::from_iter(requests);
-            if !requests.is_empty() {
-                return requests;
-            }
-            self.now += Duration::from_millis(1);
-        }
-    }
-
-    /// The same as [`Self::run`], while its peers have nothing.
+    /// The same, while its peers have nothing.
     pub fn wait(&mut self, time: Duration) -> Vec<(u16, Message)> {
         self.run(time, |_, _| Answer::Holdings(vec![Holding::Missing]))
     }
@@ -218,15 +178,6 @@ impl Reader {
             Task::Append(entries) => {
                 self.log.entries.extend(entries.into_iter().filter(|_| !self.appends_fail));
                 Outcome::Appended(Slot(self.log.entries.len() as u64))
-            }
-            Task::Keep(chunks) => {
-                self.log.is_owed = false;
-                self.kept.extend(chunks.into_iter().map(|(_, _, chunk)| chunk.into_chunk()));
-                Outcome::Kept
-            }
-            Task::Repair(entries) if self.log.only_votes => {
-                self.log.is_owed = false;
-                Outcome::Repaired(entries.iter().map(Entry::slot).collect())
             }
             Task::Serve(..) | Task::Repair(_) | Task::Backfill(_) => panic!("unexpected {task:?}"),
         }
@@ -246,20 +197,8 @@ impl Storage for Log {
         None
     }
 
-    fn durable(&self) -> Slot {
-        Slot(self.entries.len() as u64)
-    }
-
-    fn damaged(&self, _: usize) -> Vec<Range<Slot>> {
-        Vec::new()
-    }
-
-    fn owed(&self, from: Slot) -> Option<Range<Slot>> {
-        (self.is_owed && from == Slot(0)).then_some(Slot(0)..Slot(1))
-    }
-
-    fn download_end(&self) -> Slot {
-        Slot((!self.only_votes).into())
+    fn first_damaged(&self) -> Option<Range<Slot>> {
+        None
     }
 
     fn first_whole(&self) -> Slot {

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::{
     Offer, Proposal, RecoveryMessage, ViewChangeCertificate, ViewMessage,
 };
 use tidelog_protocol::{
-    Input, Orderer, Ordering, Session, Setup, Summary, Ticket, Tuning, Unreadable, VotingState,
+    Input, Orderer, Ordering, Setup, Summary, Ticket, Tuning, Unreadable, VotingState,
 };
 
 use super::disk::Disk;
@@ -109,11 +109,7 @@ impl Solo {
 
     pub fn submit(&mut self, ticket: u64, transactions: &[&[u8]]) -> Answers {
         let transactions = transactions.iter().map(|it| it.to_vec().into()).collect();
-        self.input(Input::Submit {
-            ticket: Ticket(ticket),
-            session: Session::lone(0),
-            transactions,
-        });
+        self.input(Input::Submit { ticket: Ticket(ticket), session: 0, transactions });
         self.wait(MOMENT)
     }
 

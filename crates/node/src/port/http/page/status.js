@@ -32,11 +32,11 @@ function condition({ connected, age_ms, status }, id, here) {
   if (!connected) return ["unreachable", "bad"];
   if (!status) return ["connecting", "wary"];
   if (age_ms >= SILENT_MS) return ["silent", "bad"];
-  if (status.state !== "voting" && status.state !== "mirroring") return [status.state, status.state === "halted" ? "bad" : "wary"];
+  if (status.state !== "voting") return [status.state, status.state === "halted" ? "bad" : "wary"];
   if (status.stalled_ms >= STALLED_MS) return ["stalled", "bad"];
   if (here.quota_used_percent[id] >= AT_QUOTA_PERCENT) return ["at its quota", "wary"];
   if (status.vote_only) return ["vote-only", "good"];
-  return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : [status.state, "good"];
+  return status.lag_ms >= LAGGING_MS ? ["lagging", "wary"] : ["voting", "good"];
 }
 
 const isHeard = (member) => member.connected && member.status && member.age_ms < SILENT_MS;
@@ -74,8 +74,7 @@ class Row {
     label($(".pill", this.element), [word, tone]);
     Object.assign(this.square, { title: `${name}: ${word}` }).dataset.tone = tone;
     Object.assign($(".name", this.element), { textContent: name, title: contact });
-    const quota = here.quota_used_percent[this.id];
-    $(".quota", this.element).textContent = quota === undefined ? "–" : `${quota}%`;
+    $(".quota", this.element).textContent = `${here.quota_used_percent[this.id]}%`;
     this.call = tone !== "good" && contact && [`${name}: ${word}. Call ${contact}.`, tone];
     this.element.classList.toggle("stale", !sample);
     if (!status) return;
@@ -91,7 +90,6 @@ class Row {
       lag: status.vote_only ? "–" : seconds(status.lag_ms),
       disk: bytes(status.chunk_store_bytes + status.whole_log_bytes + status.archive_bytes),
     };
-    if (quota === undefined) Object.assign(cells, { height: "–", batches: "–", waiting: "–" });
     for (const [name, text] of Object.entries(cells)) $(`.${name}`, this.element).textContent = text;
     this.drawLink();
   }
@@ -108,25 +106,16 @@ class Row {
 
 const rows = [];
 
-function show({ validator, quorum, members, mirrors }) {
-  const all = [...members, ...mirrors];
-  const { name, status: here } = all.find((member) => member.id === validator);
-  all.forEach((member) => (rows[member.id] ??= new Row(member.id)).show(member, here));
-  // A reload can take a mirror off the list.
-  for (const row of rows.filter((row) => !all.some((member) => member.id === row.id))) {
-    row.element.remove();
-    row.square.remove();
-    delete rows[row.id];
-  }
-  const role = validator < members.length ? "validator" : "mirror";
+function show({ validator, quorum, members }) {
+  const here = members[validator].status;
+  members.forEach((member, id) => (rows[id] ??= new Row(id)).show(member, here));
   showCalls(rows.map((row) => row.call).filter(Boolean));
   const voting = members.filter((member) => isHeard(member) && member.status.state === "voting");
   const own = rows[validator];
   const texts = {
-    viewpoint: `as ${name}, ${role} ${validator}, sees it`,
+    viewpoint: `as ${members[validator].name}, validator ${validator}, sees it`,
     voting: `${voting.length} of ${members.length}`,
     quorum: `validators vote, and ${quorum} must`,
-    throughput: figure(own.rate("ordered_transactions")),
     ordered: whole(here.ordered),
     pace: `slots ordered, ${own.rate("block").toFixed(1)} blocks/s`,
     reading: here.vote_only ? "vote-only" : `${mbps(8 * own.rate("bytes_read"))} Mbps`,
@@ -137,7 +126,7 @@ function show({ validator, quorum, members, mirrors }) {
   if (voting.length < quorum) label($("#health"), ["no quorum", "bad"]);
   else if (here.stalled_ms >= STALLED_MS) label($("#health"), ["stalled", "bad"]);
   else label($("#health"), troubled ? ["degraded", "wary"] : ["healthy", "good"]);
-  notice(here.detail && `${role === "mirror" ? "Mirror" : "Validator"} ${validator}: ${here.detail}.`);
+  notice(here.detail && `Validator ${validator}: ${here.detail}.`);
   $("main").hidden = false;
 }
 

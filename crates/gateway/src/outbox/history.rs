@@ -1,0 +1,168 @@
+//! The settled payments: a log of settlements in segments, forgotten from its old end.
+//!
+//! The keys of the last segment are found in memory, and those of the others in the index.
+
+use std::collections::{HashMap, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::Payment;
+use tidelog_store::{Disk, Location, RecordLog};
+
+use super::index::{Index, KeyHash, Place};
+use super::settlement::Settlement;
+use crate::Error;
+
+pub const FOLDER: &str = "settled";
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    /// Seconds since 1970.
+    time: u64,
+    settlement: Arc<Settlement>,
+}
+
+struct ClosedSegment {
+    bytes: u64,
+    end_time: u64,
+}
+
+pub struct History {
+    log: RecordLog,
+    index: Index,
+    /// From the log's first segment on. All of them are in the index.
+    closed: VecDeque<ClosedSegment>,
+    closed_bytes: u64,
+    /// The synced keys of the segment after those, and the time of its latest record.
+    recent: HashMap<KeyHash, Place>,
+    recent_time: u64,
+    unsynced: Vec<(Location, Record)>,
+    /// A retry of a group asks for one record many times.
+    last_read: Option<(Location, Arc<Settlement>)>,
+}
+
+impl History {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        index_path: &Path,
+        name: u64,
+        segment_bytes: u64,
+    ) -> Result<Self, Error> {
+        let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
+        let (first, last) = log.segments().into_inner();
+        let mut index = Index::open(index_path, name)?;
+        // The records were put back from a backup, and the index was not.
+        if index.end_time(last)?.is_some() {
+            index.discard();
+            index = Index::open(index_path, name)?;
+        }
+        index.forget_before(first);
+        let mut history = Self {
+            log,
+            index,
+            closed: VecDeque::new(),
+            closed_bytes: 0,
+            recent: HashMap::new(),
+            recent_time: 0,
+            unsynced: Vec::new(),
+            last_read: None,
+        };
+        for segment in first..=last {
+            if let Some(end_time) = history.index.end_time(segment)? {
+                history.count_closed(end_time)?;
+                continue;
+            }
+            for (location, record) in history.log.scan(segment)? {
+                history.remember(location, &record);
+            }
+            if segment < last {
+                history.close_recent()?;
+            }
+        }
+        Ok(history)
+    }
+
+    /// Where the payment with `key` is, if its settlement is synced.
+    pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
+        self.recent.get(&key).map_or_else(|| self.index.place(key), |place| Ok(Some(*place)))
+    }
+
+    pub fn read(&mut self, location: Location) -> Result<Arc<Settlement>, Error> {
+        if let Some((_, settlement)) = self.last_read.as_ref().filter(|it| it.0 == location) {
+            return Ok(settlement.clone());
+        }
+        let Record { settlement, .. } = self.log.read(location)?;
+        self.last_read = Some((location, settlement.clone()));
+        Ok(settlement)
+    }
+
+    pub fn push(&mut self, settlement: Settlement, time: u64) -> Result<(), Error> {
+        let record = Record { time, settlement: Arc::new(settlement) };
+        self.unsynced.push((self.log.push(&record)?, record));
+        Ok(())
+    }
+
+    /// Makes all that was pushed durable, and reports each of its payments to `settled`.
+    pub fn sync(
+        &mut self,
+        mut settled: impl FnMut(KeyHash, &Settlement, usize),
+    ) -> Result<(), Error> {
+        self.log.sync()?;
+        for (location, record) in std::mem::take(&mut self.unsynced) {
+            if location.segment > self.recent_segment() {
+                self.close_recent()?;
+            }
+            for (offset, key) in self.remember(location, &record).into_iter().enumerate() {
+                settled(key, &record.settlement, offset);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the keys of `record`.
+    fn remember(&mut self, location: Location, record: &Record) -> Vec<KeyHash> {
+        let payments = record.settlement.envelopes.iter().cloned().map_while(Payment::parse);
+        let keys: Vec<_> = payments.map(|payment| KeyHash::of(payment.key())).collect();
+        let places = (0..).map(|offset| Place { record: location, offset });
+        self.recent.extend(keys.iter().copied().zip(places));
+        self.recent_time = self.recent_time.max(record.time);
+        keys
+    }
+
+    fn recent_segment(&self) -> u32 {
+        self.log.segments().start() + self.closed.len() as u32
+    }
+
+    fn close_recent(&mut self) -> Result<(), Error> {
+        let (segment, end_time) = (self.recent_segment(), std::mem::take(&mut self.recent_time));
+        self.index.add(segment, end_time, self.recent.drain())?;
+        self.count_closed(end_time)
+    }
+
+    fn count_closed(&mut self, end_time: u64) -> Result<(), Error> {
+        let bytes = self.log.size(self.recent_segment())?;
+        self.closed.push_back(ClosedSegment { bytes, end_time });
+        self.closed_bytes += bytes;
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.closed_bytes + self.log.last_size()
+    }
+
+    /// When the latest of the payments that would be forgotten next was settled.
+    pub fn oldest_time(&self) -> Option<u64> {
+        self.closed.front().map(|segment| segment.end_time)
+    }
+
+    /// Forgets the payments of the first closed segment.
+    pub fn forget_oldest(&mut self) -> Result<(), Error> {
+        if let Some(segment) = self.closed.pop_front() {
+            self.closed_bytes -= segment.bytes;
+            self.log.delete_first()?;
+            self.index.forget_before(*self.log.segments().start());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! Where in the history each key is: an LSM tree on the disk, so memory does not grow with the keys.
+//!
+//! The index is only derived. It takes one closed segment of the history at a time, atomically, and
+//! together with an entry that says so. What it lacks is read again at the next start, and an index
+//! that is damaged is deleted and made anew.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{fs, io};
+
+use fjall::compaction::filter::{
+    CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+};
+use fjall::config::PartitioningPolicy;
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Digest, codec};
+use tidelog_store::Location;
+
+use crate::Error;
+
+/// Holds the Bloom filters of about 100 million keys. Beyond that, a new key costs a read.
+const CACHE_BYTES: u64 = 128 << 20;
+
+/// The first half of the hash of an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyHash([u8; 16]);
+
+impl KeyHash {
+    pub fn of(key: &[u8]) -> Self {
+        Self(*Digest::of(key).0.first_chunk().expect("a digest is longer"))
+    }
+}
+
+/// A settlement in the history, and a payment's offset in it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Place {
+    pub record: Location,
+    pub offset: u32,
+}
+
+pub struct Index {
+    /// Under a key's hash its place, and under a segment's number the time of its last record. Each
+    /// value starts with the number of the segment that it is about.
+    tree: Keyspace,
+    _database: Database,
+    floor: Floor,
+    /// Declared last, so that it acts when the database is closed.
+    folder: Folder,
+}
+
+impl Index {
+    /// Opens the index of the outbox called `name`. That of another is ignored.
+    pub fn open(path: &Path, name: u64) -> Result<Self, Error> {
+        let open = || {
+            let (floor, mut folder) = (Floor::default(), Folder { path: path.into(), keep: true });
+            let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
+            Ok(Self { tree, _database: database, floor, folder })
+        };
+        open().or_else(|_: Error| open())
+    }
+
+    pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
+        self.get(&key.0)
+    }
+
+    /// The time of the last record of `segment`, if the index has that segment.
+    pub fn end_time(&mut self, segment: u32) -> Result<Option<u64>, Error> {
+        self.get(&segment.to_be_bytes())
+    }
+
+    fn get<T: DeserializeOwned>(&mut self, name: &[u8]) -> Result<Option<T>, Error> {
+        let stored = self.folder.watch(self.tree.get(name))?;
+        let stored = stored.filter(|stored| self.floor.keeps(stored));
+        let value = stored.map(|stored| codec::decode(&stored[size_of::<u32>()..]));
+        self.folder.watch(value.transpose().map_err(|error| io::Error::other(error).into()))
+    }
+
+    /// Durably adds all keys of a closed segment.
+    pub fn add(
+        &mut self,
+        segment: u32,
+        end_time: u64,
+        places: impl Iterator<Item = (KeyHash, Place)>,
+    ) -> Result<(), Error> {
+        let number = segment.to_be_bytes();
+        let keys = places.map(|(key, place)| (key.0.into(), codec::encode(&place)));
+        let marker = (number.into(), codec::encode(&end_time));
+        let entries: BTreeMap<fjall::Slice, _> = keys.chain([marker]).collect();
+        let ingest = || {
+            let mut ingestion = self.tree.start_ingestion()?;
+            for (name, value) in entries {
+                ingestion.write(name, [&number[..], &value].concat())?;
+            }
+            ingestion.finish()
+        };
+        self.folder.watch(ingest())
+    }
+
+    /// Hides the keys of earlier segments at once. Compaction frees their room later.
+    pub fn forget_before(&self, segment: u32) {
+        self.floor.0.store(segment, Relaxed);
+    }
+
+    /// Deletes the index. It must be dropped, and opened again.
+    pub fn discard(mut self) {
+        self.folder.keep = false;
+    }
+}
+
+fn open_tree(path: &Path, name: u64, floor: Floor) -> fjall::Result<(Database, Keyspace)> {
+    let database = Database::builder(path)
+        .cache_size(CACHE_BYTES)
+        .worker_threads(1)
+        .with_compaction_filter_factories(Arc::new(move |_| Some(Arc::new(floor.clone()))))
+        .open()?;
+    // A miss in the cache then reads one small part of a table's filter, and not all of it.
+    let options = || {
+        KeyspaceCreateOptions::default()
+            .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+    };
+    let tree = database.keyspace(&format!("{name:016x}"), options)?;
+    Ok((database, tree))
+}
+
+/// Deletes the index when it is dropped, unless it is to be kept.
+struct Folder {
+    path: PathBuf,
+    keep: bool,
+}
+
+impl Folder {
+    /// Gives the index up for any error that is about its content. A full disk or a lack of
+    /// descriptors says nothing about that.
+    fn watch<T>(&mut self, result: fjall::Result<T>) -> Result<T, Error> {
+        result.map_err(|error| {
+            let first: &(dyn std::error::Error + 'static) = &error;
+            let causes = std::iter::successors(Some(first), |error| error.source());
+            let cause = causes.last().unwrap_or(first);
+            self.keep &= cause.downcast_ref::<io::Error>().is_some_and(|cause| {
+                use io::ErrorKind::{AlreadyExists, NotFound};
+                cause.raw_os_error().is_some() && !matches!(cause.kind(), NotFound | AlreadyExists)
+            });
+            Error::Index(cause.to_string())
+        })
+    }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        if !self.keep {
+            tracing::warn!("the index of keys cannot be used, and will be made anew");
+            let _ = fs::remove_dir_all(&self.path);
+        }
+    }
+}
+
+/// The first segment of the history. As a compaction filter, it drops what is about earlier ones.
+#[derive(Clone, Default)]
+struct Floor(Arc<AtomicU32>);
+
+impl Floor {
+    fn keeps(&self, value: &[u8]) -> bool {
+        value.first_chunk().is_some_and(|it| u32::from_be_bytes(*it) >= self.0.load(Relaxed))
+    }
+}
+
+impl Factory for Floor {
+    fn name(&self) -> &str {
+        "forgotten segments"
+    }
+
+    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+        Box::new(self.clone())
+    }
+}
+
+impl CompactionFilter for Floor {
+    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> CompactionFilterResult {
+        Ok(if self.keeps(&item.value()?) { Verdict::Keep } else { Verdict::Remove })
+    }
+}

@@ -1,0 +1,219 @@
+//! The HTTP/JSON routes. docs/gateway.md describes them.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::{Body, HttpBody};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, RawQuery, State};
+use axum::http::{HeaderMap, header};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::TryStreamExt;
+use serde::Serialize;
+use tidelog_client::Select;
+use tidelog_core::{MAX_TRANSACTION_BYTES, Receipt, Slot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::shared::Shared;
+use crate::Refusal;
+use crate::payments::Status;
+use crate::reads::{self, Page};
+
+/// How long a payment's request waits for its body, and then for its outcome.
+const TIMEOUT: Duration = Duration::from_secs(15);
+/// After this, a read that has found little so far is answered with that.
+const SEARCH_TIME: Duration = Duration::from_secs(10);
+const DEFAULT_LIMIT: u64 = 1000;
+
+pub fn routes(shared: Arc<Shared>) -> axum::Router {
+    axum::Router::new()
+        .route("/v1/transactions", post(submit))
+        .route("/v1/transactions/{*key}", get(transaction))
+        .route("/v1/log", get(read))
+        .route("/livez", get(async || "alive\n"))
+        .route("/readyz", get(readyz))
+        .route("/metrics", get(metrics))
+        .method_not_allowed_fallback(async || Refusal::Method)
+        .with_state(shared)
+}
+
+#[derive(Serialize)]
+struct Saved {
+    slot: Slot,
+    index: u32,
+    receipt: Box<Receipt>,
+}
+
+impl From<Box<Receipt>> for Saved {
+    fn from(receipt: Box<Receipt>) -> Self {
+        Self { slot: receipt.slot, index: receipt.index, receipt }
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "state", rename_all = "lowercase")]
+enum Transaction {
+    Pending,
+    Saved(Saved),
+    Expired,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    slot: Slot,
+    index: u32,
+    data: String,
+    topics: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Entries {
+    entries: Vec<Entry>,
+    next: Slot,
+    retrieved: Slot,
+    current: bool,
+}
+
+async fn submit(
+    State(shared): State<Arc<Shared>>,
+    RawQuery(query): RawQuery,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Saved>, Refusal> {
+    let payments = &shared.payments;
+    let declared = body.size_hint().upper().map_or(usize::MAX, |size| size as usize);
+    let room = declared.min(MAX_TRANSACTION_BYTES) as u32;
+    let room =
+        timeout(TIMEOUT, shared.bodies.acquire_many(room)).await.map_err(|_| Refusal::Busy)?;
+    let too_slow = |_| Refusal::Invalid("the body did not arrive in time".into());
+    let data = timeout(TIMEOUT, receive(body)).await.map_err(too_slow)??;
+    let key = idempotency_key(&headers)?;
+    let topics = Parameters::new(query, &["topic"])?.all("topic");
+    let draft = payments.identity.draft(&key, &topics, &data)?;
+    drop((data, headers));
+
+    let pay = async {
+        let accepted = payments.accept(vec![draft], false).await?;
+        drop(room);
+        payments.outcomes(accepted).await?[0].ok_or(Refusal::Conflict)?;
+        // The first answer too is made from the disk, so that all later ones are the same.
+        match payments.status(key).await? {
+            Status::Saved(receipt) => Ok(Json(receipt.into())),
+            Status::Expired => Err(Refusal::Expired),
+            Status::Pending => Err(Refusal::Timeout),
+        }
+    };
+    timeout(TIMEOUT, pay).await.map_err(|_| Refusal::Timeout)?
+}
+
+/// A body that is too large is read to its end all the same, or its sender would not see the answer.
+async fn receive(body: Body) -> Result<Vec<u8>, Refusal> {
+    let gather = async |mut data: Vec<u8>, part: bytes::Bytes| {
+        let room = (MAX_TRANSACTION_BYTES + 1).saturating_sub(data.len());
+        data.extend_from_slice(&part[..part.len().min(room)]);
+        Ok(data)
+    };
+    let data = body.into_data_stream().try_fold(Vec::new(), gather).await;
+    data.map_err(|error| Refusal::Invalid(format!("the body is incomplete: {error}")))
+}
+
+fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
+    let mut values = headers.get_all("idempotency-key").iter();
+    let only = values.next().filter(|_| values.next().is_none());
+    let text = only.and_then(|value| str::from_utf8(value.as_bytes()).ok());
+    let problem = "a payment needs one header `Idempotency-Key`, with text that names it";
+    text.map(String::from).ok_or_else(|| Refusal::Invalid(problem.into()))
+}
+
+async fn transaction(
+    State(shared): State<Arc<Shared>>,
+    key: Result<Path<String>, PathRejection>,
+) -> Result<Json<Transaction>, Refusal> {
+    let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
+    Ok(Json(match shared.payments.status(key).await? {
+        Status::Pending => Transaction::Pending,
+        Status::Saved(receipt) => Transaction::Saved(receipt.into()),
+        Status::Expired => Transaction::Expired,
+    }))
+}
+
+async fn read(
+    State(shared): State<Arc<Shared>>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Entries>, Refusal> {
+    let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
+    let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
+    let select = Select {
+        from: Slot(query.one("from")?.unwrap_or(0)),
+        topic: query.one::<String>("topic")?.map(Into::into),
+        current: query.one("current")?.unwrap_or(false),
+        ..Select::default()
+    };
+    let _permit = shared.reads.permit()?;
+    // It is kept also if the read fails or the application hangs up, or no retry would get further.
+    let mut cursor = scopeguard::guard(shared.reads.resume(select)?, |it| shared.reads.keep(it));
+    let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
+    while !cursor.overflows(limit) {
+        let more = if has_read && cursor.has_advanced() {
+            timeout_at(end, cursor.advance()).await.unwrap_or(Ok(false))?
+        } else {
+            cursor.advance().await?
+        };
+        has_read = true;
+        if !more {
+            break;
+        }
+    }
+    let Page { entries, next, retrieved, current } = cursor.page(limit);
+    shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
+    let entries = entries.iter().map(|entry| Entry {
+        slot: entry.position.slot,
+        index: entry.position.index,
+        data: STANDARD.encode(entry.data()),
+        topics: reads::topics(entry),
+    });
+    Ok(Json(Entries { entries: entries.collect(), next, retrieved, current }))
+}
+
+async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {
+    shared.readiness().await.map(|()| "ready\n")
+}
+
+async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    let condition = shared.payments.outbox.condition().borrow().clone();
+    let text = shared.payments.metrics.render(&condition);
+    ([(header::CONTENT_TYPE, prometheus_client::encoding::prometheus_text::CONTENT_TYPE)], text)
+}
+
+/// A query. Unknown names are refused, since a mistyped `topic` or `current` would change an answer.
+struct Parameters(Vec<(String, String)>);
+
+impl Parameters {
+    fn new(query: Option<String>, names: &[&str]) -> Result<Self, Refusal> {
+        let query = query.unwrap_or_default();
+        let pairs: Vec<_> = form_urlencoded::parse(query.as_bytes()).into_owned().collect();
+        let Some((unknown, _)) = pairs.iter().find(|(name, _)| !names.contains(&&name[..])) else {
+            return Ok(Self(pairs));
+        };
+        let names = names.join(", ");
+        Err(Refusal::Invalid(format!("there is no parameter `{unknown}`; this path takes {names}")))
+    }
+
+    fn all(&self, name: &str) -> Vec<String> {
+        self.0.iter().filter(|(it, _)| it == name).map(|(_, value)| value.clone()).collect()
+    }
+
+    fn one<T: FromStr<Err: ToString>>(&self, name: &str) -> Result<Option<T>, Refusal> {
+        let wrong = |problem: String| Refusal::Invalid(format!("parameter `{name}`: {problem}"));
+        match &self.all(name)[..] {
+            [] => Ok(None),
+            [value] => value.parse().map(Some).map_err(|error: T::Err| wrong(error.to_string())),
+            _ => Err(wrong("give it only once".into())),
+        }
+    }
+}

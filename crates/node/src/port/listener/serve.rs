@@ -1,0 +1,103 @@
+//! The task of one connection: its TLS handshake, and then HTTP/1 or HTTP/2 until it is closed.
+
+use super::access_list::AccessList;
+use super::connection::Connection;
+use super::exchange;
+use super::frames::FrameReader;
+use axum::Router;
+use futures::FutureExt;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tidelog_core::Digest;
+use tidelog_net::FlushFirst;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const PING_EVERY: Duration = Duration::from_secs(30);
+const STREAMS: u32 = 256;
+/// The HTTP/2 flow-control window. Enough for 160 Mbps across an ocean.
+const WINDOW_BYTES: u32 = 4 << 20;
+/// The usual limit of gRPC servers. Split into tiny fields, it takes six times as much memory.
+const HEADER_LIST_BYTES: u32 = 8 << 10;
+/// What an HTTP/1 connection buffers each way, and so the largest head of a request.
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// Serves until the connection ends or is closed.
+pub async fn run(
+    connection: Arc<Connection>,
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    access: Arc<AccessList>,
+    routes: Router,
+) {
+    let serve = async {
+        let Some(tls) = access.tls() else {
+            return serve_http(&connection, socket, None, &access, &routes).await;
+        };
+        let Ok(stream) = tls.acceptor.accept(socket).await else { return };
+        let chain = stream.get_ref().1.peer_certificates();
+        let certificate = chain.and_then(<[_]>::first).map(|leaf| Digest::of(leaf));
+        serve_http(&connection, stream, certificate, &access, &routes).await;
+    };
+    let time_out = async {
+        while !connection.has_timed_out() {
+            tokio::time::sleep(CHECK_EVERY).await;
+        }
+        tracing::debug!(source = %connection.source, "a client's connection timed out");
+    };
+    tokio::select! {
+        biased;
+        () = connection.closed() => {}
+        () = time_out => {}
+        () = serve => {}
+    }
+    access.forget(&connection);
+}
+
+/// `certificate` is the hash of the one whose key the other end holds.
+async fn serve_http(
+    connection: &Arc<Connection>,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    certificate: Option<Digest>,
+    access: &AccessList,
+    routes: &Router,
+) {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(PING_EVERY)
+        .keep_alive_timeout(PING_EVERY)
+        .max_concurrent_streams(STREAMS)
+        .max_header_list_size(HEADER_LIST_BYTES)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES);
+    let service = service_fn(|request: hyper::Request<_>| {
+        let client = access.recognise(connection, certificate, request.headers());
+        exchange::start(connection, client, request, routes)
+    });
+    let (reader, writer) = tokio::io::split(stream);
+    let stream =
+        tokio::io::join(FrameReader::new(reader, connection.input.clone()), FlushFirst(writer));
+    let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let mut running_out = pin!(connection.input.running_out().fuse());
+    let ending = poll_fn(|context| {
+        connection.input.settle(context);
+        let ending = serving.as_mut().poll(context);
+        connection.input.settle(context);
+        // A probe that keeps its connection is asked to make a new one before it is cut off.
+        if ending.is_pending() && running_out.as_mut().poll(context).is_ready() {
+            serving.as_mut().graceful_shutdown();
+            context.waker().wake_by_ref();
+        }
+        ending
+    });
+    if let Err(error) = ending.await {
+        tracing::debug!(%error, "a client's connection failed");
+    }
+}

@@ -1,0 +1,138 @@
+//! The port's TLS. Clients are known by the hash of their certificate, so no authority is involved:
+//! the handshake proves only that a client holds its certificate's key, and `client` does the rest.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::client::danger::HandshakeSignatureValid;
+use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
+use tokio_rustls::rustls::crypto::{self, WebPkiSupportedAlgorithms};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::server::ParsedCertificate;
+use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use tokio_rustls::rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
+
+use crate::port::{PortConfig, PortError};
+
+#[derive(Clone)]
+pub struct Tls {
+    pub acceptor: TlsAcceptor,
+    pub certificate: CertificateDer<'static>,
+}
+
+impl Tls {
+    /// Why clients would reject the port's certificate now, even if they trust its issuer.
+    pub fn certificate_problem(&self) -> Option<&'static str> {
+        // The library checks all else before it looks for an issuer, of which it is given none.
+        let (issuers, now) = (RootCertStore::empty(), UnixTime::now());
+        let verdict = ParsedCertificate::try_from(&self.certificate).and_then(|certificate| {
+            verify_server_cert_signed_by_trust_anchor(&certificate, &issuers, &[], now, &[])
+        });
+        use CertificateError::*;
+        match verdict.err()? {
+            Error::InvalidCertificate(UnknownIssuer) => None,
+            Error::InvalidCertificate(Expired | ExpiredContext { .. }) => {
+                Some("has expired; renew it")
+            }
+            Error::InvalidCertificate(NotValidYet | NotValidYetContext { .. }) => {
+                Some("is not valid yet; check its dates and this machine's clock")
+            }
+            Error::InvalidCertificate(InvalidPurpose | InvalidPurposeContext { .. }) => {
+                Some("is not for servers; make one with `extendedKeyUsage=serverAuth`")
+            }
+            _ => Some("is an authority's, or malformed; make one with `basicConstraints=CA:FALSE`"),
+        }
+    }
+}
+
+/// Reads the certificate and the key, if the port has them.
+pub fn load(config: &PortConfig) -> Result<Option<Tls>, PortError> {
+    let (Some(chain_path), Some(key_path)) = (&config.certificate, &config.key) else {
+        return Ok(None);
+    };
+    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_path)
+        .and_then(Iterator::collect)
+        .map_err(|error| unusable("certificate", chain_path, error))?;
+    let Some(certificate) = chain.first().cloned() else {
+        return Err(unusable("certificate", chain_path, "it holds no certificate"));
+    };
+    let key =
+        PrivateKeyDer::from_pem_file(key_path).map_err(|error| unusable("key", key_path, error))?;
+
+    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+    let verifier = Arc::new(KeyHolder {
+        algorithms: provider.signature_verification_algorithms,
+        // Browsers prompt their users when asked, so ask only if some client has a certificate.
+        ask: config.clients.iter().any(|client| client.certificate_sha256.is_some()),
+    });
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| {
+            builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
+        })
+        .map_err(|error| unusable("key", key_path, error))?;
+    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Some(Tls { acceptor: Arc::new(server).into(), certificate }))
+}
+
+fn unusable(key: &'static str, path: &Path, problem: impl Display) -> PortError {
+    PortError::Tls { key, path: path.to_owned(), problem: problem.to_string() }
+}
+
+/// Lets through a client with no certificate, or with any whose key it holds.
+#[derive(Debug)]
+struct KeyHolder {
+    algorithms: WebPkiSupportedAlgorithms,
+    ask: bool,
+}
+
+impl ClientCertVerifier for KeyHolder {
+    fn offer_client_auth(&self) -> bool {
+        self.ask
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        crypto::verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        crypto::verify_tls13_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}

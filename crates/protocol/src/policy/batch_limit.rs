@@ -1,0 +1,96 @@
+//! How large a batch may be (rule D4), and how much may wait for one (rule D5).
+//!
+//! A batch must not take the own uplink too long. It must also suit the voters' downlinks: a late
+//! certificate lets more pile up for the next batch, whose larger chunks are later still. So the
+//! limit falls when votes are late, and rises when they are not.
+//!
+//! Nor may a batch take long to pay for out of the lane's quota. The queue and the clients' windows
+//! follow from the same limit, so a lane at its quota makes clients wait, and itself keeps moving.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_core::Batch;
+
+use super::links::Links;
+use super::parameters::ordering::batch_limit::*;
+use super::parameters::ordering::batch_timer::EACH_LANE;
+use crate::env::Env;
+use crate::rate_limiter::RateLimiter;
+
+pub(super) struct BatchLimit {
+    /// The bytes that the voters take in time.
+    voters_take: usize,
+    lowered_at: Duration,
+    /// The bytes and the transactions that were submitted of late. Each batch halves both.
+    submitted: (f64, f64),
+}
+
+/// How the dispersal of one batch went.
+pub(super) struct Dispersed {
+    pub bytes: usize,
+    pub launched_at: Duration,
+    /// When a quorum had been sent its offers.
+    pub sent_at: Duration,
+}
+
+impl Default for BatchLimit {
+    fn default() -> Self {
+        Self { voters_take: LARGEST_BATCH_BYTES, lowered_at: Duration::ZERO, submitted: (0.0, 0.0) }
+    }
+}
+
+impl BatchLimit {
+    pub fn batch_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
+        uplink_takes(env, uplink).min(self.quota_takes(env)).min(self.voters_take)
+    }
+
+    /// How many submitted bytes may wait for a batch: about half a second's worth.
+    pub fn queue_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
+        (2 * uplink_takes(env, uplink).min(self.quota_takes(env))).min(4 * self.voters_take)
+    }
+
+    pub fn on_submitted(&mut self, transactions: &[Bytes]) {
+        let bytes: usize = transactions.iter().map(|it| Batch::LENGTH_BYTES + it.len()).sum();
+        self.submitted.0 += bytes as f64;
+        self.submitted.1 += transactions.len() as f64;
+    }
+
+    pub fn on_sealed(&mut self) {
+        self.submitted = (self.submitted.0 / 2.0, self.submitted.1 / 2.0);
+    }
+
+    /// What the quota allows from one batch to the next, in transactions of the recent size.
+    fn quota_takes(&self, env: &Env) -> usize {
+        let (quota, (bytes, transactions)) = (env.own_quota(), self.submitted);
+        let each = if transactions > 0.0 { bytes / transactions } else { f64::INFINITY };
+        let rate = (each * quota.transactions_per_s as f64).min(quota.bytes_per_s as f64);
+        let seconds = batch_time(env).as_secs_f64().max(1.0 / f64::from(quota.batches_per_s));
+        (rate * seconds).ceil() as usize
+    }
+
+    /// Learns from a batch that has just been certified.
+    pub fn learn(&mut self, env: &Env, links: &Links, batch: &Dispersed) {
+        let (limit, a_little_more) = (self.voters_take, batch.bytes * 5 / 4);
+        if env.now <= batch.sent_at + links.quorum_round_trip() + LATE {
+            // It rises only a little beyond a size that has been seen to work.
+            self.voters_take = limit.max(a_little_more.min(limit + limit / 12));
+        } else if batch.launched_at >= self.lowered_at {
+            self.voters_take = limit.min(a_little_more) * 2 / 3;
+            self.lowered_at = env.now;
+        }
+        let least = SMALL_CHUNK_BYTES * env.thresholds.k;
+        self.voters_take = self.voters_take.max(least).min(LARGEST_BATCH_BYTES);
+    }
+}
+
+/// The largest batch of which the uplink carries a quorum's chunks in time.
+fn uplink_takes(env: &Env, uplink: &RateLimiter) -> usize {
+    let bytes = uplink.amount_in(batch_time(env)) * env.thresholds.k / env.thresholds.q;
+    bytes.clamp(SMALLEST_LIMIT_BYTES, LARGEST_BATCH_BYTES)
+}
+
+/// In a large committee, each batch has a fixed cost that a thin uplink cannot pay so often.
+fn batch_time(env: &Env) -> Duration {
+    BATCH_TIME.max(EACH_LANE * env.thresholds.n as u32)
+}

@@ -1,0 +1,88 @@
+//! When to seal the next batch (rule D4).
+//!
+//! However small a batch is, it costs every validator a signature, a sync and three packets. So the
+//! busy lanes share a budget of batches a second, and a lane that is alone may go as fast as its
+//! quota. A heavy or full batch goes sooner, since there the bytes outweigh the fixed cost. When
+//! round trips grow or the order falls behind, all lanes slow down, since more batches would only
+//! add to the work that is late.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidelog_core::{BatchId, FullBlock, Header};
+
+use super::links::Links;
+use super::parameters::ordering::batch_timer::*;
+use crate::env::Env;
+use crate::rate_limiter::QuotaLimiter;
+
+pub(super) struct BatchTimer {
+    configured: Option<Duration>,
+    busy_until: Vec<Duration>,
+    busy_lanes: u32,
+    sealed_at: Option<Duration>,
+    /// When each unordered batch was sealed. The lane's quota bounds them.
+    unordered: VecDeque<(BatchId, Duration)>,
+    quota: QuotaLimiter,
+}
+
+impl BatchTimer {
+    pub fn new(env: &Env, configured: Option<Duration>) -> Self {
+        Self {
+            configured,
+            // Until blocks show otherwise, everybody may be about to send.
+            busy_until: vec![env.now + BUSY; env.thresholds.n],
+            busy_lanes: env.thresholds.n as u32,
+            sealed_at: None,
+            unordered: VecDeque::new(),
+            quota: QuotaLimiter::new(env.own_quota(), QUOTA_SHARE, QUOTA_BURST),
+        }
+    }
+
+    pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
+        self.unordered.retain(|(id, _)| *id > block.tips[env.me.index()].id());
+        for header in &block.headers {
+            self.busy_until[header.lane.index()] = env.now + BUSY;
+        }
+        // The count falls slowly, or one small block after a pause would make every lane speed up.
+        let busy = self.busy_until.iter().filter(|until| **until > env.now).count() as u32;
+        self.busy_lanes = busy.max(self.busy_lanes * 7 / 8);
+    }
+
+    pub fn on_sealed(&mut self, env: &Env, header: &Header) {
+        self.unordered.push_back((header.id(), env.now));
+        self.sealed_at = Some(env.now);
+        self.quota.spend(env.now, header);
+    }
+
+    /// Whether to seal now, with `queued` bytes waiting of which a batch takes up to `full`.
+    pub fn is_due(&self, env: &mut Env, links: &Links, queued: usize, full: usize) -> bool {
+        // Batches in flight are spread over the round trip, or they would bunch and leave a gap.
+        // The uplink's rate spreads the full ones.
+        let spread = if queued < full { links.quorum_round_trip() * 2 / 5 } else { Duration::ZERO };
+        let interval = self.interval(env, links, queued, full).max(spread);
+        let paced = self.sealed_at.map_or(Duration::ZERO, |last| last + interval);
+        env.reached(paced.max(self.quota.ready_at()))
+    }
+
+    /// How long a submission may wait before it is better off at another validator (rule D5).
+    pub fn longest_wait(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
+        LONGEST_WAIT + self.interval(env, links, queued, full)
+    }
+
+    fn interval(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
+        let (usual, k) = (self.configured.unwrap_or(EACH_LANE * self.busy_lanes), env.thresholds.k);
+        let by_size = if queued >= HEAVY_BATCH_BYTES.max(HEAVY_CHUNK_BYTES * k).min(full) {
+            usual / 3
+        } else if queued < TINY_CHUNK_BYTES * k && self.busy_lanes > MANY_LANES {
+            usual * 2
+        } else {
+            usual
+        };
+        let waited =
+            self.unordered.front().map_or(Duration::ZERO, |(_, sealed_at)| env.now - *sealed_at);
+        let congestion = links.quorum_round_trip().div_duration_f64(LONGEST_ROUND_TRIP).max(1.0);
+        (by_size.mul_f64(congestion) + waited.saturating_sub(ORDERED_WITHIN))
+            .min(LONGEST_INTERVAL.max(usual))
+    }
+}
