@@ -39,7 +39,7 @@ mod writer;
 pub use archive::{Archive, BucketArchive, FolderArchive};
 pub use blocks::Blocks;
 pub use commit::Commit;
-pub use disk::{Disk, FolderDisk};
+pub use disk::{Disk, FolderDisk, durable};
 #[cfg(feature = "memory-disk")]
 pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};

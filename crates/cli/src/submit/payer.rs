@@ -14,6 +14,7 @@ use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tidelog_client::Client;
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
+use tidelog_store::durable;
 
 use crate::access::with_remedy;
 
@@ -136,8 +137,8 @@ impl Payer {
             create(path, &format!("{expiry} {draft}\n")).with_context(trouble)?;
         }
         let text = fs::read_to_string(path).with_context(trouble)?;
-        // The run that made the file may have been stopped before this.
-        path.parent().map_or(Ok(()), |it| File::open(it)?.sync_all()).with_context(trouble)?;
+        // Every run syncs the folders, since the one that made them may have been stopped before this.
+        path.parent().map_or(Ok(()), durable::create_folders).with_context(trouble)?;
         let fields = text.split_once(' ').and_then(|(slot, rest)| Some((slot.parse().ok()?, rest)));
         let (expiry, known) =
             fields.ok_or_else(|| anyhow!("it is damaged")).with_context(trouble)?;

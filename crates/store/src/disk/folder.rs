@@ -12,34 +12,47 @@ use std::{
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Disk, if_present};
+use super::{Disk, durable, folder_of, if_present};
 use crate::{Error, Result};
 
 /// Several times the number of files that the stores write at once. A file must stay open from a
 /// write to its sync, or the kernel may forget that the write failed.
 const OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+/// Several times the number of folders that are written to at once. One that is forgotten is synced again.
+const KNOWN_FOLDERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 
 /// The real [`Disk`].
 pub struct FolderDisk {
     root: PathBuf,
     written: Mutex<LruCache<String, Arc<File>>>,
+    /// The folders whose names this process has made durable.
+    durable_folders: Mutex<LruCache<String, ()>>,
     /// The kernel lets go of the lock when the process ends, however it ends.
     lock: File,
 }
 
 impl FolderDisk {
-    /// Opens and locks a data folder, creating it if it is missing.
+    /// Opens and locks a data folder, creating it if it is missing. All that it holds is durable
+    /// afterwards, though it may have been copied there a moment ago.
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
         let root = std::path::absolute(&root).unwrap_or_else(|_| root.as_ref().to_owned());
         let failed =
             |action, cause| Error::Disk { action, path: root.display().to_string(), cause };
-        create_folders(&root).map_err(|cause| failed("create", cause))?;
+        durable::create_folders(&root).map_err(|cause| failed("create", cause))?;
         let lock = File::open(&root).map_err(|cause| failed("open", cause))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { root, written: Mutex::new(LruCache::new(OPEN_FILES)), lock }),
-            Err(TryLockError::WouldBlock) => Err(Error::Locked(root)),
-            Err(TryLockError::Error(cause)) => Err(failed("lock", cause)),
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(root)),
+            Err(TryLockError::Error(cause)) => return Err(failed("lock", cause)),
         }
+        let disk = Self {
+            root: root.clone(),
+            written: Mutex::new(LruCache::new(OPEN_FILES)),
+            durable_folders: Mutex::new(LruCache::new(KNOWN_FOLDERS)),
+            lock,
+        };
+        durable::sync_tree(&root).map_err(|cause| failed("sync", cause))?;
+        Ok(disk)
     }
 
     /// Fails if the folder that was locked is no longer at its path, as when its volume was
@@ -68,11 +81,26 @@ impl FolderDisk {
         // Opening and closing can wait for the disk, so neither happens under the lock.
         self.check_in_place()?;
         let full = self.root.join(path);
-        create_folders(full.parent().unwrap_or(&self.root))?;
+        self.create_folder(folder_of(path))?;
         let file = Arc::new(File::options().write(true).create(true).truncate(false).open(full)?);
         let evicted = self.written.lock().push(path.to_owned(), file.clone());
         drop(evicted);
         Ok(file)
+    }
+
+    /// Makes `folder` and those above it durable. It is not enough that they exist: the sync may
+    /// have failed, or another thread may not have come to it yet.
+    fn create_folder(&self, folder: &str) -> io::Result<()> {
+        let full = self.root.join(folder);
+        if folder.is_empty() || full.is_dir() && self.durable_folders.lock().get(folder).is_some() {
+            return Ok(());
+        }
+        self.durable_folders.lock().pop(folder);
+        self.create_folder(folder_of(folder))?;
+        fs::create_dir_all(full)?;
+        self.sync_folder(folder_of(folder))?;
+        self.durable_folders.lock().put(folder.to_owned(), ());
+        Ok(())
     }
 
     fn close(&self, path: &str) {
@@ -86,14 +114,6 @@ impl Drop for FolderDisk {
     fn drop(&mut self) {
         _ = self.lock.unlock();
     }
-}
-
-/// Like [`fs::create_dir_all`], but durable.
-fn create_folders(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    create_folders(parent)?;
-    fs::create_dir_all(folder)?;
-    File::open(parent)?.sync_all()
 }
 
 impl Disk for FolderDisk {
@@ -144,6 +164,6 @@ impl Disk for FolderDisk {
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        File::open(self.root.join(folder))?.sync_all()
+        durable::sync(&self.root.join(folder))
     }
 }

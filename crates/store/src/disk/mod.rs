@@ -9,6 +9,7 @@
 //! - [`io::ErrorKind::NotFound`] says that a file is not there. Any other error says nothing about
 //!   the file or its bytes, and the same call may succeed later.
 
+pub mod durable;
 mod files;
 mod folder;
 #[cfg(feature = "memory-disk")]

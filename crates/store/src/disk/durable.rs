@@ -1,0 +1,166 @@
+//! Making paths of the real file system outlast a power cut, with all the folders above them.
+//!
+//! That something is there does not show that it is durable. It may have been copied a moment ago,
+//! or made by a process that was killed before its sync. So these functions sync what they find too.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ffi::OsString,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::Path,
+};
+
+/// The most files and folders that are synced one by one. A larger tree has its whole file system
+/// synced, which may wait for other programs' writes, but takes no longer for a long log.
+const SYNCED_SINGLY: usize = 1000;
+
+/// Like [`fs::create_dir_all`], but afterwards the folder, the names in it and all the folders above
+/// it are durable, whoever made them.
+pub fn create_folders(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(Path::new(".").join(folder))?;
+    fs::create_dir_all(&folder)?;
+    // With a symbolic link on the way, both the link and its target must last.
+    let target = Some(folder.canonicalize()?).filter(|target| *target != folder);
+    target.iter().chain([&folder]).flat_map(|it| it.ancestors()).try_for_each(sync_if_ours)
+}
+
+/// Puts `bytes` in the place of the file at `path`, durably and with the permissions `mode`. A crash
+/// leaves the old file or the new one. Missing folders are made.
+pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
+    let (folder, name) = path.parent().zip(path.file_name()).ok_or(ErrorKind::InvalidFilename)?;
+    create_folders(folder)?;
+    let draft = folder.join(OsString::from_iter([".".as_ref(), name, ".draft".as_ref()]));
+    // A draft that a crash left behind may have other permissions.
+    super::if_present(fs::remove_file(&draft))?;
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(&draft, path)?;
+    sync(&Path::new(".").join(folder))
+}
+
+/// Makes all that is in `root` durable, at any depth.
+pub(super) fn sync_tree(root: &Path) -> io::Result<()> {
+    let (mut found, mut folders) = (Vec::new(), VecDeque::from([root.to_owned()]));
+    // A folder on each device that the tree touches: the archive may be a volume of its own.
+    let mut devices = BTreeMap::from([(fs::metadata(root)?.dev(), root.to_owned())]);
+    while let Some(folder) = folders.pop_front() {
+        for entry in if_ours(fs::read_dir(&folder))?.into_iter().flatten() {
+            let path = entry?.path();
+            // What cannot even be looked at is named by whoever needs to read it.
+            let Ok(metadata) = fs::metadata(&path) else { continue };
+            if metadata.is_dir() {
+                devices.entry(metadata.dev()).or_insert_with(|| path.clone());
+                folders.push_back(path);
+            } else if metadata.is_file() {
+                found.push(path);
+            }
+            if found.len() + folders.len() > SYNCED_SINGLY {
+                return devices.values().try_for_each(|folder| sync_file_system(folder));
+            }
+        }
+        found.push(folder);
+    }
+    found.iter().try_for_each(|path| sync_if_ours(path))
+}
+
+/// Makes the content of a file, or the names in a folder, durable.
+pub(super) fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    #[cfg(test)]
+    tests::SYNCED.with_borrow_mut(|synced| synced.push(path.to_owned()));
+    Ok(())
+}
+
+fn sync_if_ours(path: &Path) -> io::Result<()> {
+    if_ours(sync(path)).map(drop)
+}
+
+#[cfg(target_os = "linux")]
+fn sync_file_system(folder: &Path) -> io::Result<()> {
+    if_ours(File::open(folder).and_then(|it| Ok(rustix::fs::syncfs(it)?))).map(drop)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn sync_file_system(_: &Path) -> io::Result<()> {
+    rustix::fs::sync();
+    Ok(())
+}
+
+/// Passes over what belongs to the system, such as `lost+found` or a root that is read-only.
+fn if_ours<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    match result.as_ref().map_err(io::Error::kind) {
+        Err(PermissionDenied | ReadOnlyFilesystem | InvalidInput | Unsupported) => Ok(None),
+        _ => result.map(Some),
+    }
+}
+
+/// These are here because a sync leaves no trace that a test could see from outside.
+#[cfg(test)]
+mod tests {
+    use std::{cell::RefCell, os::unix::fs::PermissionsExt, path::PathBuf};
+
+    use super::*;
+    use crate::{Disk, FolderDisk};
+
+    thread_local!(pub static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default());
+
+    #[track_caller]
+    fn assert_synced(root: &Path, paths: &[&str]) {
+        let synced = SYNCED.take();
+        for path in paths {
+            assert!(synced.contains(&root.join(path)), "{path:?} is not among {synced:?}");
+        }
+    }
+
+    #[test]
+    fn a_folder_that_was_copied_is_synced_whole_when_it_is_opened() {
+        let root = tempfile::tempdir().unwrap();
+        let files = ["new/data/owner", "new/data/archive/log/pack"];
+        fs::create_dir_all(root.path().join("new/data/archive/log")).unwrap();
+        files.iter().for_each(|file| fs::write(root.path().join(file), "copied").unwrap());
+        FolderDisk::open(root.path().join("new/data")).unwrap();
+        let folders = ["", "new", "new/data", "new/data/archive", "new/data/archive/log"];
+        assert_synced(root.path(), &[&files[..], &folders].concat());
+    }
+
+    #[test]
+    fn a_folder_that_was_made_and_never_synced_is_synced_before_its_first_file() {
+        let root = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(root.path()).unwrap();
+        fs::create_dir_all(root.path().join("archive/log/0")).unwrap();
+        SYNCED.take();
+        disk.write("archive/log/0/pack", 0, b"thinned").unwrap();
+        assert_synced(root.path(), &["", "archive", "archive/log"]);
+    }
+
+    #[test]
+    fn folders_that_are_there_already_are_synced_all_the_same() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir_all(root.path().join("state/tidelog")).unwrap();
+        create_folders(&root.path().join("state/tidelog")).unwrap();
+        assert_synced(root.path(), &["", "state", "state/tidelog"]);
+    }
+
+    #[test]
+    fn a_file_is_replaced_whole_with_the_permissions_that_are_asked_for() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("keys/node.key");
+        write_file(&path, b"an older key", 0o644).unwrap();
+        write_file(&path, b"secret", 0o600).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), b"secret");
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_synced(root.path(), &["", "keys"]);
+    }
+
+    #[test]
+    fn a_folder_with_very_many_files_is_opened_without_a_sync_for_each() {
+        let root = tempfile::tempdir().unwrap();
+        (0..=SYNCED_SINGLY).for_each(|n| fs::write(root.path().join(n.to_string()), "").unwrap());
+        FolderDisk::open(root.path()).unwrap();
+        assert!(SYNCED.take().iter().all(|path| path.is_dir()));
+    }
+}
