@@ -1,11 +1,15 @@
 """The client of a gateway, against a real one."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
+from pathlib import Path
 
 import pytest
 
 from tidelog import Client, Expired, Gateway, Refused, Status, verify_payment
+
+KEYS = Path(__file__).parents[3] / "crates/cli/tests/cluster/gateway/keys.json"
 
 
 def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_verify(local):
@@ -55,3 +59,25 @@ def test_a_payment_that_expires_is_told_apart_from_other_refusals(local):
             Client(local.cluster).submit(b"this takes the slot after the gateway's head")
             gateway.pay(str(number), b"too late")
     assert gateway.status(str(number)) == Status("expired")
+
+
+def test_a_key_is_paid_as_it_is_or_refused_and_never_called_unknown(local):
+    local.start_gateway()
+    gateway, examples = Gateway(local.gateway), json.loads(KEYS.read_bytes())
+    for key in [*examples["keys"], ".", ".."]:
+        paid = gateway.pay(key, key.encode())
+        assert verify_payment(local.cluster, paid.receipt).key == key.encode()
+        assert gateway.status(key).slot == paid.slot
+    for text in examples["not_keys"]:
+        for call in lambda it: gateway.pay(it, b"10"), gateway.status:
+            with pytest.raises(Refused) as refusal:
+                call(text)
+            assert refusal.value.status == 400
+
+
+def test_a_key_that_was_once_sent_in_latin_1_is_not_paid_again(local):
+    local.start_gateway()
+    gateway = Gateway(local.gateway)
+    gateway.pay("Ã©".encode("latin-1").decode(), b"10")
+    with pytest.raises(Refused, match="under the key 'é'"):
+        gateway.pay("Ã©", b"10")

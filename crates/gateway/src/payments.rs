@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tidelog_client::{MAX_KEY_BYTES, check_key};
 use tidelog_core::{Receipt, Thresholds};
 
 use crate::Refusal;
@@ -34,6 +35,18 @@ pub struct Accepted {
 }
 
 impl Payments {
+    /// Checks what an application asks for, and puts it in an envelope. A key outside the alphabet
+    /// passes only if an earlier version has taken it, so that its retry gets the same answer.
+    pub async fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
+        if let Err(error) = check_key(key) {
+            let could_be_known = (1..=MAX_KEY_BYTES).contains(&key.len());
+            if !could_be_known || self.known(key.into()).await?.is_none() {
+                return Err(Refusal::Invalid(error.to_string()));
+            }
+        }
+        self.identity.draft(key, topics, data)
+    }
+
     /// Returns once `drafts` are durable. While too much is pending it waits if it `may_wait`.
     pub async fn accept(&self, drafts: Vec<Draft>, may_wait: bool) -> Result<Accepted, Refusal> {
         let (since, drafts) = (Instant::now(), Arc::new(drafts));
@@ -74,9 +87,15 @@ impl Payments {
         Ok(outcomes)
     }
 
+    async fn known(&self, key: String) -> Result<Option<Known>, Refusal> {
+        self.outbox.call(move |outbox, _| outbox.status(&key)).await
+    }
+
     pub async fn status(&self, key: String) -> Result<Status, Refusal> {
-        let known = self.outbox.call(move |outbox, _| outbox.status(&key)).await?;
-        let Known::Settled(settlement, offset) = known.ok_or(Refusal::UnknownKey)? else {
+        // Text outside the alphabet is never called unknown, since HTTP may have paid it trimmed.
+        let absent = check_key(&key)
+            .map_or_else(|error| Refusal::Invalid(error.to_string()), |()| Refusal::UnknownKey);
+        let Known::Settled(settlement, offset) = self.known(key).await?.ok_or(absent)? else {
             return Ok(Status::Pending);
         };
         if settlement.outcome(offset) == Outcome::Expired {

@@ -9,10 +9,15 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from .errors import Expired, Refused
-from .payments import Status, as_topics
+from .payments import Payment, Status, as_topics
 from .proofs import Entry
 from .servers import PAUSE_SECONDS, Servers
 from .untrusted import Json
+
+CHANGED_BY_HTTP = (
+    "an idempotency key must have no ASCII control character, and no space at either end; "
+    "HTTP trims such spaces, so the trimmed key may have been paid"
+)
 
 
 @dataclass(frozen=True)
@@ -46,15 +51,19 @@ class Gateway:
         """Waits until the payment is saved. Calling this again with the same key is always safe.
 
         It raises `Expired` if the payment will never count, and `Refused` with the status 422 if the key
-        was used for other data or topics.
+        was used for other data or topics. A key has 1 to 255 bytes in UTF-8, no ASCII control
+        character, and no space at either end. Any other is refused with the status 400.
         """
+        if key != key.strip(" \t") or not {"\r", "\n", "\0"}.isdisjoint(key):
+            raise Refused(400, CHANGED_BY_HTTP)
+        self._refuse_if_paid_in_latin_1(key, data)
         path = "/v1/transactions?" + urlencode([("topic", topic) for topic in as_topics(topics)])
 
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
         try:
-            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key})
+            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key.encode()})
         except Refused as refusal:
             if refusal.status == 410:
                 raise Expired(refusal.status, refusal.detail) from None
@@ -95,6 +104,23 @@ class Gateway:
             yield from entries
             if slot >= end:
                 time.sleep(PAUSE_SECONDS)
+
+    def _refuse_if_paid_in_latin_1(self, key: str, data: bytes) -> None:
+        """Earlier versions sent a key in Latin-1, and so paid "Ã©" under the key "é"."""
+        try:
+            other = key.encode("latin-1").decode()
+        except UnicodeError:
+            return
+        if other == key or self.status(key) or not (earlier := self.status(other)):
+            return
+        # Without a receipt its data is unknown.
+        payment = earlier.receipt and Payment.parse(b64decode(earlier.receipt["transaction"]))
+        if earlier.state != "expired" and (not payment or payment.data == data):
+            raise Refused(
+                409,
+                f"an earlier version of this package may have paid this under the key {other!r}; "
+                "if so, use that key, and if not, a new one",
+            )
 
     def _page(self, slot: int, topic: str | None, current: bool) -> tuple[list[Entry], int, int]:
         query = {"from": slot, "topic": topic, "current": "true" if current else None}

@@ -55,7 +55,7 @@ class Servers:
         path: str,
         check: Callable[[Any], T],
         body: bytes | None = None,
-        headers: Mapping[str, str] | None = None,
+        headers: Mapping[str, bytes] | None = None,
     ) -> T:
         """What `check` makes of the first answer that it accepts."""
         deadline, trouble = time.monotonic() + self.timeout, ""
@@ -63,8 +63,10 @@ class Servers:
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
             request = Request(address + path, body, {"Content-Type": "application/octet-stream"})
-            for name, value in {**self.credentials, **(headers or {})}.items():
+            for name, value in self.credentials.items():
                 request.add_unredirected_header(name, value)
+            for name, raw in (headers or {}).items():
+                request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
                 text = self._fetch(request, min(left, self.attempt_seconds()))
                 with untrusted():

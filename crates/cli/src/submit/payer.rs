@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tidelog_client::Client;
+use tidelog_client::{Client, check_key};
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 use tidelog_store::durable;
 
@@ -133,6 +133,7 @@ impl Payer {
     async fn expiry(&self, path: &Path, draft: Digest) -> Result<Slot> {
         let trouble = || cannot_keep(path);
         if !path.try_exists().with_context(trouble)? {
+            check_key(&self.key).context("nothing was sent")?;
             let expiry = self.validity().await?.expiry;
             create(path, &format!("{expiry} {draft}\n")).with_context(trouble)?;
         }

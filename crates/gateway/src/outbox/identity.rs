@@ -20,9 +20,6 @@ const OWN_TOPIC: u8 = 0xff;
 /// What stands in an envelope until it is stamped.
 const UNSTAMPED: Validity = Validity { expiry: Slot(0), lifetime: 1 };
 
-/// The longest idempotency key.
-pub const MAX_KEY_BYTES: usize = 255;
-
 /// What is written once, when a folder becomes an outbox.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Identity {
@@ -68,13 +65,10 @@ impl Identity {
         Ok(new)
     }
 
-    /// Checks what an application asks for, and puts it in an envelope.
+    /// Checks the topics and the data that an application gives, and puts them in an envelope.
     pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
         let most_topics = Payment::MAX_TOPICS - 1;
         let invalid = |problem: String| Err(Refusal::Invalid(problem));
-        if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
-            return invalid(format!("an idempotency key must have 1 to {MAX_KEY_BYTES} bytes"));
-        }
         if topics.len() > most_topics {
             return invalid(format!("a payment may have up to {most_topics} topics"));
         }

@@ -21,7 +21,7 @@ mod settlement;
 mod state;
 mod thread;
 
-pub use self::identity::{Draft, Identity, MAX_KEY_BYTES};
+pub use self::identity::{Draft, Identity};
 pub use self::pending::Promise;
 pub(crate) use self::settlement::shifted;
 pub use self::settlement::{Outcome, Settlement};

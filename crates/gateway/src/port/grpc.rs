@@ -16,7 +16,7 @@ use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::{Gateway, GatewayServer};
 use crate::api::{self, DESCRIPTORS, State};
-use crate::outbox::Outcome;
+use crate::outbox::{Draft, Outcome};
 use crate::payments::{Accepted, Payments, Status};
 use crate::reads::{self, Cursor, Page};
 
@@ -121,11 +121,7 @@ async fn take(
         let (mut next, mut requests, mut drafts, mut bytes) = (Some(first), vec![], vec![], 0);
         while let Some(request) = next {
             bytes += prost::Message::encoded_len(&request);
-            let check = |api::Payment { key, data, topics }| {
-                let draft = payments.identity.draft(&key, &topics, &data);
-                draft.map(|draft| drafts.push(draft)).err().map(Box::new)
-            };
-            requests.push(Vec::from_iter(request.payments.into_iter().map(check)));
+            requests.push(draft_all(payments, request, &mut drafts).await?);
             let has_room = requests.len() < GATHERED && bytes < GATHERED_BYTES;
             next = if has_room {
                 stream.message().now_or_never().transpose()?.flatten()
@@ -139,6 +135,24 @@ async fn take(
         let _ = groups.send(Ok(Group { requests, accepted, _room: room.expect("it stays open") }));
     }
     Ok(())
+}
+
+/// Adds the valid payments of `request` to `drafts`, and says of each why it is invalid if it is.
+async fn draft_all(
+    payments: &Payments,
+    request: api::SubmitRequest,
+    drafts: &mut Vec<Draft>,
+) -> Result<Vec<Option<Box<Refusal>>>, Refusal> {
+    let mut refusals = Vec::with_capacity(request.payments.len());
+    for api::Payment { key, data, topics } in request.payments {
+        let draft = payments.draft(&key, &topics, &data).await;
+        refusals.push(match draft.map(|draft| drafts.push(draft)) {
+            Ok(()) => None,
+            Err(refusal @ (Refusal::Invalid(_) | Refusal::TooLarge)) => Some(Box::new(refusal)),
+            Err(refusal) => return Err(refusal),
+        });
+    }
+    Ok(refusals)
 }
 
 async fn answer(payments: Payments, group: Group) -> Result<Vec<api::SubmitResponse>> {

@@ -34,6 +34,8 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     axum::Router::new()
         .route("/v1/transactions", post(submit))
         .route("/v1/transactions/{*key}", get(transaction))
+        .route("/v1/transactions/", get(lost_key))
+        .route("/v1/", get(lost_key))
         .route("/v1/log", get(read))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(readyz))
@@ -94,7 +96,7 @@ async fn submit(
     let data = timeout(TIMEOUT, receive(body)).await.map_err(too_slow)??;
     let key = idempotency_key(&headers)?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
-    let draft = payments.identity.draft(&key, &topics, &data)?;
+    let draft = payments.draft(&key, &topics, &data).await?;
     drop((data, headers));
 
     let pay = async {
@@ -140,6 +142,12 @@ async fn transaction(
         Status::Saved(receipt) => Transaction::Saved(receipt.into()),
         Status::Expired => Transaction::Expired,
     }))
+}
+
+/// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.
+async fn lost_key() -> Refusal {
+    let problem = "the path names no key; to ask about the key `.` or `..`, repeat its POST";
+    Refusal::Invalid(problem.into())
 }
 
 async fn read(
@@ -196,6 +204,10 @@ struct Parameters(Vec<(String, String)>);
 impl Parameters {
     fn new(query: Option<String>, names: &[&str]) -> Result<Self, Refusal> {
         let query = query.unwrap_or_default();
+        // The parser below would put a replacement character in, and so make one topic of two.
+        if percent_encoding::percent_decode_str(&query).decode_utf8().is_err() {
+            return Err(Refusal::Invalid("a parameter must be percent-encoded UTF-8".into()));
+        }
         let pairs: Vec<_> = form_urlencoded::parse(query.as_bytes()).into_owned().collect();
         let Some((unknown, _)) = pairs.iter().find(|(name, _)| !names.contains(&&name[..])) else {
             return Ok(Self(pairs));

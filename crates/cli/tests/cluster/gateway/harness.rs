@@ -78,7 +78,7 @@ impl App {
 
     pub fn post(&self, key: &str, query: &str, data: impl Into<Vec<u8>>) -> RequestBuilder {
         let request = self.http.post(format!("{}/v1/transactions{query}", self.address));
-        request.header("Idempotency-Key", key).body(data.into())
+        request.header("Idempotency-Key", key.as_bytes()).body(data.into())
     }
 
     /// The answer to a payment that must be saved.
