@@ -134,6 +134,7 @@ async fn serve(
     if let Some(wrap) = hooks.disk {
         disk = wrap(disk);
     }
+    config.check_no_archive_is_left_behind(disk.clone())?;
     let (mesh, inboxes) = peers::start(config)?;
     let committee = &config.cluster.committee;
     let board = Arc::new(StatusBoard::new(
@@ -156,12 +157,13 @@ async fn serve(
     tracing::info!(validator = config.id().0, cluster = %committee.id(), %peers_at, %clients_at, "starting");
 
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
-    if config.file.archive.bucket.is_some() {
-        tokio::spawn(warnings::probe_bucket(archive.clone(), board.clone()));
-    }
+    let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
     let open = move || Store::open(disk.clone(), archive.clone(), settings);
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
+    if let Some(bucket) = bucket {
+        tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
+    }
     let opened = store.clone();
     let largest = move || opened.largest_unordered_batch();
     config.check_quota_allows(retry_on_disk(&board, largest, is_transient).await?)?;

@@ -1,9 +1,10 @@
 //! Tasks that warn, in the log and the status, of faults that are no reason to stop voting.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tidelog_store::Archive;
+use tidelog_store::{Archive, Store};
 use tokio::task::spawn_blocking;
 
 use crate::port::Port;
@@ -13,10 +14,17 @@ const OBJECT: &str = "probe";
 const RETRY: Duration = Duration::from_secs(10);
 const CHECK_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
 
-/// Warns until `bucket` has taken an object. Its first real use may be days away, and a wrong name
-/// or credential should show while the operator is still looking.
-pub(crate) async fn probe_bucket(bucket: Arc<dyn Archive>, board: Arc<StatusBoard>) {
-    let probe = move || bucket.put(OBJECT, OBJECT.into()).and_then(|()| bucket.delete(OBJECT));
+/// Warns until `bucket` is this validator's and has taken an object. Its first real use may be days
+/// away, and a wrong name, prefix or credential should show while the operator is still looking.
+pub(crate) async fn probe_bucket(
+    bucket: Arc<dyn Archive>,
+    store: Weak<Store>,
+    board: Arc<StatusBoard>,
+) {
+    let probe = move || {
+        store.upgrade().map_or(Ok(()), |store| store.claim_archive()).map_err(io::Error::other)?;
+        bucket.put(OBJECT, OBJECT.into()).and_then(|()| bucket.delete(OBJECT))
+    };
     while let Ok(Err(error)) = spawn_blocking(probe.clone()).await {
         let warning = "its bucket does not work: check `[archive]` and the AWS_* variables";
         if !board.set_warning("bucket", Some(warning.into())) {

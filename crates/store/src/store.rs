@@ -146,6 +146,11 @@ impl Store {
         Ok(())
     }
 
+    /// Has the archive name its owner now, rather than before its first pack. Fails if it is another's.
+    pub fn claim_archive(&self) -> Result<()> {
+        self.packs.claim()
+    }
+
     /// Whether to take more chunks. It turns `false` well before commits are refused, so that
     /// agreement, which frees room, need not stop along with dispersal.
     pub fn has_room_for_chunks(&self) -> bool {

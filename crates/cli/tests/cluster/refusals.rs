@@ -140,6 +140,17 @@ fn a_bucket_that_cannot_be_used_is_reported_at_start_and_stops_nothing() {
 }
 
 #[test]
+fn a_bucket_is_refused_while_the_archive_is_still_in_its_folder() {
+    let cluster = Cluster::created(4);
+    let folder = cluster.data(0).join("archive/log/000000/000");
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(folder.join("0000000000000-0000000000009-00000000"), "a pack").unwrap();
+    cluster.edit(NODE_0[2], "[archive]", "[archive]\nbucket = 's3://logs/node-0'");
+    let refusal = cluster.refusal(&NODE_0);
+    assert!(refusal.contains("data/archive s3://logs/node-0`, check the copy"), "{refusal}");
+}
+
+#[test]
 fn dev_does_not_reopen_a_cluster_as_another_size() {
     let refusal = Cluster::created(4).refusal(&["dev", "--nodes", "7"]);
     assert!(refusal.contains("already holds a cluster of 4"), "{refusal}");

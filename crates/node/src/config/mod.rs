@@ -164,6 +164,27 @@ impl Config {
         Ok(Arc::new(archive))
     }
 
+    /// Refuses a bucket while the folder that was the archive holds chunks, which nobody would read
+    /// again. If that folder cannot be read, the store finds out what the bucket lacks.
+    pub(crate) fn check_no_archive_is_left_behind(
+        &self,
+        disk: Arc<dyn Disk>,
+    ) -> Result<(), FileError> {
+        let Some(bucket) = &self.file.archive.bucket else { return Ok(()) };
+        if !FolderArchive::new(disk).has_packs().unwrap_or(false) {
+            return Ok(());
+        }
+        let folder = self.data().join("archive");
+        let folder = folder.display();
+        Err(self.refuse(
+            format!("`archive.bucket` is set, but the folder {folder} still holds an archive"),
+            &format!(
+                "copy it with `aws s3 sync {folder} {bucket}`, check the copy with `tidelog fsck`, \
+                 and delete the folder; or take `archive.bucket` out"
+            ),
+        ))
+    }
+
     /// A problem with `node.toml` that shows only when it is acted on.
     pub(crate) fn refuse(&self, problem: impl Display, remedy: &str) -> FileError {
         FileError::new(&self.path, problem, remedy)

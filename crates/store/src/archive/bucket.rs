@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
@@ -81,6 +81,23 @@ impl Archive for BucketArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let path = Path::from(name);
         self.wait(|bucket| async move { bucket.put(&path, bytes.into()).await }).map(drop)
+    }
+
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let path = Path::from(name);
+        self.wait(|bucket| async move {
+            match bucket.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                // The operator has set `conditional_put = "disabled"`, for a server that lacks it.
+                Err(object_store::Error::NotImplemented { .. }) => match bucket.head(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => {
+                        bucket.put(&path, bytes.into()).await.map(drop)
+                    }
+                    found => found.map(drop),
+                },
+                outcome => outcome.map(drop),
+            }
+        })
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {

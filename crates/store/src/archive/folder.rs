@@ -4,7 +4,7 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 
-use super::Archive;
+use super::{Archive, ownership::has_packs};
 use crate::disk::{Disk, if_present, read_whole, replace};
 
 /// An [`Archive`] in a folder. It goes through [`Disk`], so that its objects are synced before the
@@ -16,6 +16,11 @@ impl FolderArchive {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self(disk)
     }
+
+    /// Whether it holds any chunk or batch.
+    pub fn has_packs(&self) -> io::Result<bool> {
+        has_packs(self)
+    }
 }
 
 fn path(name: &str) -> String {
@@ -25,6 +30,11 @@ fn path(name: &str) -> String {
 impl Archive for FolderArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         replace(&*self.0, &path(name), &bytes)
+    }
+
+    /// Nobody can come between the look and the put, since one process holds the disk.
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        if self.get(name)?.is_some() { Ok(()) } else { self.put(name, bytes) }
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {

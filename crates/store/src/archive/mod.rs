@@ -17,6 +17,9 @@ pub trait Archive: Send + Sync {
     /// Stores an object whole or not at all, and returns once it is durable.
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()>;
 
+    /// Like [`Self::put`], but an object that is there already stays as it is.
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()>;
+
     /// An object, if there is one of this name.
     fn get(&self, name: &str) -> io::Result<Option<Bytes>>;
 

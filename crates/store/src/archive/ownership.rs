@@ -1,9 +1,10 @@
 //! Whose archive it is.
 //!
 //! Objects are named by their slots alone, so a second validator or cluster under the same prefix
-//! would overwrite them. The object `owner` is written before any other, and an archive that names
-//! somebody else is neither read nor written. A start never waits for the archive, so this is
-//! checked at its first read and before every write, and a refusal is an alarm like any other failure.
+//! would overwrite them. The object `owner` is written before any other, and only if there is none, so
+//! that one of several claims wins. An archive that names somebody else is neither read nor written.
+//! A start never waits for the archive, so this is checked at its first read and before every write,
+//! and a refusal is an alarm like any other failure.
 
 use std::io;
 
@@ -17,6 +18,14 @@ use crate::{
 };
 
 const NAME: &str = "owner";
+
+/// The state of the object `owner`, unless it names somebody else.
+#[derive(PartialEq)]
+enum Naming {
+    Ours,
+    Absent,
+    Damaged,
+}
 
 pub(super) struct Ownership {
     owner: Owner,
@@ -33,22 +42,34 @@ impl Ownership {
     /// Fails if the archive is another's, or of another format.
     pub fn check(&self, archive: &dyn Archive) -> io::Result<()> {
         let mut is_named = self.is_named.lock();
-        *is_named = *is_named || self.inspect(archive)?;
+        *is_named = *is_named || self.inspect(archive)? == Naming::Ours;
         Ok(())
     }
 
-    /// Like [`Self::check`], and then has the archive name its owner. It looks every time: validators
-    /// fill their budgets together, so two may claim one archive at once, and only the later wins.
+    /// Like [`Self::check`], and then has the archive name its owner. It looks every time, since
+    /// the archive may have been emptied or swapped.
     pub fn claim(&self, archive: &dyn Archive) -> io::Result<()> {
-        if !self.inspect(archive)? {
-            archive.put(NAME, note::encode(NAME, &self.owner))?;
-        }
-        *self.is_named.lock() = true;
-        Ok(())
+        let named = self.name(archive);
+        *self.is_named.lock() = named.is_ok();
+        named
     }
 
-    /// Whether the archive names this owner, in an object that is intact.
-    fn inspect(&self, archive: &dyn Archive) -> io::Result<bool> {
+    fn name(&self, archive: &dyn Archive) -> io::Result<()> {
+        let name = note::encode(NAME, &self.owner);
+        match self.inspect(archive)? {
+            Naming::Ours => return Ok(()),
+            Naming::Absent => archive.put_if_absent(NAME, name)?,
+            Naming::Damaged => archive.put(NAME, name)?,
+        }
+        // Another validator may have come first.
+        match self.inspect(archive)? {
+            Naming::Ours => Ok(()),
+            _ => Err(io::Error::other("it has not kept the name of its owner")),
+        }
+    }
+
+    /// Fails if the archive names another owner.
+    fn inspect(&self, archive: &dyn Archive) -> io::Result<Naming> {
         let file = archive.get(NAME)?;
         let decoded = file.as_ref().map(|file| note::decode::<Owner>(NAME, file));
         let (named, is_intact) = decoded.transpose().map_err(io::Error::other)?.unwrap_or_default();
@@ -60,13 +81,17 @@ impl Ownership {
         if has_packs || file.is_some() && !is_intact {
             self.files.report_damage(&format!("archive/{NAME}"));
         }
-        Ok(named.is_some() && is_intact)
+        Ok(match file {
+            None => Naming::Absent,
+            Some(_) if named.is_some() && is_intact => Naming::Ours,
+            Some(_) => Naming::Damaged,
+        })
     }
 }
 
 /// Whether the archive holds any pack. It fails if the first is of another format, as it is in an
 /// archive from before owners were named.
-fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
+pub(super) fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
     for section in [Section::Log, Section::Spilled] {
         if let Some(name) = first_pack(archive, section.name(), 2)? {
             Scan::new(&name, &archive.get(&name)?.unwrap_or_default()).map_err(io::Error::other)?;

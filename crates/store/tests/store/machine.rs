@@ -139,6 +139,10 @@ impl Archive for FickleArchive {
         self.reach()?.put(name, bytes)
     }
 
+    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        if self.get(name)?.is_some() { Ok(()) } else { self.put(name, bytes) }
+    }
+
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
         self.reach()?.get(name)
     }
