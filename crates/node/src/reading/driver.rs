@@ -76,7 +76,7 @@ impl Driver {
         }
         drop(outbox);
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
-        step.tasks.into_iter().for_each(|task| self.workers.give(task));
+        step.jobs.into_iter().for_each(|job| self.workers.give(job));
         for event in step.events {
             self.stores.note(&event);
             self.shared.publish(event);

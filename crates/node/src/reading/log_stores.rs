@@ -14,9 +14,7 @@ use tidelog_core::{
     Thresholds, ValidatorId, codec, merkle,
 };
 use tidelog_protocol::Summary;
-use tidelog_protocol::retrieval::{
-    Certified, Entry, Event, Evidence, Input, Outcome, Storage, Task,
-};
+use tidelog_protocol::retrieval::{Certified, Entry, Event, Evidence, Outcome, Storage, Task};
 use tidelog_protocol::wire::retrieval::{ANSWER_BYTES, Answer, Form, Holding, Question};
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
@@ -69,9 +67,9 @@ impl LogStores {
         &self.store
     }
 
-    /// Does `task`, and returns what retrieval must be told.
-    pub fn perform(&self, task: Task) -> Input {
-        Input::Done(match task {
+    /// Does `task`.
+    pub fn perform(&self, task: Task) -> Outcome {
+        match task {
             Task::Serve(peer, question) => {
                 Outcome::Served(peer, self.answer(question).unwrap_or(Answer::Nothing))
             }
@@ -91,7 +89,7 @@ impl LogStores {
             Task::Backfill(blocks) => {
                 Outcome::Backfilled(self.wrote(self.store.blocks().backfill(&blocks)))
             }
-        })
+        }
     }
 
     /// Tells the stores what they need to know of `event`. It waits for no disk.
@@ -102,7 +100,7 @@ impl LogStores {
     }
 
     /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
-    /// [`Input::Recall`] brings it back.
+    /// [`Input::Recall`](tidelog_protocol::retrieval::Input::Recall) brings it back.
     pub fn read(&self, slot: Slot) -> Option<Entry> {
         let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks }) =
             or_later(self.store.log().read(slot))?

@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use tidelog_protocol::retrieval::{Input, Task};
+use tidelog_protocol::retrieval::{Input, Job, Task};
 use tidelog_store::Maintenance;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -20,8 +20,8 @@ const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
 /// The queues are bounded by retrieval itself: by its download buffer, and by one task a peer.
 pub(super) struct Workers {
-    keeping: Sender<Task>,
-    serving: Sender<Task>,
+    keeping: Sender<Job>,
+    serving: Sender<Job>,
     /// Nothing is sent on it. Closing it stops the maintenance threads.
     _maintenance: Sender<()>,
     /// Last, so that the queues are closed before the threads are waited for.
@@ -32,10 +32,10 @@ impl Workers {
     pub fn start(stores: &LogStores, done: &UnboundedSender<Input>) -> io::Result<Self> {
         let mut threads = Threads(Vec::new());
         let mut pool = |name: &str, size: usize| {
-            let (queue, tasks) = crossbeam_channel::unbounded();
+            let (queue, jobs) = crossbeam_channel::unbounded();
             for _ in 0..size {
-                let (tasks, stores, done) = (tasks.clone(), stores.clone(), done.clone());
-                threads.spawn(name, move || work(&tasks, &stores, &done))?;
+                let (jobs, stores, done) = (jobs.clone(), stores.clone(), done.clone());
+                threads.spawn(name, move || work(&jobs, &stores, &done))?;
             }
             io::Result::Ok(queue)
         };
@@ -49,19 +49,19 @@ impl Workers {
         Ok(Self { keeping, serving, _maintenance: maintenance, _threads: threads })
     }
 
-    pub fn give(&self, task: Task) {
-        let queue = match task {
+    pub fn give(&self, job: Job) {
+        let queue = match job.task() {
             Task::Serve(..) | Task::LookUp(_) => &self.serving,
             Task::Judge(_) | Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => &self.keeping,
         };
         // The workers outlive their queue.
-        let _ = queue.send(task);
+        let _ = queue.send(job);
     }
 }
 
-fn work(tasks: &Receiver<Task>, stores: &LogStores, done: &UnboundedSender<Input>) {
-    for task in tasks {
-        if done.send(stores.perform(task)).is_err() {
+fn work(jobs: &Receiver<Job>, stores: &LogStores, done: &UnboundedSender<Input>) {
+    for job in jobs {
+        if done.send(job.run(|task| stores.perform(task))).is_err() {
             break;
         }
     }

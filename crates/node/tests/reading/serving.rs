@@ -76,9 +76,10 @@ fn absurd_messages_do_no_harm() {
         Question::Leaf { slot: Slot(0), slots: far },
     ];
     for (id, question) in (0..).zip(questions) {
-        cluster.grow(1, 1000).tell(0, request(id, question));
+        cluster.grow(1, 1000).tell(0, request(id, question.clone()));
         let bytes = vec![255; 100_000].into();
-        let part = Part { id: RequestId(id), offset: 0, last: true, bytes };
+        let question = question.digest();
+        let part = Part { id: RequestId(id), question, serial: 0, offset: 0, last: true, bytes };
         cluster.tell(0, from_liar(Message::Part(part)));
         cluster.tell(0, from_liar(Message::WantAck { slots: far.minus(id), oldest: Slot(0) }));
         cluster.tell(0, from_liar(Message::WantAck { slots: Slot(0), oldest: far }));

@@ -14,6 +14,7 @@ use tidelog_core::{BlockNumber, Digest, FullBlock, Thresholds, ValidatorId};
 use super::intervals::Intervals;
 use super::requests::Check;
 use super::step::{Step, Storage, Task};
+use super::ticket::Ticket;
 use crate::timer::Timer;
 use crate::wire::retrieval::Answer;
 
@@ -41,7 +42,8 @@ enum State {
         until: Duration,
     },
     Fetching(Anchor),
-    Storing,
+    /// This [`Task::Backfill`] has the blocks.
+    Storing(Ticket),
 }
 
 pub struct Backfill {
@@ -75,8 +77,12 @@ impl Backfill {
         self.state = State::Looking(at);
     }
 
-    pub fn stored(&mut self, now: Duration, stored: bool) {
-        self.state = State::Looking(if stored { now } else { now + self.intervals.backfill_retry });
+    /// The task with this `ticket` has `stored` its blocks, or has failed to.
+    pub fn stored(&mut self, now: Duration, ticket: &Ticket, stored: bool) {
+        if matches!(&self.state, State::Storing(of) if of == ticket) {
+            let pause = if stored { Duration::ZERO } else { self.intervals.backfill_retry };
+            self.state = State::Looking(now + pause);
+        }
     }
 
     /// Counts `peer`'s answer about the hash of block `number`. One of f + 1 that agree is honest.
@@ -100,8 +106,7 @@ impl Backfill {
         };
         let Answer::Blocks(blocks) = answer else { return Check::Unchecked };
         let Some(blocks) = chain(&anchor, blocks) else { return Check::Failed };
-        step.tasks.push(Task::Backfill(blocks));
-        self.state = State::Storing;
+        self.state = State::Storing(step.start(Task::Backfill(blocks)));
         Check::Passed
     }
 

@@ -6,7 +6,7 @@
 //! budget of their own.
 //!
 //! When the whole log is cut back, the buffer starts afresh while tasks from before may still be
-//! running. So the outcome of a task counts only for a slot that is waiting for such an outcome.
+//! running. So the outcome of a task counts only for the slots that hold its ticket (rule R10).
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -17,8 +17,9 @@ use std::time::Duration;
 use tidelog_core::{FullBlock, Header, Slot};
 
 use super::chunks::Chunks;
-use super::judge::{Entry, Failure, Gathered, Material};
+use super::judge::{Entry, Failure, Gathered, Judgement, Material};
 use super::step::{Event, Step, Storage, Task};
+use super::ticket::Ticket;
 use crate::timer::Timer;
 
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
@@ -43,18 +44,19 @@ fn charge(header: &Header) -> usize {
 struct Buffered {
     header: Header,
     stage: Stage,
-    /// What it means if that which was gathered gives no verdict.
-    failure: Failure,
 }
 
 enum Stage {
     Gathering(Box<Chunks>),
-    Gathered(Material),
-    /// A [`Task::Judge`] has it.
-    Judging,
+    /// Its material waits for the next poll.
+    Gathered,
+    /// This [`Task::Judge`] has it.
+    Judging(Ticket),
     Judged(Box<Entry>),
-    /// A [`Task::Append`] or [`Task::Repair`] has it.
-    Writing,
+    /// The [`Task::Append`] has it.
+    Appending,
+    /// This [`Task::Repair`] has it.
+    Repairing(Ticket),
 }
 
 /// A slot that got no verdict, so that it must be gathered again.
@@ -73,10 +75,10 @@ pub struct DownloadBuffer {
     new_bytes: usize,
     recalled_bytes: usize,
     path_bytes: usize,
-    /// The slots in [`Stage::Gathered`].
-    gathered: Vec<Slot>,
-    /// The entries that a [`Task::Append`] is writing.
-    appending: Vec<Entry>,
+    /// The slots in [`Stage::Gathered`], with their material.
+    gathered: Vec<Gathered>,
+    /// The [`Task::Append`] that is under way, and its entries.
+    appending: Option<(Ticket, Vec<Entry>)>,
     append_after: Duration,
     append_retry: Duration,
     /// The block that was needed last.
@@ -133,7 +135,7 @@ impl DownloadBuffer {
             let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
             let Some(header) = header.filter(|header| used + charge(header) <= room) else { break };
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, stage, failure: Failure::Unclean });
+            self.slots.insert(slot, Buffered { header, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -163,70 +165,86 @@ impl DownloadBuffer {
         if let Some(buffered) = self.slots.get_mut(&slot)
             && matches!(buffered.stage, Stage::Gathering(_))
         {
-            buffered.failure = material.failure();
-            buffered.stage = Stage::Gathered(material);
-            self.gathered.push(slot);
+            buffered.stage = Stage::Gathered;
+            self.gathered.push(Gathered { slot, header: buffered.header, material });
         }
     }
 
-    /// Takes verdicts. Slots without one are gathered afresh, and returned.
-    pub fn judged(&mut self, verdicts: Vec<(Slot, Option<Entry>)>, step: &mut Step) -> Vec<Failed> {
+    /// Takes what the task with this `ticket` has `found`. Slots without a verdict are gathered
+    /// afresh, and returned.
+    pub fn judged(
+        &mut self,
+        ticket: &Ticket,
+        found: Vec<Judgement>,
+        step: &mut Step,
+    ) -> Vec<Failed> {
         let (mut failed, mut recalled) = (Vec::new(), Vec::new());
-        for (slot, entry) in verdicts {
-            let buffered =
-                self.slots.get_mut(&slot).filter(|it| matches!(it.stage, Stage::Judging));
+        for Judgement { slot, entry } in found {
+            let buffered = self
+                .slots
+                .get_mut(&slot)
+                .filter(|it| matches!(&it.stage, Stage::Judging(of) if of == ticket));
             let Some(buffered) = buffered else { continue };
             assert!(
                 entry
                     .as_ref()
+                    .ok()
                     .is_none_or(|entry| entry.slot() == slot && entry.header == buffered.header),
                 "a verdict is for the header that was ordered at its slot"
             );
             match entry {
-                Some(entry) if slot < self.retrieved => {
-                    buffered.stage = Stage::Writing;
-                    recalled.push(entry);
-                }
-                Some(mut entry) => {
+                Ok(entry) if slot < self.retrieved => recalled.push(entry),
+                Ok(mut entry) => {
                     if self.path_bytes + entry.path_bytes() > PATH_BYTES {
                         entry.evidence = None;
                     }
                     self.path_bytes += entry.path_bytes();
                     buffered.stage = Stage::Judged(Box::new(entry));
                 }
-                None => {
-                    let Buffered { header, failure, .. } = *buffered;
+                Err(failure) => {
                     buffered.stage = Stage::Gathering(Box::new(match failure {
                         Failure::Unclean => Chunks::unclean(),
                         Failure::FalseBytes(_) => Chunks::default(),
                     }));
-                    failed.push(Failed { slot, header, failure });
+                    failed.push(Failed { slot, header: buffered.header, failure });
                 }
             }
         }
         if !recalled.is_empty() {
-            step.tasks.push(Task::Repair(recalled.clone()));
+            let repair = step.start(Task::Repair(recalled.clone()));
+            self.move_on(recalled.iter().map(Entry::slot), || Stage::Repairing(repair.clone()));
             step.events.push(Event::Recalled(recalled));
         }
         failed
     }
 
-    pub fn repaired(&mut self, slots: &[Slot]) {
-        for slot in slots.iter().filter(|slot| **slot < self.retrieved) {
-            if let Some(Buffered { header, stage: Stage::Writing, .. }) = self.slots.get(slot) {
+    fn move_on(&mut self, slots: impl IntoIterator<Item = Slot>, stage: impl Fn() -> Stage) {
+        for slot in slots {
+            self.slots.entry(slot).and_modify(|buffered| buffered.stage = stage());
+        }
+    }
+
+    /// The task with this `ticket` has tried to repair `slots`.
+    pub fn repaired(&mut self, ticket: &Ticket, slots: &[Slot]) {
+        for slot in slots {
+            if let Some(Buffered { header, stage: Stage::Repairing(of) }) = self.slots.get(slot)
+                && of == ticket
+            {
                 self.recalled_bytes -= charge(header);
                 self.slots.remove(slot);
             }
         }
     }
 
-    /// The whole log has `durable` slots. Only now do they count as retrieved (rule R3).
-    pub fn appended(&mut self, now: Duration, durable: Slot, step: &mut Step) {
-        if durable < self.retrieved {
-            // The log found its own end damaged, and was cut back.
-            *self = Self::new(durable, self.append_retry);
-        }
-        let mut entries = mem::take(&mut self.appending);
+    /// The whole log found its own end damaged, and was cut back to `durable` slots.
+    pub fn start_afresh(&mut self, durable: Slot) {
+        *self = Self::new(durable, self.append_retry);
+    }
+
+    /// After the task with this `ticket`, the whole log has `durable` slots. Only now do they count
+    /// as retrieved (rule R3).
+    pub fn appended(&mut self, now: Duration, ticket: &Ticket, durable: Slot, step: &mut Step) {
+        let Some((_, mut entries)) = self.appending.take_if(|(of, _)| of == ticket) else { return };
         for entry in entries.split_off(entries.partition_point(|entry| entry.slot() < durable)) {
             self.append_after = now + self.append_retry;
             if let Some(buffered) = self.slots.get_mut(&entry.slot()) {
@@ -248,33 +266,33 @@ impl DownloadBuffer {
     /// Hands out the judging and the writing that can be done.
     pub fn poll(&mut self, timer: &mut Timer, step: &mut Step) {
         let (mut task, mut bytes) = (Vec::new(), 0);
-        for slot in mem::take(&mut self.gathered) {
-            let Some(Buffered { header, stage, .. }) = self.slots.get_mut(&slot) else {
-                unreachable!("a gathered slot stays in the buffer")
-            };
-            let Stage::Gathered(material) = mem::replace(stage, Stage::Judging) else {
-                unreachable!("a gathered slot waits for this poll")
-            };
-            bytes += header.length as usize;
-            task.push(Gathered { slot, header: *header, material });
+        for gathered in mem::take(&mut self.gathered) {
+            bytes += gathered.header.length as usize;
+            task.push(gathered);
             if bytes >= JUDGE_BYTES {
-                step.tasks.push(Task::Judge(mem::take(&mut task)));
+                self.judge(mem::take(&mut task), step);
                 bytes = 0;
             }
         }
         if !task.is_empty() {
-            step.tasks.push(Task::Judge(task));
+            self.judge(task, step);
         }
-        if self.appending.is_empty() && timer.reached(self.append_after) {
+        if self.appending.is_none() && timer.reached(self.append_after) {
             self.append(step);
         }
     }
 
+    fn judge(&mut self, gathered: Vec<Gathered>, step: &mut Step) {
+        let slots = Vec::from_iter(gathered.iter().map(|it| it.slot));
+        let ticket = step.start(Task::Judge(gathered));
+        self.move_on(slots, || Stage::Judging(ticket.clone()));
+    }
+
     fn append(&mut self, step: &mut Step) {
-        let mut bytes = 0;
+        let (mut entries, mut bytes) = (Vec::new(), 0);
         for buffered in self.slots.range_mut(self.retrieved..).map(|(_, buffered)| buffered) {
-            match mem::replace(&mut buffered.stage, Stage::Writing) {
-                Stage::Judged(entry) if bytes < APPEND_BYTES => self.appending.push(*entry),
+            match mem::replace(&mut buffered.stage, Stage::Appending) {
+                Stage::Judged(entry) if bytes < APPEND_BYTES => entries.push(*entry),
                 stage => {
                     buffered.stage = stage;
                     break;
@@ -282,8 +300,8 @@ impl DownloadBuffer {
             }
             bytes += buffered.header.length as usize;
         }
-        if !self.appending.is_empty() {
-            step.tasks.push(Task::Append(self.appending.clone()));
+        if !entries.is_empty() {
+            self.appending = Some((step.start(Task::Append(entries.clone())), entries));
         }
     }
 }

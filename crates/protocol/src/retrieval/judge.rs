@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
     Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
-    Thresholds, ValidatorId, VerifiedChunk, check, mend, rebuild,
+    Thresholds, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
 };
 
 /// One slot of the log, judged.
@@ -96,7 +96,7 @@ pub(super) enum Material {
     Chunks(Vec<VerifiedChunk>),
     /// Bytes that a peer, or else the own disk, says are the batch.
     Whole(Bytes, Option<ValidatorId>),
-    /// k different chunks with both paths, of a batch that is known to be unclean.
+    /// k different chunks with both paths, of a batch that is thought to be unclean.
     Unclean(Vec<FingerprintedChunk>),
     /// The root to which k validators have coded a mended batch, and their chunks under it.
     Recoded(Digest, Vec<VerifiedChunk>),
@@ -104,7 +104,14 @@ pub(super) enum Material {
     Invalid,
 }
 
-/// What it means that some material gives no verdict.
+/// What some material showed of its slot. Only [`Gathered::judge`] makes one.
+#[derive(Clone, Debug)]
+pub struct Judgement {
+    pub(super) slot: Slot,
+    pub(super) entry: Result<Entry, Failure>,
+}
+
+/// Why some material gave no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The bytes from this peer, or else the own disk, are not the batch. That proves nothing more.
@@ -113,14 +120,14 @@ pub enum Failure {
     Unclean,
 }
 
-impl Material {
-    pub fn failure(&self) -> Failure {
-        match self {
-            Self::Whole(_, source) => Failure::FalseBytes(*source),
-            _ => Failure::Unclean,
-        }
-    }
+/// A verdict, by the way in which it was reached.
+enum Found {
+    Clean(Batch),
+    /// With the chunks that show it, unless it rests on what validators have said.
+    Unclean(Verdict, Option<Vec<FingerprintedChunk>>),
+}
 
+impl Material {
     fn bytes_from_peers(&self, me: ValidatorId, header: &Header) -> usize {
         let length = header.length as usize;
         let (chunks, has_own) = match self {
@@ -135,36 +142,55 @@ impl Material {
         };
         length * (chunks - usize::from(has_own)) / chunks.max(1)
     }
+
+    fn read(self, thresholds: Thresholds, header: &Header) -> Result<Found, Failure> {
+        let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok).ok_or(Failure::Unclean);
+        Ok(match self {
+            Self::Whole(bytes, source) => Found::Clean(
+                check(thresholds, header, bytes).map_err(|_| Failure::FalseBytes(source))?,
+            ),
+            Self::Chunks(chunks) => Found::Clean(clean(rebuild(thresholds, header, &chunks))?),
+            Self::Unclean(chunks) => {
+                // A clean batch is valid whatever its `prints` says, though mending could call it
+                // invalid. So the verdict does not depend on why these chunks were fetched.
+                let verified = chunks.iter().map(FingerprintedChunk::verified);
+                if let Ok(batch) = clean(rebuild(thresholds, header, verified)) {
+                    return Ok(Found::Clean(batch));
+                }
+                let verdict = mend(thresholds, header, &chunks).ok_or(Failure::Unclean)?;
+                Found::Unclean(verdict, Some(chunks))
+            }
+            Self::Recoded(root, chunks) => {
+                let batch = clean(rebuild(thresholds, &Header { root, ..*header }, &chunks))?;
+                Found::Unclean(Ok(batch), None)
+            }
+            Self::Invalid => Found::Unclean(Err(Invalid::Prints), None),
+        })
+    }
 }
 
 impl Gathered {
     /// Rebuilds and checks the batch at validator `me`. This is most of retrieval's work for the
-    /// processor. There is no entry if more must be gathered.
-    pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> (Slot, Option<Entry>) {
-        (self.slot, self.into_entry(me, thresholds))
+    /// processor.
+    pub fn judge(self, me: ValidatorId, thresholds: Thresholds) -> Judgement {
+        Judgement { slot: self.slot, entry: self.into_entry(me, thresholds) }
     }
 
-    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Option<Entry> {
+    fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Result<Entry, Failure> {
         let Self { slot, header, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
-        let is_clean = matches!(material, Material::Chunks(_) | Material::Whole(..));
-        let (verdict, evidence) = match material {
-            Material::Chunks(chunks) => (Ok(rebuild(thresholds, &header, &chunks)?.ok()?), None),
-            Material::Whole(bytes, _) => (Ok(check(thresholds, &header, bytes).ok()?), None),
-            Material::Unclean(chunks) => {
-                let verdict = mend(thresholds, &header, &chunks)?;
-                let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
-                (verdict, Some(Evidence { slot, header, chunks: chunks.collect() }))
-            }
-            Material::Recoded(root, chunks) => {
-                (Ok(rebuild(thresholds, &Header { root, ..header }, &chunks)?.ok()?), None)
-            }
-            Material::Invalid => (Err(Invalid::Prints), None),
+        let (verdict, is_clean, chunks) = match material.read(thresholds, &header)? {
+            Found::Clean(batch) => (Ok(batch), true, None),
+            Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };
+        let evidence = chunks.map(|chunks| {
+            let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
+            Evidence { slot, header, chunks: chunks.collect() }
+        });
         let leaf = Leaf::new(slot, &header, &verdict);
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);
         let recoding = mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me).into());
-        Some(Entry { header, leaf, batch, recoding, evidence, downloaded })
+        Ok(Entry { header, leaf, batch, recoding, evidence, downloaded })
     }
 }

@@ -1,6 +1,6 @@
 //! The rules of retrieval: all that must be right in turning ordered headers into a checked log.
 //!
-//! These are rules R1 to R3, R6 to R9 and C1 to C5 of `docs/protocol.md`. They hold whoever is asked
+//! These are rules R1 to R3, R6 to R10 and C1 to C5 of `docs/protocol.md`. They hold whoever is asked
 //! for what, and whenever. That is decided by a policy, of which nothing here knows, and
 //! [`Retriever`](crate::Retriever) joins the two.
 //!
@@ -13,6 +13,7 @@
 //! | `signer`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //! | `serving` | bounds what each peer can make this validator do |
 //! | `backlog` | knows how far the order has got, and how long slots have waited |
+//! | `ticket` | ties the outcome of a task to whatever waits for it |
 //! | `step`, `intervals` | are the inputs and outputs |
 
 mod backfill;
@@ -30,6 +31,7 @@ mod signer;
 mod step;
 #[cfg(test)]
 mod tests;
+mod ticket;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::backlog::Backlog;
@@ -39,9 +41,10 @@ pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::holdings::Holdings;
 pub(crate) use self::intervals::Intervals;
 pub(crate) use self::judge::Failure;
-pub use self::judge::{Entry, Evidence, Gathered};
+pub use self::judge::{Entry, Evidence, Gathered, Judgement};
 pub(crate) use self::proofs::Proofs;
 pub(crate) use self::requests::{Check, Received, Requests};
 pub(crate) use self::serving::Serving;
 pub(crate) use self::signer::CheckpointSigner;
-pub use self::step::{Certified, Event, Input, Outcome, Step, Storage, Task, Transfer};
+pub use self::step::{Certified, Event, Input, Job, Outcome, Step, Storage, Task, Transfer};
+pub use self::ticket::Ticket;

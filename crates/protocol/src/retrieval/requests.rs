@@ -1,12 +1,13 @@
 //! Putting the answers to this validator's requests together from their parts.
 //!
-//! A part counts only if it comes from the peer that was asked, and continues what came before. An
-//! answer may be no longer than its question allows, which bounds what a liar can keep in memory.
+//! A part counts only if it comes from the peer that was asked, names the question, and continues
+//! the answer that has begun (rule R10). An answer may be no longer than its question allows, which
+//! bounds what a liar can keep in memory.
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidelog_core::{ValidatorId, ValidatorSet, codec};
+use tidelog_core::{Digest, ValidatorId, ValidatorSet, codec};
 
 use super::step::{Step, Transfer};
 use crate::wire::retrieval::{
@@ -16,7 +17,7 @@ use crate::wire::retrieval::{
 /// The bytes that an answer's encoding may add to its contents.
 const FRAMING_BYTES: usize = 16;
 /// About what a message adds to a part.
-const ENVELOPE_BYTES: usize = 32;
+const ENVELOPE_BYTES: usize = 72;
 
 /// What a part did to its answer.
 pub enum Received {
@@ -40,6 +41,9 @@ pub enum Check {
 
 struct Open {
     question: Question,
+    digest: Digest,
+    /// That of the answer, once it has begun.
+    serial: Option<u64>,
     received: Vec<u8>,
 }
 
@@ -68,7 +72,8 @@ impl Requests {
             self.open_with(peer).count() < OPEN_REQUESTS,
             "too many requests to one peer"
         );
-        let open = Open { question: request.question.clone(), received: Vec::new() };
+        let (question, digest) = (request.question.clone(), request.question.digest());
+        let open = Open { question, digest, serial: None, received: Vec::new() };
         let earlier = self.open.insert((peer, request.id), open);
         debug_assert!(earlier.is_none(), "each request has an id of its own");
         self.changed.insert(peer);
@@ -85,7 +90,11 @@ impl Requests {
         // Even a part that does not count has used up credit.
         self.changed.insert(from);
         let open = self.open.get_mut(&(from, part.id))?;
-        if part.offset as usize != open.received.len() {
+        // It may be an honest answer to a request with the same id, from before a restart.
+        if part.question != open.digest
+            || part.offset as usize != open.received.len()
+            || *open.serial.get_or_insert(part.serial) != part.serial
+        {
             return None;
         }
         let limit = match open.question {
@@ -100,7 +109,7 @@ impl Requests {
         if !part.last {
             return Some(Received::Part);
         }
-        let Open { question, received } = self.open.remove(&(from, part.id))?;
+        let Open { question, received, .. } = self.open.remove(&(from, part.id))?;
         let Ok(answer) = codec::decode(&received) else { return Some(Received::Malformed) };
         self.answered.insert((from, part.id), (question, answer));
         Some(Received::Complete)

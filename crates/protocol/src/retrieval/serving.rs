@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidelog_core::{MAX_BATCH_BYTES, Slot, Thresholds, ValidatorId, chunk_size, codec};
+use tidelog_core::{Digest, MAX_BATCH_BYTES, Slot, Thresholds, ValidatorId, chunk_size, codec};
 
 use super::step::{Step, Task, Transfer};
+use super::ticket::Ticket;
 use crate::timer::Timer;
 use crate::wire::retrieval::{
     ANSWER_BYTES, Answer, Form, Message, OPEN_REQUESTS, PART_BYTES, Part, Question, REQUEST_SLOTS,
@@ -25,11 +26,19 @@ struct Waiting {
     until: Duration,
 }
 
+/// The request that the stores work on.
+struct Loading {
+    ticket: Ticket,
+    /// Its id, while its answer is still wanted.
+    id: Option<RequestId>,
+    question: Digest,
+    is_urgent: bool,
+}
+
 #[derive(Default)]
 struct PeerQueue {
     waiting: VecDeque<Waiting>,
-    /// Whether a request is with the stores, and if its answer is still wanted, its id and urgency.
-    loading: Option<Option<(RequestId, bool)>>,
+    loading: Option<Loading>,
     /// The answers that wait for the link, each with its tag.
     sending: Vec<(RequestId, u64)>,
 }
@@ -89,16 +98,17 @@ impl Serving {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
         queue.waiting.retain(|waiting| !meant(waiting.request.id));
         if let Some(loading) = &mut queue.loading {
-            loading.take_if(|(id, _)| meant(*id));
+            loading.id.take_if(|id| meant(*id));
         }
         let withdrawn = queue.sending.extract_if(.., |(id, _)| meant(*id));
         step.transfers.extend(withdrawn.map(|(_, tag)| Transfer::Withdraw { to: peer, tag }));
     }
 
-    /// The stores have found the `answer` for `peer`.
-    pub fn served(&mut self, peer: ValidatorId, answer: &Answer, step: &mut Step) {
+    /// The task with this `ticket` has found the `answer` for `peer`.
+    pub fn served(&mut self, ticket: &Ticket, peer: ValidatorId, answer: &Answer, step: &mut Step) {
         let Some(queue) = self.queues.get_mut(&peer) else { return };
-        let Some((id, is_urgent)) = queue.loading.take().flatten() else { return };
+        let loading = queue.loading.take_if(|loading| loading.ticket == *ticket);
+        let Some(Loading { id: Some(id), question, is_urgent, .. }) = loading else { return };
         let (bytes, tag) = (codec::encode(answer), self.next_tag);
         self.next_tag += 1;
         queue.sending.push((id, tag));
@@ -106,7 +116,8 @@ impl Serving {
         let part = |offset: usize| {
             let end = bytes.len().min(offset + PART_BYTES);
             let (last, bytes) = (end == bytes.len(), bytes.slice(offset..end));
-            Message::Part(Part { id, offset: offset as u32, last, bytes }).into()
+            Message::Part(Part { id, question, serial: tag, offset: offset as u32, last, bytes })
+                .into()
         };
         let parts = (0..bytes.len()).step_by(PART_BYTES).map(part).collect();
         step.transfers.push(Transfer::Upload { to: peer, tag, is_urgent, parts });
@@ -135,8 +146,9 @@ impl Serving {
                 && let Some(Waiting { request, is_urgent, .. }) =
                     queue.waiting.pop_front_if(is_ready)
             {
-                queue.loading = Some(Some((request.id, is_urgent)));
-                step.tasks.push(Task::Serve(*peer, request.question));
+                let (id, question) = (Some(request.id), request.question.digest());
+                let ticket = step.start(Task::Serve(*peer, request.question));
+                queue.loading = Some(Loading { ticket, id, question, is_urgent });
             }
         }
     }

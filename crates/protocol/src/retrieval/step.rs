@@ -7,7 +7,8 @@ use tidelog_core::{
     Ack, BlockNumber, Checkpoint, CheckpointProof, Digest, FullBlock, Header, Slot, ValidatorId,
 };
 
-use super::judge::{Entry, Gathered};
+use super::judge::{Entry, Gathered, Judgement};
+use super::ticket::Ticket;
 use crate::wire::retrieval::{Answer, Envelope, Holding, Message, Question};
 
 /// Something that happened.
@@ -32,8 +33,8 @@ pub enum Input {
     Prove(Slot),
     /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.
     Recall(Slot),
-    /// A [`Task`] is finished.
-    Done(Outcome),
+    /// The task with this ticket is finished. [`Job::run`] makes this input.
+    Done(Ticket, Outcome),
 }
 
 /// What one step asks of the world.
@@ -44,7 +45,7 @@ pub struct Step {
     /// What the mesh is to pace, in order.
     pub transfers: Vec<Transfer>,
     /// Slow work, to be done on any thread and in any order.
-    pub tasks: Vec<Task>,
+    pub jobs: Vec<Job>,
     /// News for readers.
     pub events: Vec<Event>,
 }
@@ -52,6 +53,13 @@ pub struct Step {
 impl Step {
     pub(crate) fn send(&mut self, to: ValidatorId, message: Message) {
         self.sends.push((to, message.into()));
+    }
+
+    /// Hands out `task`. Whatever waits for its outcome keeps the ticket.
+    pub(crate) fn start(&mut self, task: Task) -> Ticket {
+        let ticket = Ticket::new();
+        self.jobs.push(Job { ticket: ticket.clone(), task });
+        ticket
     }
 }
 
@@ -85,6 +93,25 @@ pub enum Transfer {
     },
 }
 
+/// A task that has been handed out. It can be run once, and its outcome then carries its ticket.
+#[derive(Debug)]
+pub struct Job {
+    ticket: Ticket,
+    task: Task,
+}
+
+impl Job {
+    /// What is to be done.
+    pub fn task(&self) -> &Task {
+        &self.task
+    }
+
+    /// Does the task with `perform`, and returns what retrieval must be told.
+    pub fn run(self, perform: impl FnOnce(Task) -> Outcome) -> Input {
+        Input::Done(self.ticket, perform(self.task))
+    }
+}
+
 /// Work that waits for a disk or hashes much. Each comes back as the [`Outcome`] of its name.
 #[derive(Clone, Debug)]
 pub enum Task {
@@ -107,10 +134,10 @@ pub enum Task {
 pub enum Outcome {
     /// The answer for this peer.
     Served(ValidatorId, Answer),
-    /// What this validator has at each slot.
+    /// What this validator has at each slot. That is true of the slot whichever task found it.
     LookedUp(Vec<(Slot, Holding)>),
-    /// The entry for each slot, or `None` if what was gathered proved nothing.
-    Judged(Vec<(Slot, Option<Entry>)>),
+    /// What was found for each slot.
+    Judged(Vec<Judgement>),
     /// How many slots of the whole log are durable now. If that has not moved, the write failed.
     Appended(Slot),
     /// The repair of these slots was tried.

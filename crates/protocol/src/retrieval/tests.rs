@@ -3,6 +3,8 @@
 mod backfill;
 mod checkpoints;
 mod holdings;
+mod judge;
+mod requests;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,8 +17,9 @@ use tidelog_core::{
 
 use super::buffer::{DownloadBuffer, PATH_BYTES};
 use super::intervals::Intervals;
-use super::judge::{Entry, Evidence, Material};
-use super::step::{Step, Storage, Task};
+use super::judge::{Evidence, Failure, Judgement, Material};
+use super::step::{Input, Job, Outcome, Step, Storage, Task};
+use super::ticket::Ticket;
 use crate::timer::Timer;
 
 const ME: ValidatorId = ValidatorId(0);
@@ -76,86 +79,112 @@ impl Storage for OneBlock {
     }
 }
 
-fn poll(buffer: &mut DownloadBuffer) -> Vec<Task> {
+fn poll(buffer: &mut DownloadBuffer) -> Vec<Job> {
     let mut step = Step::default();
     buffer.poll(&mut at(0), &mut step);
-    step.tasks
+    step.jobs
+}
+
+/// The ticket and the task of the one job among `jobs`.
+#[track_caller]
+fn only(mut jobs: Vec<Job>) -> (Ticket, Task) {
+    assert_eq!(jobs.len(), 1);
+    let (job, outcome) = (jobs.remove(0), Outcome::Backfilled(true));
+    let task = job.task().clone();
+    let Input::Done(ticket, _) = job.run(|_| outcome) else { unreachable!() };
+    (ticket, task)
 }
 
 /// Polls, and does the judging that is asked for.
-fn judge(buffer: &mut DownloadBuffer) -> Vec<(Slot, Option<Entry>)> {
-    let gathered = poll(buffer).into_iter().flat_map(|task| match task {
-        Task::Judge(gathered) => gathered,
-        _ => Vec::new(),
-    });
-    gathered.map(|it| it.judge(ME, thresholds())).collect()
+fn judge(buffer: &mut DownloadBuffer) -> (Ticket, Vec<Judgement>) {
+    let (ticket, Task::Judge(gathered)) = only(poll(buffer)) else { panic!("nothing to judge") };
+    (ticket, gathered.into_iter().map(|it| it.judge(ME, thresholds())).collect())
+}
+
+/// Takes `slot` from its header to a verdict, and returns the jobs that follow at once.
+fn call_invalid(buffer: &mut DownloadBuffer, slot: Slot) -> Vec<Job> {
+    buffer.gather(slot, Material::Invalid);
+    let ((ticket, found), mut step) = (judge(buffer), Step::default());
+    buffer.judged(&ticket, found, &mut step);
+    step.jobs
 }
 
 /// Takes `slot` from its header to the retrieved prefix, if the buffer lets it.
 fn retrieve(buffer: &mut DownloadBuffer, slot: Slot) {
-    buffer.gather(slot, Material::Invalid);
-    let verdicts = judge(buffer);
-    buffer.judged(verdicts, &mut Step::default());
-    poll(buffer);
-    buffer.appended(Duration::ZERO, slot.next(), &mut Step::default());
+    call_invalid(buffer, slot);
+    let (ticket, _) = only(poll(buffer));
+    buffer.appended(Duration::ZERO, &ticket, slot.next(), &mut Step::default());
+}
+
+fn buffer(retrieved: Slot) -> DownloadBuffer {
+    DownloadBuffer::new(retrieved, Duration::ZERO)
 }
 
 #[test]
 fn a_verdict_from_before_the_log_was_cut_back_does_not_strand_its_slot() {
-    let (storage, step) = (OneBlock::new(), &mut Step::default());
-    let mut buffer = DownloadBuffer::new(Slot(1), Duration::ZERO);
+    let (storage, step, mut buffer) = (OneBlock::new(), &mut Step::default(), buffer(Slot(1)));
     buffer.admit(Slot(3), usize::MAX, &storage);
     buffer.gather(Slot(1), Material::Invalid);
-    let stale = judge(&mut buffer);
+    let (ticket, stale) = judge(&mut buffer);
 
-    buffer.appended(Duration::ZERO, Slot(0), step);
+    buffer.start_afresh(Slot(0));
     buffer.admit(Slot(3), usize::MAX, &storage);
     retrieve(&mut buffer, Slot(0));
     buffer.gather(Slot(1), Material::Invalid);
-    buffer.judged(stale, step);
+    buffer.judged(&ticket, stale, step);
 
     retrieve(&mut buffer, Slot(1));
     assert_eq!(buffer.retrieved(), Slot(2));
 }
 
 #[test]
-fn a_repair_from_before_the_log_was_cut_back_does_not_strand_a_new_recall() {
-    let (storage, step) = (OneBlock::new(), &mut Step::default());
-    let mut buffer = DownloadBuffer::new(Slot(2), Duration::ZERO);
-    buffer.recall(Slot(0)..Slot(1), &storage);
-    buffer.gather(Slot(0), Material::Invalid);
-    let verdicts = judge(&mut buffer);
-    buffer.judged(verdicts, step);
+fn a_failure_from_before_the_log_was_cut_back_is_not_taken_for_that_of_a_new_task() {
+    let (storage, step, mut buffer) = (OneBlock::new(), &mut Step::default(), buffer(Slot(1)));
+    let mut judge_false_bytes = |from| {
+        buffer.start_afresh(Slot(0));
+        buffer.admit(Slot(3), usize::MAX, &storage);
+        buffer.gather(Slot(1), Material::Whole("a".into(), Some(ValidatorId(from))));
+        judge(&mut buffer)
+    };
+    let failures = [judge_false_bytes(2), judge_false_bytes(3)].map(|(ticket, found)| {
+        Vec::from_iter(buffer.judged(&ticket, found, step).iter().map(|it| it.failure))
+    });
+    assert_eq!(failures, [vec![], vec![Failure::FalseBytes(Some(ValidatorId(3)))]]);
+}
 
-    buffer.appended(Duration::ZERO, Slot(1), step);
-    buffer.recall(Slot(0)..Slot(1), &storage);
-    buffer.gather(Slot(0), Material::Invalid);
-    buffer.repaired(&[Slot(0)]);
-    buffer.recall(Slot(0)..Slot(1), &storage);
+#[test]
+fn a_repair_from_before_the_log_was_cut_back_does_not_end_a_new_recall() {
+    let (storage, mut buffer) = (OneBlock::new(), buffer(Slot(2)));
+    let recall = |buffer: &mut DownloadBuffer| buffer.recall(Slot(0)..Slot(1), &storage).len();
+    recall(&mut buffer);
+    let (stale, _) = only(call_invalid(&mut buffer, Slot(0)));
 
-    let mut verdicts = judge(&mut buffer);
-    buffer.gather(Slot(0), Material::Invalid);
-    verdicts.extend(judge(&mut buffer));
-    assert_eq!(verdicts.len(), 1);
+    buffer.start_afresh(Slot(1));
+    recall(&mut buffer);
+    buffer.repaired(&stale, &[Slot(0)]);
+    let (fresh, _) = only(call_invalid(&mut buffer, Slot(0)));
+    buffer.repaired(&stale, &[Slot(0)]);
+    assert_eq!(recall(&mut buffer), 0);
+    buffer.repaired(&fresh, &[Slot(0)]);
+    assert_eq!(recall(&mut buffer), 1);
 }
 
 #[test]
 fn the_paths_in_evidence_that_waits_for_the_disk_have_a_budget() {
-    let (storage, step) = (OneBlock::new(), &mut Step::default());
-    let mut buffer = DownloadBuffer::new(Slot(0), Duration::ZERO);
+    let (storage, step, mut buffer) = (OneBlock::new(), &mut Step::default(), buffer(Slot(0)));
     buffer.admit(Slot(3), usize::MAX, &storage);
     let path = vec![Digest::ZERO; PATH_BYTES * 2 / 3 / size_of::<Digest>()];
     let chunks = vec![(ME, Chunk { path, ..Chunk::default() })];
     let mut keep_evidence = |slots: Range<u64>| {
         slots.clone().for_each(|slot| buffer.gather(Slot(slot), Material::Invalid));
-        let mut verdicts = judge(&mut buffer);
-        for entry in verdicts.iter_mut().flat_map(|(_, entry)| entry) {
+        let (ticket, mut found) = judge(&mut buffer);
+        for entry in found.iter_mut().flat_map(|it| &mut it.entry) {
             let (slot, header, chunks) = (entry.slot(), entry.header, chunks.clone());
             entry.evidence = Some(Evidence { slot, header, chunks });
         }
-        buffer.judged(verdicts, step);
-        let [Task::Append(entries)] = &poll(&mut buffer)[..] else { panic!("one append") };
-        buffer.appended(Duration::ZERO, Slot(slots.end), step);
+        buffer.judged(&ticket, found, step);
+        let (ticket, Task::Append(entries)) = only(poll(&mut buffer)) else { panic!("no append") };
+        buffer.appended(Duration::ZERO, &ticket, Slot(slots.end), step);
         Vec::from_iter(entries.iter().map(|entry| entry.evidence.is_some()))
     };
     assert_eq!(keep_evidence(0..2), [true, false]);

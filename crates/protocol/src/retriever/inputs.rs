@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Failed, Failure, Input, Outcome, Received};
+use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Ticket};
 use crate::wire::retrieval::Message;
 
 /// How many [`Input::Recall`]s one poll takes. Readers repeat theirs.
@@ -38,7 +38,7 @@ impl Retriever {
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Recall(slot) if self.recalls.len() < RECALLS => self.recalls.push(slot),
             Input::Recall(_) => {}
-            Input::Done(outcome) => self.handle_outcome(now, outcome),
+            Input::Done(ticket, outcome) => self.handle_outcome(now, &ticket, outcome),
         }
     }
 
@@ -72,9 +72,11 @@ impl Retriever {
         }
     }
 
-    fn handle_outcome(&mut self, now: Duration, outcome: Outcome) {
+    fn handle_outcome(&mut self, now: Duration, ticket: &Ticket, outcome: Outcome) {
         match outcome {
-            Outcome::Served(peer, answer) => self.serving.served(peer, &answer, &mut self.step),
+            Outcome::Served(peer, answer) => {
+                self.serving.served(ticket, peer, &answer, &mut self.step)
+            }
             Outcome::LookedUp(holdings) => {
                 let slots: Vec<_> = holdings.iter().map(|(slot, _)| *slot).collect();
                 for (slot, holding) in holdings {
@@ -84,7 +86,8 @@ impl Retriever {
                 self.policy.handle_looked_up(&slots);
             }
             Outcome::Judged(verdicts) => {
-                for Failed { slot, header, failure } in self.buffer.judged(verdicts, &mut self.step)
+                for Failed { slot, header, failure } in
+                    self.buffer.judged(ticket, verdicts, &mut self.step)
                 {
                     match failure {
                         Failure::FalseBytes(from) => {
@@ -95,15 +98,15 @@ impl Retriever {
                 }
             }
             Outcome::Appended(durable) => {
-                // The buffer starts afresh when the whole log was cut back.
                 if durable < self.buffer.retrieved() {
                     self.policy.cancel_all(now);
+                    self.buffer.start_afresh(durable);
                 }
-                self.buffer.appended(now, durable, &mut self.step);
+                self.buffer.appended(now, ticket, durable, &mut self.step);
                 self.backlog.forget_before(self.buffer.retrieved());
             }
-            Outcome::Repaired(slots) => self.buffer.repaired(&slots),
-            Outcome::Backfilled(stored) => self.backfill.stored(now, stored),
+            Outcome::Repaired(slots) => self.buffer.repaired(ticket, &slots),
+            Outcome::Backfilled(stored) => self.backfill.stored(now, ticket, stored),
         }
     }
 }

@@ -90,7 +90,7 @@ impl Retriever {
                     let with_header = |slot| Some((slot, *self.buffer.gathering(slot)?));
                     let wanted: Vec<_> = slots.iter().copied().filter_map(with_header).collect();
                     debug_assert_eq!(wanted.len(), slots.len(), "the policy knows what is wanted");
-                    self.step.tasks.push(Task::LookUp(wanted));
+                    self.step.start(Task::LookUp(wanted));
                 }
             }
         }

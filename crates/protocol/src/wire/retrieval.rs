@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Header, Leaf, Recoding, Signature, Slot,
-    Thresholds, ValidatorId, chunk_size,
+    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Hasher, Header, Leaf, Recoding, Signature,
+    Slot, Thresholds, ValidatorId, chunk_size, codec,
 };
 
 /// The most that one request may ask for, unless a single chunk or block is larger.
@@ -55,7 +55,7 @@ pub enum Message {
     Ack(Checkpoint, Signature),
 }
 
-/// Names a request among those of its sender.
+/// Names a request among those that its sender has made since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
@@ -99,6 +99,11 @@ pub enum Question {
 }
 
 impl Question {
+    /// The hash by which an answer names it.
+    pub fn digest(&self) -> Digest {
+        Hasher::new(b"tidelog/question/").bytes(&codec::encode(self)).finish()
+    }
+
     /// About how long the answer is.
     pub fn bytes(&self) -> usize {
         match self {
@@ -118,6 +123,11 @@ impl Question {
 pub struct Part {
     /// The request that is answered.
     pub id: RequestId,
+    /// The [digest](Question::digest) of its question. Ids begin again when the asker restarts, so
+    /// this alone says which batches the answer is about (rule R10).
+    pub question: Digest,
+    /// Tells the answer from all others of its sender, so that pieces of two are never joined.
+    pub serial: u64,
     /// How many bytes came before.
     pub offset: u32,
     /// Whether the answer ends here.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Chunk, Header, Recoding, Thresholds, ValidatorId};
-use tidelog_protocol::retrieval::{Storage, Task};
+use tidelog_protocol::retrieval::{Job, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Question};
 
 pub(super) struct FalseHoldings {
@@ -21,9 +21,9 @@ impl FalseHoldings {
         Self { me, thresholds, asked: BTreeMap::new() }
     }
 
-    pub fn note_questions(&mut self, tasks: &[Task], storage: &dyn Storage) {
-        for task in tasks {
-            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = task {
+    pub fn note_questions(&mut self, jobs: &[Job], storage: &dyn Storage) {
+        for job in jobs {
+            if let Task::Serve(asker, Question::Batches { form, slots, .. }) = job.task() {
                 let header = |slot: &_| storage.block_of(*slot)?.header(*slot).copied();
                 self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
             }

@@ -195,12 +195,12 @@ impl Retrieving for LyingHolder {
                     return;
                 }
             }
-            Input::Done(Outcome::Served(asker, answer))
+            Input::Done(_, Outcome::Served(asker, answer))
                 if self.misbehaviour.tells(&Lie::BadChunks) =>
             {
                 self.spoil(*asker, answer);
             }
-            Input::Done(Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
+            Input::Done(_, Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
                 misplace(answer, &mut self.rng);
             }
             _ => {}
@@ -212,7 +212,7 @@ impl Retrieving for LyingHolder {
         let mut step = self.retriever.poll(now, storage);
         self.misplace_acks(&mut step);
         if self.misbehaviour.is_on(&Lie::BadChunks) {
-            self.false_holdings.note_questions(&step.tasks, storage);
+            self.false_holdings.note_questions(&step.jobs, storage);
             self.begin_trickles(&mut step);
         }
         if now >= self.next_tick {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{ValidatorId, Verifier};
-use tidelog_protocol::retrieval::Task;
+use tidelog_protocol::retrieval::Job;
 
 pub(crate) use self::host::Host;
 use crate::Shape;
@@ -43,7 +43,7 @@ enum Turn {
     Sync { attempt: u32 },
     Reopen,
     PollRetriever,
-    Task(Task),
+    Job(Job),
     Maintenance,
 }
 
@@ -152,7 +152,7 @@ impl World {
             Turn::Sync { attempt } => self.sync(host, attempt),
             Turn::Reopen => self.reopen(host),
             Turn::PollRetriever => self.poll_retriever(host),
-            Turn::Task(task) => self.perform(host, task),
+            Turn::Job(job) => self.perform(host, job),
             Turn::Maintenance => self.maintain(host),
         }
     }

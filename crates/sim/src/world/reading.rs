@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::{Certified, Event, Input, Task, Transfer};
+use tidelog_protocol::retrieval::{Certified, Event, Input, Job, Task, Transfer};
 use tidelog_store::Maintenance;
 
 use super::{Host, Turn, World};
@@ -39,18 +39,18 @@ impl World {
                 self.tell_retriever(host, Input::Uploaded(to, tag));
             }
         }
-        for task in step.tasks {
+        for job in step.jobs {
             let done = self.within(self.hosts[host].sync_time);
-            self.give_turn(done, host, Turn::Task(task));
+            self.give_turn(done, host, Turn::Job(job));
         }
         if self.hosts[host].misbehaviour.is_none() {
             step.events.into_iter().for_each(|event| self.read(host, event));
         }
     }
 
-    pub(super) fn perform(&mut self, host: HostId, task: Task) {
+    pub(super) fn perform(&mut self, host: HostId, job: Job) {
         if let (Task::Backfill(blocks), Host { id, misbehaviour: None, .. }) =
-            (&task, &self.hosts[host])
+            (job.task(), &self.hosts[host])
         {
             for full in blocks {
                 self.truth.on_backfill(*id, full);
@@ -58,7 +58,7 @@ impl World {
             }
         }
         if let Some(stores) = self.hosts[host].stores() {
-            let outcome = stores.perform(task);
+            let outcome = job.run(|task| stores.perform(task));
             self.tell_retriever(host, outcome);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, Thresholds, ValidatorId};
 
-use super::{INTERVALS, SECOND, at, thresholds};
+use super::{INTERVALS, SECOND, at, only, thresholds};
 use crate::retrieval::backfill::Backfill;
 use crate::retrieval::requests::Check;
 use crate::retrieval::step::{Step, Storage, Task};
@@ -84,7 +84,7 @@ fn only_the_consistent_chain_below_the_anchor_is_stored_and_without_its_decision
     assert!(matches!(answer(3, [3, 2, 1].map(block).into()), Check::Passed));
 
     let stored = [1, 2, 3].map(|it| Arc::new(FullBlock { decision: Bytes::new(), ..block(it) }));
-    assert!(matches!(&step.tasks[..], [Task::Backfill(blocks)] if *blocks == stored));
+    assert!(matches!(only(step.jobs).1, Task::Backfill(blocks) if blocks == stored));
 }
 
 #[test]
@@ -112,14 +112,21 @@ fn if_the_peers_do_not_agree_the_block_after_the_gap_is_the_anchor() {
     assert_eq!(newest_wanted(&backfill), Some(39));
 }
 
+/// Has the blocks of the gap before block 4 `stored`, or not, after five seconds.
+fn store(backfill: &mut Backfill, stored: bool) {
+    let mut step = Step::default();
+    backfill.handle_blocks(BlockNumber(3), Answer::Blocks(vec![block(3)]), &mut step);
+    backfill.stored(5 * SECOND, &only(step.jobs).0, stored);
+}
+
 #[test]
 fn after_any_failure_it_wakes_up_and_tries_again() {
     let failures: [fn(&mut Backfill); 3] = [
         |it| it.retry_later(&mut at(5)),
-        |it| it.stored(5 * SECOND, false),
+        |it| store(it, false),
         |it| {
             let mut timer = at(5);
-            it.stored(timer.now, true);
+            store(it, true);
             it.poll(&Gap(None, 4), &mut timer);
             assert_eq!(timer.next, Some(6 * SECOND));
         },

@@ -1,10 +1,8 @@
 //! Rule R2: an answer must be of the shape that was asked for, and false bytes name their sender.
 
-use std::time::Duration;
-
 use tidelog_core::{Slot, ValidatorId};
 
-use super::{ME, OneBlock, judge, thresholds};
+use super::{ME, OneBlock, buffer, judge, thresholds};
 use crate::retrieval::buffer::DownloadBuffer;
 use crate::retrieval::holdings::Holdings;
 use crate::retrieval::judge::Failure;
@@ -16,7 +14,7 @@ const PEER: ValidatorId = ValidatorId(2);
 
 /// Answers a request for slot 0, whose batch has one byte.
 fn answer(form: Form, holdings: Vec<Holding>) -> (Check, DownloadBuffer) {
-    let mut buffer = DownloadBuffer::new(Slot(0), Duration::ZERO);
+    let mut buffer = buffer(Slot(0));
     buffer.admit(Slot(3), usize::MAX, &OneBlock::new());
     let (mut checker, answer) = (Holdings::new(ME, thresholds()), Answer::Holdings(holdings));
     (checker.take_answer(&mut buffer, (PEER, form), &[Slot(0)], answer), buffer)
@@ -36,8 +34,8 @@ fn an_answer_of_another_number_form_or_length_is_false() {
 #[test]
 fn whole_bytes_that_fail_the_check_are_held_against_the_peer_that_sent_them() {
     let (_, mut buffer) = answer(Form::Whole, vec![Holding::Whole("a".into())]);
-    let verdicts = judge(&mut buffer);
-    let failed = buffer.judged(verdicts, &mut Step::default());
+    let (ticket, found) = judge(&mut buffer);
+    let failed = buffer.judged(&ticket, found, &mut Step::default());
     assert_eq!(
         Vec::from_iter(failed.iter().map(|it| it.failure)),
         [Failure::FalseBytes(Some(PEER))]

@@ -141,19 +141,18 @@ impl Reader {
         let (end, mut sent) = (self.now + time, Vec::new());
         while self.now < end {
             let step = self.retriever.poll(self.now, &self.log);
-            let is_idle = step.tasks.is_empty() && step.sends.is_empty();
+            let is_idle = step.jobs.is_empty() && step.sends.is_empty();
             self.events.extend(step.events);
-            for task in step.tasks {
-                let outcome = self.perform(task);
-                self.input(Input::Done(outcome));
+            for job in step.jobs {
+                let done = job.run(|task| self.perform(task));
+                self.input(done);
             }
             for (to, envelope) in step.sends {
                 if let Message::Request(request) = envelope.message {
                     let bytes = codec::encode(&peers(to, &request.question));
-                    self.send(
-                        to.0,
-                        Message::Part(Part { id: request.id, offset: 0, last: true, bytes }),
-                    );
+                    let (id, question) = (request.id, request.question.digest());
+                    let part = Part { id, question, serial: 0, offset: 0, last: true, bytes };
+                    self.send(to.0, Message::Part(part));
                 } else if envelope.message != Message::Progress {
                     sent.push((to.0, envelope.message));
                 }

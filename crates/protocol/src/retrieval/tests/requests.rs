@@ -1,0 +1,44 @@
+//! Rule R10: which parts count towards an answer.
+
+use tidelog_core::{Slot, ValidatorId, codec};
+
+use crate::retrieval::requests::{Received, Requests};
+use crate::wire::retrieval::{Answer, Form, Holding, Part, Question, Request, RequestId};
+
+const PEER: ValidatorId = ValidatorId(2);
+const ID: RequestId = RequestId(0);
+
+fn about(slot: u64) -> Question {
+    Question::Batches { form: Form::Chunk, slots: vec![Slot(slot)], bytes: 100 }
+}
+
+fn asking(question: Question) -> Requests {
+    let mut requests = Requests::new(0);
+    requests.open(PEER, &Request { id: ID, question });
+    requests
+}
+
+fn whole(question: &Question, answer: &Answer) -> Part {
+    let (question, bytes) = (question.digest(), codec::encode(answer));
+    Part { id: ID, question, serial: 0, offset: 0, last: true, bytes }
+}
+
+#[test]
+fn an_answer_counts_only_for_the_question_that_it_names() {
+    let (mut requests, invalid) =
+        (asking(about(1)), Answer::Holdings(vec![Holding::Invalid(None)]));
+    assert!(requests.handle_part(PEER, whole(&about(0), &invalid)).is_none());
+    let received = requests.handle_part(PEER, whole(&about(1), &invalid));
+    assert!(matches!(received, Some(Received::Complete)));
+}
+
+#[test]
+fn the_parts_of_two_answers_to_one_question_are_not_joined() {
+    let mut requests = asking(about(0));
+    let part = whole(&about(0), &Answer::Holdings(vec![Holding::Missing]));
+    let start = Part { last: false, bytes: part.bytes.slice(..1), ..part.clone() };
+    let end = Part { offset: 1, bytes: part.bytes.slice(1..), ..part };
+    assert!(matches!(requests.handle_part(PEER, start), Some(Received::Part)));
+    assert!(requests.handle_part(PEER, Part { serial: 1, ..end.clone() }).is_none());
+    assert!(matches!(requests.handle_part(PEER, end), Some(Received::Complete)));
+}
