@@ -68,6 +68,13 @@ class Firms:
             *("gateway", *home, "--listen", f"127.0.0.1:{GATEWAY_PORT + number}"),
             *("--dir", disk / "outbox", "--lifetime", lifetime),
         ]
+        # Only its first start may make the outbox, and no fault may cut that one short.
+        first = self._run(name, [*self.commands[name], "--new"])
+        while "serves at" not in (self.logs / f"{name}.log").read_text():
+            assert first.poll() is None, f"{name} could not make its outbox"
+            time.sleep(0.05)
+        first.terminate()
+        first.wait()
 
     def _export(self, table: str, topic: str | None) -> list:
         topics = ["--topic", topic] if topic else []

@@ -33,6 +33,9 @@ pub struct Args {
     /// The folder of its outbox, which remembers every key
     #[arg(long)]
     dir: PathBuf,
+    /// Make an outbox if there is none. Only for the first start: a new outbox knows no key
+    #[arg(long)]
+    new: bool,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
     #[arg(long, value_name = "FILE")]
     listen_identity: Option<PathBuf>,
@@ -91,6 +94,7 @@ pub async fn run(args: Args) -> Result<()> {
     let scheme = if tls_pem.is_some() { "https" } else { "http" };
     let config = Config {
         folder: args.dir,
+        new: args.new,
         listen: Listen { address: args.listen, tls_pem, token },
         limits: Limits {
             pending_bytes: u64::from(args.pending_mb) * MB,

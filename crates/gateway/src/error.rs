@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use tidelog_core::{Digest, Validity};
 
+const RUNBOOK: &str = "see \"A lost or damaged outbox\" in docs/gateway.md";
+
 /// Something that the operator has to see to.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
@@ -29,6 +31,19 @@ pub enum Error {
 
     #[error("a lifetime must be 1 to {} slots", Validity::LONGEST)]
     Lifetime,
+
+    #[error(
+        "--dir holds no outbox\n\
+         remedy: check the path, and that its disk is mounted. Give --new only for a gateway's first \
+         start, since a new outbox knows no key; if one is lost, {RUNBOOK}"
+    )]
+    NoOutbox,
+
+    #[error(
+        "{0}/ is older than the rest of the outbox, and lacks keys that have been paid\n\
+         remedy: delete nothing, and put the newer one in its place; if that is lost, {RUNBOOK}"
+    )]
+    PutBack(&'static str),
 
     #[error(
         "the outbox belongs to cluster {found}, and this is {expected}\n\
@@ -58,12 +73,11 @@ impl From<tidelog_store::Error> for Error {
     }
 }
 
-fn remedy(error: &tidelog_store::Error) -> &'static str {
+fn remedy(error: &tidelog_store::Error) -> String {
     match error {
         tidelog_store::Error::Damaged(_) => {
-            "\nremedy: delete nothing, since a forgotten key can be paid twice; see \"A lost or \
-             damaged outbox\" in docs/gateway.md"
+            format!("\nremedy: delete nothing, since a forgotten key can be paid twice; {RUNBOOK}")
         }
-        _ => "",
+        _ => String::new(),
     }
 }

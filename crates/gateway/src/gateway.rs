@@ -25,6 +25,8 @@ const LOCK_ATTEMPTS: u32 = 100;
 pub struct Config {
     /// The folder of the outbox. One process at a time can hold it.
     pub folder: PathBuf,
+    /// Whether to make an outbox if there is none. Otherwise a lost one would pass for an empty one.
+    pub new: bool,
     /// Where applications reach the gateway, and how they are known.
     pub listen: Listen,
     /// How much the outbox holds.
@@ -47,15 +49,21 @@ impl Gateway {
         client: Client,
         config: Config,
     ) -> Result<Self, Error> {
-        let Config { folder, listen, limits, settings } = config;
+        let Config { folder, new, listen, limits, settings } = config;
         if !(1..=Validity::LONGEST).contains(&settings.lifetime) {
             return Err(Error::Lifetime);
         }
         listen.check()?;
+        if !new && folder.try_exists().is_ok_and(|exists| !exists) {
+            return Err(Error::NoOutbox);
+        }
         // The lock on the folder lasts as long as this, also while the outbox is halted.
         let disk: Arc<dyn Disk> = Arc::new(lock(&folder).await?);
-        let (index, cluster) = (folder.join("index"), committee.id());
-        let open = move || Outbox::open(disk.clone(), &index, cluster, limits);
+        let cluster = committee.id();
+        if new && !Outbox::create(&disk, cluster)? {
+            tracing::warn!("the outbox exists; leave out --new, or its loss will go unnoticed");
+        }
+        let open = move || Outbox::open(disk.clone(), &folder, cluster, limits);
         let outbox = open()?;
         let listener = Listener::bind(&listen).await?;
 

@@ -11,7 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Disk, Error, Result,
     disk::Files,
-    format::{Location, Manifest, Segment, Series, segment_path},
+    format::{Draft, Location, Manifest, Segment, Series, segment_path},
 };
 
 /// The records in one folder. After an error in writing it must be dropped, and opened again.
@@ -19,6 +19,7 @@ pub struct RecordLog {
     files: Files,
     folder: &'static str,
     series: Series<()>,
+    has_unsynced: bool,
 }
 
 impl RecordLog {
@@ -34,11 +35,15 @@ impl RecordLog {
         let manifest = Manifest::<()>::path(folder);
         if found {
             intact::<()>(&files, folder, last)?;
+            // A segment gets records only once a manifest names it, so this manifest is an old one.
+            if files.size(&segment_path(folder, last.saturating_add(1)))? > Draft::EMPTY {
+                return Err(Error::Damaged(manifest));
+            }
         } else if files.has_damage(&manifest) || files.size(&manifest)? > 0 {
             return Err(Error::Damaged(manifest));
         }
         let series = Series::open(&files, folder, segment_bytes)?;
-        Ok(Self { files, folder, series })
+        Ok(Self { files, folder, series, has_unsynced: false })
     }
 
     /// The segments that exist. Records are added to the last.
@@ -59,14 +64,21 @@ impl RecordLog {
     /// Adds a record, which is durable and can be read after the next [`sync`](Self::sync).
     pub fn push(&mut self, record: &impl Serialize) -> Result<Location> {
         if self.series.is_full_for(0) {
+            self.sync()?;
             self.series.roll()?;
         }
+        self.has_unsynced = true;
         Ok(self.series.push(record))
     }
 
-    /// Makes all that was pushed durable.
+    /// Makes all that was pushed durable, and then the mark that says so. Without that mark, damage
+    /// to the last record would pass for a torn tail, although somebody has acted on the record.
     pub fn sync(&mut self) -> Result<()> {
-        self.series.sync()
+        if !std::mem::take(&mut self.has_unsynced) {
+            return Ok(());
+        }
+        self.series.sync()?;
+        self.files.sync(&segment_path(self.folder, self.series.manifest.last))
     }
 
     /// The record at `location`.

@@ -27,9 +27,10 @@ pub struct Child {
 }
 
 impl Child {
-    /// What a user would type to run it.
+    /// What a user would type to run it again.
     pub fn command(&self, program: &str) -> String {
-        format!("{program} {}", self.arguments.join(" ".as_ref()).display())
+        let arguments = Vec::from_iter(self.arguments.iter().filter(|it| *it != "--new").cloned());
+        format!("{program} {}", arguments.join(" ".as_ref()).display())
     }
 }
 

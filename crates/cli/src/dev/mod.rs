@@ -62,12 +62,13 @@ impl Args {
     fn gateway(&self, cluster: &Cluster) -> Option<Child> {
         let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
         let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
-        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway").into());
-        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder)];
+        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway"));
+        let new = (!folder.exists()).then(|| "--new".into());
+        let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder.into())];
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).chain(new).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }

@@ -45,17 +45,16 @@ pub struct History {
 impl History {
     pub fn open(
         disk: Arc<dyn Disk>,
-        index_path: &Path,
+        folder: &Path,
         name: u64,
         segment_bytes: u64,
     ) -> Result<Self, Error> {
         let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
         let (first, last) = log.segments().into_inner();
-        let mut index = Index::open(index_path, name)?;
+        let mut index = Index::open(&folder.join("index"), name)?;
         // The records were put back from a backup, and the index was not.
         if index.end_time(last)?.is_some() {
-            index.discard();
-            index = Index::open(index_path, name)?;
+            return Err(Error::PutBack(FOLDER));
         }
         index.forget_before(first);
         let mut history = Self {

@@ -4,17 +4,11 @@
 //! firms' payments apart when their keys and data are the same, and it lets the gateway find its own
 //! payments in the log without downloading the others.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, Payment, PaymentError, Slot, Validity};
-use tidelog_store::{Disk, RecordLog};
+use tidelog_core::{Payment, PaymentError, Slot, Validity};
 
-use crate::{Error, Refusal};
+use crate::Refusal;
 
-const FOLDER: &str = "identity";
-/// The layout of all records in the folder.
-const FORMAT: u32 = 1;
 /// Starts a gateway's own topic. No text in UTF-8 has this byte, so no application's topic does.
 const OWN_TOPIC: u8 = 0xff;
 /// What stands in an envelope until it is stamped.
@@ -23,48 +17,10 @@ const UNSTAMPED: Validity = Validity { expiry: Slot(0), lifetime: 1 };
 /// What is written once, when a folder becomes an outbox.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Identity {
-    format: u32,
-    cluster: Digest,
     pub(super) name: u64,
 }
 
 impl Identity {
-    /// The identity of the outbox on `disk`, which is created if there is none. `logs` are the folders
-    /// of its records: with one of them missing, keys would be forgotten unnoticed.
-    pub(super) fn claim(
-        disk: &Arc<dyn Disk>,
-        cluster: Digest,
-        logs: [&'static str; 2],
-    ) -> Result<Self, Error> {
-        let open = |folder| RecordLog::open(disk.clone(), folder, u64::MAX);
-        let missing = |folder: &str| Err(tidelog_store::Error::Damaged(folder.into()).into());
-        let mut own = open(FOLDER)?;
-        if let Some((_, found)) = own.scan::<Self>(0)?.pop() {
-            if found.format != FORMAT {
-                return Err(Error::Format(found.format));
-            }
-            if found.cluster != cluster {
-                return Err(Error::Foreign { found: found.cluster, expected: cluster });
-            }
-            for folder in logs {
-                if !RecordLog::exists(disk.clone(), folder)? {
-                    return missing(folder);
-                }
-            }
-            return Ok(found);
-        }
-        for folder in logs {
-            let log = open(folder)?;
-            if log.segments() != (0..=0) || !log.scan::<()>(0)?.is_empty() {
-                return missing(FOLDER);
-            }
-        }
-        let new = Self { format: FORMAT, cluster, name: rand::random() };
-        own.push(&new)?;
-        own.sync()?;
-        Ok(new)
-    }
-
     /// Checks the topics and the data that an application gives, and puts them in an envelope.
     pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
         let most_topics = Payment::MAX_TOPICS - 1;

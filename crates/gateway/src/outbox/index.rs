@@ -15,15 +15,20 @@ use fjall::compaction::filter::{
 };
 use fjall::config::PartitioningPolicy;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, codec};
 use tidelog_store::Location;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
 
 /// Holds the Bloom filters of about 100 million keys. Beyond that, a new key costs a read.
 const CACHE_BYTES: u64 = 128 << 20;
+/// A lack of disk, memory or descriptors says nothing about the index, and may pass.
+const SHORTAGES: [Errno; 6] =
+    [Errno::NOSPC, Errno::DQUOT, Errno::FBIG, Errno::NOMEM, Errno::MFILE, Errno::NFILE];
 
 /// The first half of the hash of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,12 +60,10 @@ pub struct Index {
 impl Index {
     /// Opens the index of the outbox called `name`. That of another is ignored.
     pub fn open(path: &Path, name: u64) -> Result<Self, Error> {
-        let open = || {
-            let (floor, mut folder) = (Floor::default(), Folder { path: path.into(), keep: true });
-            let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
-            Ok(Self { tree, _database: database, floor, folder })
-        };
-        open().or_else(|_: Error| open())
+        let (floor, mut folder) = (Floor::default(), Folder { path: path.into(), keep: true });
+        folder.watch(check_lists_of_tables(path).map_err(Into::into))?;
+        let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
+        Ok(Self { tree, _database: database, floor, folder })
     }
 
     pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
@@ -104,11 +107,29 @@ impl Index {
     pub fn forget_before(&self, segment: u32) {
         self.floor.0.store(segment, Relaxed);
     }
+}
 
-    /// Deletes the index. It must be dropped, and opened again.
-    pub fn discard(mut self) {
-        self.folder.keep = false;
+/// fjall writes down the checksum of each tree's list of tables, and never compares it. A table that
+/// drops out of a list takes its keys along, while another table still says that they are indexed.
+fn check_lists_of_tables(index: &Path) -> io::Result<()> {
+    let trees = index.join("keyspaces");
+    if !trees.try_exists()? {
+        return Ok(());
     }
+    for tree in fs::read_dir(trees)? {
+        let tree = tree?.path();
+        // It begins with the number of the list and its checksum. Without it the tree is made anew.
+        let current = match fs::read(tree.join("current")) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            current => current?,
+        };
+        let (number, rest) = current.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
+        let list = fs::read(tree.join(format!("v{}", u64::from_le_bytes(*number))))?;
+        if !rest.starts_with(&xxh3_128(&list).to_le_bytes()) {
+            return Err(io::Error::other("a list of tables does not match its checksum"));
+        }
+    }
+    Ok(())
 }
 
 fn open_tree(path: &Path, name: u64, floor: Floor) -> fjall::Result<(Database, Keyspace)> {
@@ -133,17 +154,14 @@ struct Folder {
 }
 
 impl Folder {
-    /// Gives the index up for any error that is about its content. A full disk or a lack of
-    /// descriptors says nothing about that.
+    /// Gives the index up for any error but a shortage.
     fn watch<T>(&mut self, result: fjall::Result<T>) -> Result<T, Error> {
         result.map_err(|error| {
             let first: &(dyn std::error::Error + 'static) = &error;
             let causes = std::iter::successors(Some(first), |error| error.source());
             let cause = causes.last().unwrap_or(first);
-            self.keep &= cause.downcast_ref::<io::Error>().is_some_and(|cause| {
-                use io::ErrorKind::{AlreadyExists, NotFound};
-                cause.raw_os_error().is_some() && !matches!(cause.kind(), NotFound | AlreadyExists)
-            });
+            let code = cause.downcast_ref::<io::Error>().and_then(Errno::from_io_error);
+            self.keep &= code.is_some_and(|code| SHORTAGES.contains(&code));
             Error::Index(cause.to_string())
         })
     }

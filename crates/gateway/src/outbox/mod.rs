@@ -16,6 +16,7 @@
 mod history;
 mod identity;
 mod index;
+mod label;
 mod pending;
 mod settlement;
 mod state;

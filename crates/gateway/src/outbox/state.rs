@@ -12,10 +12,11 @@ use std::time::Duration;
 use tidelog_core::{Digest, Payment, Validity};
 use tidelog_store::Disk;
 
-use super::history::{self, History};
+use super::history::History;
 use super::identity::{Draft, Identity};
 use super::index::KeyHash;
-use super::pending::{self, Pending, Promise};
+use super::label::Label;
+use super::pending::{Pending, Promise};
 use super::settlement::{Outcome, Settlement};
 use crate::{Error, Refusal};
 
@@ -86,16 +87,34 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// Opens or creates the outbox of `cluster` on `disk`, with its index in the folder `index`.
+    /// Makes `disk` an empty outbox of `cluster`, unless it is an outbox. Returns whether it did.
+    pub fn create(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<bool, Error> {
+        Label::create(disk, cluster)
+    }
+
+    /// Opens the outbox of `cluster` on `disk`, which is `folder` in the file system.
     pub fn open(
         disk: Arc<dyn Disk>,
-        index: &Path,
+        folder: &Path,
         cluster: Digest,
         limits: Limits,
     ) -> Result<Self, Error> {
-        let identity = Identity::claim(&disk, cluster, [pending::FOLDER, history::FOLDER])?;
+        match Self::open_once(disk.clone(), folder, cluster, limits) {
+            // An index that was found damaged is gone by now, and is made anew.
+            Err(Error::Index(_)) => Self::open_once(disk, folder, cluster, limits),
+            opened => opened,
+        }
+    }
+
+    fn open_once(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        cluster: Digest,
+        limits: Limits,
+    ) -> Result<Self, Error> {
+        let identity = Label::read(&disk, cluster)?.identity;
         let segment_bytes = (limits.disk_bytes / SEGMENTS).min(LARGEST_SEGMENT);
-        let mut history = History::open(disk.clone(), index, identity.name, segment_bytes)?;
+        let mut history = History::open(disk.clone(), folder, identity.name, segment_bytes)?;
         let pending = Pending::open(disk, segment_bytes, |key| Ok(history.place(key)?.is_some()))?;
         Ok(Self { identity, limits, pending, history, failure: None })
     }

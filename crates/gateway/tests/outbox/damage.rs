@@ -1,16 +1,13 @@
-//! Damage to the records gives errors, and never an unknown key. Damage to the index costs only time.
+//! Damage to the records gives errors, and never an unknown key.
 
-use std::fs;
-use std::path::Path;
 use std::sync::Arc;
 
-use tempfile::TempDir;
 use tidelog_core::Digest;
 use tidelog_gateway::outbox::{Known, Outbox};
 use tidelog_gateway::{Error, Refusal};
 use tidelog_store::Disk;
 
-use crate::fixture::{Folder, LIMITS, at, offer, outcome, pay};
+use crate::fixture::{Folder, LIMITS, at, offer, outcome, pay, saved_at, validity};
 
 /// The keys 0 to 29 are saved, and "open" is pending.
 fn used() -> Folder {
@@ -47,12 +44,12 @@ fn no_flipped_bit_and_no_deleted_file_makes_a_key_unknown() {
     let mut refused = 0;
     for (path, size) in whole.disk.files() {
         for bit in [Some(3), Some(8 * 20), Some(8 * 42), Some(size * 4), Some(size * 8 - 1), None] {
-            let disk = Arc::new(whole.disk.snapshot());
+            let disk = whole.disk.snapshot();
             match bit {
                 Some(bit) => disk.flip_bit(&path, bit),
                 None => disk.remove(&path).unwrap(),
             }
-            refused += refusals(&Folder { disk, index: TempDir::new().unwrap() });
+            refused += refusals(&Folder::of(disk));
         }
     }
     assert!(refused > 0);
@@ -78,28 +75,52 @@ fn an_outbox_that_lacks_one_of_its_folders_is_refused() {
 
 #[test]
 fn the_outbox_of_another_cluster_is_refused() {
-    let Folder { disk, index } = used();
-    let opened = Outbox::open(disk, index.path(), Digest::of(b"another"), LIMITS);
+    let Folder { disk, real } = used();
+    let opened = Outbox::open(disk, real.path(), Digest::of(b"another"), LIMITS);
     assert!(matches!(opened, Err(Error::Foreign { .. })));
 }
 
-fn garble_tables(folder: &Path) {
-    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
-        if path.is_dir() {
-            garble_tables(&path);
-        } else if folder.ends_with("tables") {
-            let mut bytes = fs::read(&path).unwrap();
-            bytes[60] ^= 1;
-            fs::write(path, bytes).unwrap();
-        }
+#[test]
+fn records_that_are_older_than_their_index_are_refused_at_every_start() {
+    let folder = Folder::new(0);
+    pay(&mut folder.open(), 0..5, 0).unwrap();
+    let backup = Arc::new(folder.disk.snapshot());
+    pay(&mut folder.open(), 5..50, 0).unwrap();
+    let restored = Folder { disk: backup, real: folder.real };
+    for _ in 0..2 {
+        assert!(matches!(restored.open_with(LIMITS), Err(Error::PutBack("settled"))));
     }
 }
 
 #[test]
-fn a_damaged_index_is_made_anew() {
-    let folder = used();
-    garble_tables(folder.index.path());
-    // The start that meets the damage may fail, and the gateway then starts again.
-    drop(folder.open_with(LIMITS));
-    assert_eq!(refusals(&folder), 0);
+fn a_manifest_that_is_older_than_its_segments_is_refused() {
+    for path in ["pending/manifest", "settled/manifest"] {
+        let folder = Folder::new(0);
+        let mut outbox = folder.open();
+        let old = folder.disk.read(path, 0, 1 << 20).unwrap();
+        (0..30).for_each(|key| drop(offer(&mut outbox, &key.to_string(), 0).unwrap()));
+        for payment in &outbox.stamp(validity(0)).unwrap()[1..] {
+            outbox.settle(saved_at(1, payment), 0).unwrap();
+        }
+        outbox.sync().unwrap();
+        folder.disk.write(path, 0, &old).unwrap();
+        assert!(Folder::of(folder.disk.snapshot()).open_with(LIMITS).is_err(), "{path}");
+    }
+}
+
+#[test]
+fn a_damaged_last_record_after_a_power_cut_does_not_pass_for_a_torn_tail() {
+    for seed in 0..20 {
+        let folder = Folder::new(seed);
+        let mut outbox = folder.open();
+        offer(&mut outbox, "key", 0).unwrap();
+        outbox.sync().unwrap();
+        outbox.stamp(validity(0)).unwrap();
+        outbox.sync().unwrap();
+        drop(outbox);
+        folder.disk.power_cut();
+        let path = "pending/0000000000";
+        folder.disk.flip_bit(path, 8 * folder.disk.files()[path] - 1);
+        assert!(folder.open_with(LIMITS).is_err(), "it would give the key a second envelope");
+    }
 }

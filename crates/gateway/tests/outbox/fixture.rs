@@ -16,16 +16,24 @@ pub const LIMITS: Limits =
 
 pub struct Folder {
     pub disk: Arc<MemoryDisk>,
-    pub index: TempDir,
+    /// What the outbox keeps in the real file system: its index.
+    pub real: TempDir,
 }
 
 impl Folder {
     pub fn new(seed: u64) -> Self {
-        Self { disk: Arc::new(MemoryDisk::new(seed)), index: TempDir::new().unwrap() }
+        let folder = Self::of(MemoryDisk::new(seed));
+        assert!(Outbox::create(&(folder.disk.clone() as _), Digest::ZERO).unwrap());
+        folder
+    }
+
+    /// Another folder, with these records and no index.
+    pub fn of(disk: MemoryDisk) -> Self {
+        Self { disk: Arc::new(disk), real: TempDir::new().unwrap() }
     }
 
     pub fn open_with(&self, limits: Limits) -> Result<Outbox, Error> {
-        Outbox::open(self.disk.clone(), &self.index.path().join("index"), Digest::ZERO, limits)
+        Outbox::open(self.disk.clone(), self.real.path(), Digest::ZERO, limits)
     }
 
     pub fn open(&self) -> Outbox {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use tidelog_core::{Payment, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox};
-use tidelog_store::FolderDisk;
+use tidelog_store::{Disk, FolderDisk};
 
 use super::harness::*;
 use crate::harness::Cluster;
@@ -16,9 +16,10 @@ const KEYS: [&str; 5] = ["0", "1", "2", "3", "4"];
 /// Leaves the outbox as a gateway would that is killed just as it sends [`KEYS`], and returns those.
 async fn killed_while_sending(cluster: &Cluster, lifetime: u16) -> Vec<Payment> {
     let folder = cluster.path("outbox");
-    let disk = Arc::new(FolderDisk::open(&folder).unwrap());
+    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
+    Outbox::create(&disk, committee(cluster).id()).unwrap();
     let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let opened = Outbox::open(disk, &folder.join("index"), committee(cluster).id(), limits);
+    let opened = Outbox::open(disk, &folder, committee(cluster).id(), limits);
     let mut outbox = opened.unwrap();
     let drafts = KEYS.map(|key| outbox.identity().draft(key, &[], key.as_bytes()).unwrap());
     outbox.accept(&drafts, 0).unwrap();

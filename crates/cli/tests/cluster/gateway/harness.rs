@@ -18,11 +18,12 @@ use tonic::transport::Channel;
 use crate::harness::{Cluster, Process, TIMEOUT};
 
 /// Starts a gateway with its outbox in `dir`, on the port `offset` after the validators', and waits
-/// until it serves.
+/// until it serves. The outbox is made if there is no such folder.
 pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (Process, App) {
     let listen = format!("127.0.0.1:{}", cluster.spare_port() + offset);
     let log = File::options().create(true).append(true).open(cluster.path("gateway.log")).unwrap();
     let mut command = cluster.command(&["gateway", "--listen", &listen, "--dir", dir]);
+    command.args((!cluster.path(dir).exists()).then_some("--new"));
     command.arg("--stop-with-input").args(flags);
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
     let mut process = Process(command.spawn().unwrap());

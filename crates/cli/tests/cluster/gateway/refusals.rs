@@ -32,6 +32,22 @@ fn a_folder_in_use_a_folder_of_another_cluster_and_an_open_address_are_refused()
 }
 
 #[test]
+fn a_missing_or_empty_folder_becomes_an_outbox_only_when_that_is_asked_for() {
+    let cluster = Cluster::created(4);
+    let refusal = || cluster.refusal(&["gateway", "--dir", "outbox", "--listen", "127.0.0.1:0"]);
+    assert!(refusal().contains("holds no outbox") && !cluster.path("outbox").exists());
+    fs::create_dir(cluster.path("outbox")).unwrap();
+    assert!(refusal().contains("holds no outbox"));
+    assert_eq!(fs::read_dir(cluster.path("outbox")).unwrap().count(), 0);
+
+    drop(start(&cluster, &["--new"]));
+    drop(start(&cluster, &[]));
+    assert!(!logged(&cluster).contains("leave out --new"));
+    drop(start(&cluster, &["--new"]));
+    assert!(logged(&cluster).contains("leave out --new"));
+}
+
+#[test]
 fn a_start_waits_for_a_predecessor_that_still_holds_the_folder() {
     let cluster = Cluster::created(4);
     let (first, _) = start(&cluster, &[]);
