@@ -125,7 +125,7 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
     if let Some(tamper) = &tamper {
         tamper.read(&mut served);
     }
-    let read_stream = ReadStream::open(shared.services()?, permit, &served).await?;
+    let read_stream = ReadStream::open(&shared, permit, &served).await?;
     let pages = stream::try_unfold(read_stream, async |mut read_stream| {
         Ok(read_stream.next().await?.map(|page| (page, read_stream)))
     });

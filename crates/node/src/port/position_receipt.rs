@@ -2,6 +2,8 @@
 //!
 //! That is a page receipt, which needs order acks and no other validator's download. Only a liar's
 //! batch can have none, and then it is a compact receipt (rule P9).
+//!
+//! A validator cannot know that it is behind, so only a barrier shows that the log has no such slot (rule O8).
 
 use std::time::Duration;
 
@@ -18,8 +20,9 @@ use super::storage::{entry, off_runtime, wait_until_retrieved};
 
 /// How long the download may take, and then the proof.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// Another validator may have told the client of a slot that is about to reach this one.
-const UNORDERED_TIMEOUT: Duration = Duration::from_secs(3);
+/// Another validator may have told the client of a slot that is about to reach this one. Waiting
+/// this long for it saves a barrier.
+const BEFORE_BARRIER: Duration = Duration::from_secs(1);
 /// A batch with its chunks, or with the tree of its transactions unless those are tiny.
 const WORKING_COPIES: usize = 4;
 
@@ -29,15 +32,30 @@ pub async fn receipt(
     position: Position,
 ) -> Result<Receipt, Rejection> {
     let (services, slot) = (shared.services()?, position.slot);
-    let is_ordered = slot < Slot((shared.status)().ordered);
-    let longest_wait = if is_ordered { TIMEOUT } else { UNORDERED_TIMEOUT };
-    let behind = |_| match is_ordered {
-        true => Rejection::Unavailable(format!("this validator has not retrieved slot {slot} yet")),
-        false => Rejection::NotFound(format!("the log is not known to reach slot {slot}")),
+    let find = async {
+        tokio::select! {
+            biased;
+            retrieved = wait_until_retrieved(&services.log, slot) => retrieved,
+            Err(why) = require_ordered(shared, &services, slot) => Err(why),
+        }
     };
-    timeout(longest_wait, wait_until_retrieved(&services.log, slot)).await.map_err(behind)??;
+    let behind = |_| Rejection::Unavailable(format!("this validator has not reached slot {slot}"));
+    timeout(TIMEOUT, find).await.map_err(behind)??;
     let late = |_| Rejection::Unavailable(format!("slot {slot} could not be proven in time"));
     timeout(TIMEOUT, prove(&services, permit, position)).await.map_err(late)?
+}
+
+/// Succeeds once `slot` is known to be in the log.
+async fn require_ordered(
+    shared: &Shared,
+    services: &Services,
+    slot: Slot,
+) -> Result<(), Rejection> {
+    tokio::time::sleep(BEFORE_BARRIER).await;
+    if slot.0 < (shared.status)().ordered || slot <= services.submissions.barrier(&[]).await?.slot {
+        return Ok(());
+    }
+    Err(Rejection::NotFound(format!("the log does not reach slot {slot} yet")))
 }
 
 async fn prove(

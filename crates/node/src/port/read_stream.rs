@@ -1,7 +1,8 @@
 //! Reads, one page at a time, for gRPC and HTTP alike.
 //!
 //! A read that neither follows nor names its end ends with the prefix that was retrieved when it began.
-//! A current read begins only once a barrier of its own is ordered and retrieved.
+//! A current read begins only once a barrier of its own is ordered and retrieved. A validator that
+//! has not caught up serves the slots that it has, and then fails where a plain read would end (rule O8).
 //!
 //! With proofs, each slot also waits for a chain of blocks that covers it (rule O7). That takes
 //! order acks, and no other validator's download.
@@ -24,7 +25,7 @@ use super::head;
 use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
 use super::rejection::Rejection;
-use super::shared::Services;
+use super::shared::{Services, Shared};
 use super::storage::{require_log, retrieved, wait_until_retrieved};
 use super::topic_read::Found;
 
@@ -56,6 +57,8 @@ pub struct ReadStream {
     end: Option<Slot>,
     /// Whether the reader named that end, so that it is waited for.
     named_end: bool,
+    /// What is said on reaching that end, if the reader must not take it for the end of the log.
+    false_end: Option<Rejection>,
     topic: Option<Bytes>,
     /// When the next page of that topic may be made.
     due: Instant,
@@ -70,22 +73,29 @@ pub struct ReadStream {
 
 impl ReadStream {
     pub async fn open(
-        services: Arc<Services>,
+        shared: &Shared,
         permit: Permit,
         request: &ReadRequest,
     ) -> Result<Self, Rejection> {
+        let services = shared.services()?;
         require_log(&services.log)?;
-        let barrier =
-            if request.current { catch_up(&services, &permit, request).await? } else { None };
+        // Asked before the prefix is measured, since it could catch up in between.
+        let behind = shared.why_not_caught_up();
+        let (prefix, barrier) = match request.current {
+            true => catch_up(&services, &permit, request).await?,
+            false => (retrieved(&services.log), None),
+        };
+        let is_plain = !request.current && !request.follow && request.until == 0;
         Ok(Self {
             proofs: request.proofs,
             current: request.current,
             next: Slot(request.from),
             end: match request.until {
-                0 => (!request.follow).then(|| retrieved(&services.log)),
+                0 => (!request.follow).then_some(prefix),
                 until => Some(Slot(until)),
             },
             named_end: request.until > 0,
+            false_end: behind.filter(|_| is_plain).map(|why| not_caught_up(why, prefix)),
             topic: request.topic.clone(),
             due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
@@ -112,6 +122,9 @@ impl ReadStream {
     async fn page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {
         let first = std::mem::take(&mut self.first);
         let ahead = self.next >= self.end.unwrap_or_else(|| retrieved(&self.services.log));
+        if let Some(refusal) = self.false_end.take_if(|_| ahead && self.remaining > 0) {
+            return Err(refusal);
+        }
         let over = self.remaining == 0 || (ahead && (first || self.end.is_some()));
         let from = self.next;
         let filled = match self.topic.clone() {
@@ -120,6 +133,11 @@ impl ReadStream {
             None => self.whole_page(wait).await?,
         };
         if self.next == from && !over {
+            if wait {
+                return Err(Rejection::Unavailable(format!(
+                    "slot {from} is being retrieved again"
+                )));
+            }
             self.remaining = 0;
         }
         if self.next == from && !first {
@@ -169,7 +187,7 @@ impl ReadStream {
         if wait { Some(budget.charge(bytes).await) } else { budget.try_charge(bytes) }
     }
 
-    /// The entries of the next page. If there are none, the read is over.
+    /// The entries of the next page. There are none if the log was cut back meanwhile.
     async fn fetch(&mut self, wait: bool) -> Result<Option<(Vec<Entry>, Charge)>, Rejection> {
         let until = self.servable().await?;
         let listed = self.unsent.as_ref().map_or(0, |span| span.end().minus(self.next.0).0);
@@ -277,12 +295,19 @@ fn content(entry: &Entry) -> SlotContent {
     }
 }
 
-/// Waits until the prefix holds all that was saved before now, and proves that if asked to.
+fn not_caught_up(why: &str, prefix: Slot) -> Rejection {
+    Rejection::Unavailable(format!(
+        "this validator is {why}, and cannot tell how far the log goes: it has the first {prefix} \
+         slots, and completes only a read whose limit is reached within them"
+    ))
+}
+
+/// Waits until the prefix holds all that was saved before now. Returns its length, and the proof if asked to.
 async fn catch_up(
     services: &Services,
     permit: &Permit,
     request: &ReadRequest,
-) -> Result<Option<BarrierProof>, Rejection> {
+) -> Result<(Slot, Option<BarrierProof>), Rejection> {
     let lag = services.log.status().lag;
     if lag > FAR_BEHIND {
         let why = format!("this validator is {} s behind the log", lag.as_secs());
@@ -290,11 +315,11 @@ async fn catch_up(
     }
     let await_barrier = async {
         let barrier = services.submissions.barrier(&request.challenge).await?;
-        wait_until_retrieved(&services.log, barrier.slot).await?;
+        let prefix = wait_until_retrieved(&services.log, barrier.slot).await?;
         if !request.proofs {
-            return Ok(None);
+            return Ok((prefix, None));
         }
-        head::prove(services, permit, &barrier).await.map(Some)
+        Ok((prefix, Some(head::prove(services, permit, &barrier).await?)))
     };
     let late = |_| Rejection::Unavailable("this validator cannot show that it is current".into());
     timeout(TIMEOUT, await_barrier).await.map_err(late)?

@@ -39,6 +39,16 @@ impl Shared {
         self.services.read().clone().ok_or_else(Rejection::away)
     }
 
+    /// Why this validator's prefix may be shorter than one that it has served before, if it may.
+    pub fn why_not_caught_up(&self) -> Option<&'static str> {
+        let status = (self.status)();
+        let is_restoring = status.unrestored_slots > 0 && status.retrieved < status.ordered;
+        match status.state() {
+            State::Voting => is_restoring.then_some("restoring what it has lost"),
+            state => Some(state.name()),
+        }
+    }
+
     /// Whether the validator is voting and making progress, or why not.
     pub fn readiness(&self) -> Result<(), Rejection> {
         let status = (self.status)();

@@ -96,6 +96,10 @@ impl Cluster {
         }
     }
 
+    pub fn data_folder(&self, id: usize) -> PathBuf {
+        self.configs[id].with_file_name("data")
+    }
+
     /// Restarts a validator, with `vote_only` set or not.
     pub fn restart_as(&mut self, id: usize, vote_only: bool) {
         self.stop(id);

@@ -1,6 +1,7 @@
 //! The client port and the client library together, on four validators inside this process.
 
 mod access;
+mod behind;
 mod cheats;
 mod connections;
 mod cut_off;

@@ -1,0 +1,80 @@
+//! What a validator answers while it has not caught up (rule O8).
+
+use tidelog_client::{Error, Read};
+use tidelog_core::{Position, Slot};
+
+use super::http::{get, json};
+use crate::cluster::{Cluster, eventually, read};
+
+/// Validator 0 has one transaction and is stopped. The others save more, and are stopped too.
+/// Returns the position of the last.
+async fn leave_behind() -> (Cluster, Position) {
+    let mut cluster = Cluster::start();
+    cluster.wait_until_ready().await;
+    let client = cluster.pinned(0);
+    let first = client.submit("pay alice".into()).await.unwrap().position;
+    eventually(async || client.receipt(first).await.ok()).await;
+    cluster.stop(0);
+    let missed = cluster.pinned(1).submit("pay bob".into()).await.unwrap().position;
+    (1..4).for_each(|id| cluster.stop(id));
+    (cluster, missed)
+}
+
+/// Starts validator 0 alone, and waits until it has opened its disk.
+async fn start_alone(cluster: &mut Cluster) {
+    cluster.run(0);
+    let request = tidelog_api::ReadRequest { follow: true, ..Default::default() };
+    let address = format!("http://{}", cluster.addresses[0]);
+    eventually(async || {
+        let stub = tidelog_api::tidelog_client::TidelogClient::connect(address.clone()).await;
+        stub.ok()?.read(request.clone()).await.ok()
+    })
+    .await;
+}
+
+async fn assert_no_receipt_is_denied(cluster: &Cluster, position: Position) {
+    let (path, client) = (format!("/v1/receipts/{}/0", position.slot), cluster.pinned(0));
+    let (http, grpc) = tokio::join!(get(cluster, &path), client.receipt(position));
+    assert_eq!(http.status(), 503);
+    assert!(matches!(grpc, Err(Error::Unavailable { .. })), "{grpc:?}");
+}
+
+#[tokio::test]
+async fn an_old_disk_serves_what_it_has_and_never_says_that_the_log_ends_there() {
+    let (mut cluster, missed) = leave_behind().await;
+    start_alone(&mut cluster).await;
+    let page = json(get(&cluster, "/v1/log?limit=1").await).await;
+    assert_eq!(page["entries"].as_array().map(Vec::len), Some(1), "{page}");
+    for query in ["", "?topic=alice", &format!("?from={}", missed.slot)] {
+        assert_eq!(get(&cluster, &format!("/v1/log{query}")).await.status(), 503, "{query}");
+    }
+    let mut reader = cluster.pinned(0).read(Read { verify: false, ..Read::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().entries().count(), 1);
+    assert!(matches!(reader.next().await, Some(Err(Error::Unavailable { .. }))));
+    assert_no_receipt_is_denied(&cluster, missed).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_never_says_that_the_log_is_empty() {
+    let (mut cluster, missed) = leave_behind().await;
+    std::fs::remove_dir_all(cluster.data_folder(0)).unwrap();
+    std::fs::create_dir(cluster.data_folder(0)).unwrap();
+    start_alone(&mut cluster).await;
+    assert_eq!(get(&cluster, "/v1/log").await.status(), 503);
+    let all = read(&cluster.pinned(0), Read::default()).await;
+    assert!(matches!(all, Err(Error::Unavailable { .. })), "{all:?}");
+    assert_no_receipt_is_denied(&cluster, missed).await;
+}
+
+#[tokio::test]
+async fn a_slot_is_said_not_to_exist_only_by_a_validator_that_can_order_a_barrier() {
+    let mut cluster = Cluster::start();
+    cluster.wait_until_ready().await;
+    let far = Position { slot: Slot(1_000_000), index: 0 };
+    let is_denied =
+        async || (get(&cluster, "/v1/receipts/1000000/0").await.status() == 404).then_some(());
+    eventually(is_denied).await;
+    // For all that it knows, the others are now going on without it.
+    (1..4).for_each(|id| cluster.stop(id));
+    assert_no_receipt_is_denied(&cluster, far).await;
+}
