@@ -20,12 +20,12 @@ use tokio::net::TcpStream;
 /// Many requests rightly wait for ever.
 const TIMEOUT: Duration = Duration::from_millis(40);
 const HTTP: [&str; 6] = [
-    "POST /v1/transactions HTTP/1.1\r\nHost: h\r\nContent-Length: 3\r\n\r\npay",
-    "GET /v1/log?from=1.1&limit=5&proofs=true&current=false&follow=false HTTP/1.1\r\nHost: h\r\n\r\n",
-    "GET /v1/receipts/1.0 HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\n\r\n",
-    "GET /v1/cluster HTTP/1.1\r\nHost: h\r\n\r\n",
-    "GET /v1/status HTTP/1.1\r\nHost: h\r\n\r\n",
-    "GET /metrics HTTP/1.1\r\nHost: h\r\n\r\n",
+    "POST /v1/transactions HTTP/1.1\r\nHost: [::1]\r\nContent-Length: 3\r\n\r\npay",
+    "GET /v1/log?from=1.1&limit=5&proofs=true&current=false&follow=false HTTP/1.1\r\nHost: [::1]\r\n\r\n",
+    "GET /v1/receipts/1.0 HTTP/1.1\r\nHost: [::1]\r\nAuthorization: Bearer t\r\n\r\n",
+    "GET /v1/cluster HTTP/1.1\r\nHost: [::1]\r\n\r\n",
+    "GET /v1/status HTTP/1.1\r\nHost: [::1]\r\n\r\n",
+    "GET /metrics HTTP/1.1\r\nHost: [::1]\r\n\r\n",
 ];
 
 static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| {

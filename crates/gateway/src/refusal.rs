@@ -27,8 +27,11 @@ pub enum Refusal {
     Method,
     #[error("this gateway needs the header `Authorization: Bearer TOKEN`, with its token")]
     NoToken,
-    #[error("a gateway without a token must be addressed as localhost, or by its IP address")]
-    ForeignHost,
+    #[error(
+        "a gateway without a token serves no web page, and must be addressed as localhost or by its \
+         IP address"
+    )]
+    Foreign,
     #[error("the gateway has as much in progress as it can hold; try again shortly")]
     Busy,
     #[error(
@@ -58,7 +61,7 @@ impl Refusal {
             Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
-            Self::ForeignHost => (StatusCode::FORBIDDEN, Code::PermissionDenied),
+            Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
             Self::Halted(_) | Self::Cluster(_) => {

@@ -26,7 +26,7 @@ fn connect(cluster: &Cluster) -> TcpStream {
 /// Asks for `path` over HTTP/1. If that is answered, it returns the connection, still open.
 fn get(cluster: &Cluster, path: &str) -> Option<TcpStream> {
     let (mut socket, mut status) = (connect(cluster), [0; 12]);
-    write!(socket, "GET {path} HTTP/1.1\r\nhost: port\r\n\r\n").ok()?;
+    write!(socket, "GET {path} HTTP/1.1\r\nhost: localhost\r\n\r\n").ok()?;
     socket.read_exact(&mut status).ok()?;
     (&status == b"HTTP/1.1 200").then_some(socket)
 }

@@ -17,7 +17,8 @@ fn fsck(cluster: &Cluster, node: usize, flags: &[&str]) -> (bool, String) {
 
 /// Sends a request over a connection that is already open, and waits for the head of the answer.
 fn ask(connection: &mut TcpStream, method: &str, path: &str, body: &str) {
-    let head = format!("{method} {path} HTTP/1.1\r\nhost: test\r\ncontent-length: {}", body.len());
+    let head =
+        format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\ncontent-length: {}", body.len());
     write!(connection, "{head}\r\n\r\n{body}").unwrap();
     assert_ne!(connection.read(&mut [0; 4096]).unwrap(), 0);
 }

@@ -5,13 +5,12 @@
 //! a web page in a browser on the same machine would reach it (DNS rebinding).
 
 use std::convert::Infallible;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::uri::Authority;
 use axum::http::{Request, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
@@ -19,6 +18,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use tidelog_core::Digest;
+use tidelog_listener::browsers::{is_from_another_origin, may_be_rebound};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -151,21 +151,13 @@ impl Listener {
     fn admit(&self, request: &Request<Incoming>) -> Result<(), Refusal> {
         let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
         let Some(token) = self.token else {
-            // Only HTTP/1 has this header, and browsers speak nothing else without TLS.
-            let is_direct = text(header::HOST).is_none_or(cannot_be_rebound);
-            return is_direct.then_some(()).ok_or(Refusal::ForeignHost);
+            let is_foreign = is_from_another_origin(request) || may_be_rebound(request);
+            return if is_foreign { Err(Refusal::Foreign) } else { Ok(()) };
         };
         let presented = text(header::AUTHORIZATION).and_then(|it| it.strip_prefix("Bearer "));
         let is_right = presented.is_some_and(|it| Digest::of(it.as_bytes()) == token);
         is_right.then_some(()).ok_or(Refusal::NoToken)
     }
-}
-
-fn cannot_be_rebound(host: &str) -> bool {
-    host.parse::<Authority>().is_ok_and(|authority| {
-        let name = authority.host().trim_matches(['[', ']']);
-        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok()
-    })
 }
 
 fn deny(request: &Request<Incoming>, why: Refusal) -> Response {

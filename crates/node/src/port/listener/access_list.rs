@@ -13,9 +13,10 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Request, header};
 use parking_lot::Mutex;
 use tidelog_core::{Digest, Quota};
+use tidelog_listener::browsers::{is_from_another_origin, may_be_rebound};
 
 use super::client::Client;
 use super::connection::Connection;
@@ -127,19 +128,27 @@ impl AccessList {
         self.state.lock().close(connection);
     }
 
-    /// Finds the client that sent a request with `headers`, and counts the connection as its own.
+    /// Finds the client that sent `request`, and counts the connection as its own.
     pub fn recognise(
         &self,
         connection: &Arc<Connection>,
         certificate: Option<Digest>,
-        headers: &HeaderMap,
+        request: &Request<impl Sized>,
     ) -> Result<Arc<Client>, Rejection> {
-        let token = bearer(headers).map(|token| Credential::Token(Digest::of(token.as_bytes())));
+        let token =
+            bearer(request.headers()).map(|token| Credential::Token(Digest::of(token.as_bytes())));
         let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
         let mut state = self.state.lock();
         let listed = |credential| Some((credential, state.clients.get(&credential)?.clone()));
         let (credential, client) =
             shown.into_iter().flatten().find_map(listed).ok_or(Rejection::Unknown)?;
+        let is_foreign =
+            || is_from_another_origin(request) || (state.tls.is_none() && may_be_rebound(request));
+        if !matches!(credential, Credential::Token(_)) && is_foreign() {
+            let why = "without a token, this port serves no web page of another origin, and must be \
+                       addressed as localhost or by its IP address";
+            return Err(Rejection::Forbidden(why.into()));
+        }
 
         if let Some(Recognised { users, .. }) = state.recognised.get_mut(&key(connection)) {
             if !users.contains(&credential) {

@@ -78,7 +78,7 @@ async fn serve_http(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES);
     let service = service_fn(|request: hyper::Request<_>| {
-        let client = access.recognise(connection, certificate, request.headers());
+        let client = access.recognise(connection, certificate, &request);
         exchange::start(connection, client, request, routes)
     });
     let (reader, writer) = tokio::io::split(stream);

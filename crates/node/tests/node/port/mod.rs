@@ -2,6 +2,7 @@
 
 mod access;
 mod behind;
+mod browsers;
 mod cheats;
 mod connections;
 mod cut_off;
