@@ -81,3 +81,9 @@ def test_a_key_that_was_once_sent_in_latin_1_is_not_paid_again(local):
     gateway.pay("Ã©".encode("latin-1").decode(), b"10")
     with pytest.raises(Refused, match="under the key 'é'"):
         gateway.pay("Ã©", b"10")
+
+
+def test_a_read_ends_though_its_first_page_overstates_the_log(monkeypatch):
+    gateway, pages = Gateway(), [(["first"], 5, 10**9), (["second"], 8, 8)]
+    monkeypatch.setattr(gateway, "_page", lambda *args, **named: pages.pop(0))
+    assert [*gateway.read()] == ["first", "second"]

@@ -59,7 +59,8 @@ pub struct Entries {
     pub entries: Vec<Entry>,
     /// The slot after those, from which another read can resume.
     pub next: Slot,
-    /// How long the validator says that its prefix is. The log may be longer.
+    /// How long the validator says that its prefix is. The log may be longer. In a verified current read
+    /// that does not follow, it is the proven length instead, which `next` may pass.
     pub retrieved: Slot,
     /// Whether that prefix holds all that was saved before the read began.
     pub current: bool,

@@ -12,7 +12,8 @@ pub struct Page {
     pub(crate) matches: Vec<(Position, Bytes)>,
     /// The slot after them.
     pub next: Slot,
-    /// How long the validator says that its prefix is. The log may be longer.
+    /// How long the validator says that its prefix is. The log may be longer. In a verified current read
+    /// that does not follow, it is the proven length instead, which `next` may pass.
     pub retrieved: Slot,
     /// Whether that prefix holds all that was saved before the read began. Unless the read is
     /// raw, this is verified.

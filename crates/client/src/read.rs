@@ -259,11 +259,13 @@ impl Reader {
             Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page)?),
             None => (self.accept_slots(&mut page)?, Vec::new()),
         };
+        // A liar could overstate its prefix, and keep whoever reads up to there waiting for ever.
+        let proven = self.barrier.filter(|_| !self.read.follow);
         Ok(Page {
             slots,
             matches,
             next: self.next.max(self.read.from.slot),
-            retrieved: Slot(page.retrieved),
+            retrieved: proven.unwrap_or(Slot(page.retrieved)),
             current: if self.read.verify { self.barrier.is_some() } else { page.current },
             validator: self.candidates[0],
         })

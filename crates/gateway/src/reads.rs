@@ -58,12 +58,12 @@ impl Reads {
         self.open.clone().try_acquire_owned().map_err(|_| Refusal::Busy)
     }
 
-    /// A cursor for `select`: one that was kept, if one fits.
-    pub fn resume(&self, select: Select) -> Result<Cursor, Refusal> {
+    /// A cursor for a page of `limit` entries of `select`: one that was kept, if one fits.
+    pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |cursor: &Cursor| {
             (cursor.from, &cursor.topic) == (select.from, &select.topic)
-                && (!select.current || cursor.ahead.entries.is_empty())
+                && !(select.current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
         let Some(mut cursor) = kept.iter().position(fits).and_then(|at| kept.remove(at)) else {
@@ -99,8 +99,12 @@ impl Cursor {
 
     /// Reads on, and returns false at the end. Cancelling this loses nothing.
     pub async fn advance(&mut self) -> Result<bool, Refusal> {
-        let Some(more) = self.reader.next().await.transpose()? else { return Ok(false) };
         let ahead = &mut self.ahead;
+        let Some(more) = self.reader.next().await.transpose()? else {
+            // Whatever the validator claims to have, this is all that it gives.
+            ahead.retrieved = ahead.retrieved.min(ahead.next);
+            return Ok(false);
+        };
         ahead.entries.extend(more.entries);
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
         Ok(true)
@@ -116,8 +120,17 @@ impl Cursor {
         self.from < self.ahead.next
     }
 
+    /// Whether it has read all that was saved before the request, with proof.
+    pub fn is_current(&self) -> bool {
+        self.ahead.current && self.ahead.next >= self.ahead.retrieved
+    }
+
     /// The next page of about `limit` entries, from what has been read.
     pub fn page(&mut self, limit: u64) -> Page {
+        if self.has_advanced() {
+            // These slots exist, also if they came from a validator that had more than the last one.
+            self.ahead.retrieved = self.ahead.retrieved.max(self.ahead.next);
+        }
         let entries = self.ahead.entries.drain(..self.page_length(limit)).collect();
         self.from = self.ahead.entries.first().map_or(self.ahead.next, |it| it.position.slot);
         Page { entries, next: self.from, ..self.ahead }

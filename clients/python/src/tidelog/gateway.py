@@ -18,6 +18,8 @@ CHANGED_BY_HTTP = (
     "an idempotency key must have no ASCII control character, and no space at either end; "
     "HTTP trims such spaces, so the trimmed key may have been paid"
 )
+# A slot that no log reaches.
+BEYOND_THE_LOG = 2**53 - 1
 
 
 @dataclass(frozen=True)
@@ -89,11 +91,16 @@ class Gateway:
 
         A `current` read covers all that was saved before it began.
         """
-        entries, slot, end = self._page(slot, topic, current)
-        yield from entries
+        end = BEYOND_THE_LOG
+        if current:
+            # This page only proves the end, so no request lasts as long as the whole read.
+            _, _, end = self._page(BEYOND_THE_LOG, topic, current=True)
         while slot < end:
-            entries, slot, _ = self._page(slot, topic, current=False)
+            entries, slot, retrieved = self._page(slot, topic, current=False)
             yield from entries
+            if not current:
+                # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
+                end = min(end, retrieved)
             if not entries and slot < end:
                 time.sleep(PAUSE_SECONDS)
 

@@ -26,7 +26,7 @@ use crate::reads::{self, Page};
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
-/// After this, a read that has found little so far is answered with that.
+/// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
 const DEFAULT_LIMIT: u64 = 1000;
 
@@ -156,18 +156,20 @@ async fn read(
 ) -> Result<Json<Entries>, Refusal> {
     let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
+    let must_be_current = query.one("current")?.unwrap_or(false);
     let select = Select {
         from: Slot(query.one("from")?.unwrap_or(0)),
         topic: query.one::<String>("topic")?.map(Into::into),
-        current: query.one("current")?.unwrap_or(false),
+        current: must_be_current,
         ..Select::default()
     };
     let _permit = shared.reads.permit()?;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let mut cursor = scopeguard::guard(shared.reads.resume(select)?, |it| shared.reads.keep(it));
+    let mut cursor = scopeguard::guard(shared.reads.resume(select, limit)?, |it| shared.reads.keep(it));
     let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
-        let more = if has_read && cursor.has_advanced() {
+        let may_end = if must_be_current { cursor.is_current() } else { cursor.has_advanced() };
+        let more = if has_read && may_end {
             timeout_at(end, cursor.advance()).await.unwrap_or(Ok(false))?
         } else {
             cursor.advance().await?

@@ -1,38 +1,22 @@
 //! A gateway that was killed after sending: what the log holds decides, however long it was down.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use serde_json::json;
 use tidelog_core::{Payment, Validity};
-use tidelog_gateway::outbox::{Limits, Outbox};
-use tidelog_store::{Disk, FolderDisk};
 
 use super::harness::*;
 use crate::harness::Cluster;
 
 const KEYS: [&str; 5] = ["0", "1", "2", "3", "4"];
 
-/// Leaves the outbox as a gateway would that is killed just as it sends [`KEYS`], and returns those.
-async fn killed_while_sending(cluster: &Cluster, lifetime: u16) -> Vec<Payment> {
-    let folder = cluster.path("outbox");
-    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
-    Outbox::create(&disk, committee(cluster).id()).unwrap();
-    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let opened = Outbox::open(disk, &folder, committee(cluster).id(), limits);
-    let mut outbox = opened.unwrap();
-    let drafts = KEYS.map(|key| outbox.identity().draft(key, &[], key.as_bytes()).unwrap());
-    outbox.accept(&drafts, 0).unwrap();
+async fn sent_just_now(cluster: &Cluster, lifetime: u16) -> Vec<Payment> {
     let head = direct(cluster, 1).head().await.unwrap();
-    let payments = outbox.stamp(Validity::after(head, lifetime)).unwrap();
-    outbox.sync().unwrap();
-    payments
+    killed_while_sending(cluster, &KEYS, Validity::after(head, lifetime))
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_payment_that_is_in_the_log_twice_is_answered_with_the_copy_that_readers_see() {
     let cluster = Cluster::running(4);
-    let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
+    let payments = sent_just_now(&cluster, Validity::LONGEST).await;
     let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
 
     let (_gateway, app) = start(&cluster, &[]);
@@ -57,7 +41,7 @@ async fn while_too_few_validators_have_downloaded_a_first_copy_no_other_is_given
         cluster.edit(&config(node), "[limits]", "[limits]\nwhole_log_mb = 1024");
     }
     cluster.start_all();
-    let payments = killed_while_sending(&cluster, Validity::LONGEST).await;
+    let payments = sent_just_now(&cluster, Validity::LONGEST).await;
     let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
 
     let (_gateway, app) = start(&cluster, &[]);
@@ -78,13 +62,11 @@ async fn while_too_few_validators_have_downloaded_a_first_copy_no_other_is_given
 #[tokio::test(flavor = "multi_thread")]
 async fn past_their_expiry_payments_that_had_arrived_are_saved_and_the_others_expire_for_good() {
     let cluster = Cluster::running(4);
-    let payments = killed_while_sending(&cluster, 20).await;
+    let payments = sent_just_now(&cluster, 20).await;
     let elsewhere = direct(&cluster, 1);
     let arrived = elsewhere.submit(payments[2].bytes().clone()).await.unwrap().position;
-    let (mut slot, expiry) = (arrived.slot, payments[0].validity().expiry);
-    while slot <= expiry {
-        slot = elsewhere.submit(slot.to_string().into()).await.unwrap().position.slot;
-    }
+    let expiry = payments[0].validity().expiry;
+    pass(&cluster, expiry).await;
 
     for _ in 0..2 {
         let (_gateway, app) = start(&cluster, &[]);

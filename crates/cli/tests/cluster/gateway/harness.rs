@@ -11,8 +11,13 @@ use base64::engine::general_purpose::STANDARD;
 use reqwest::RequestBuilder;
 use serde_json::Value;
 use tidelog_client::{Client, Options, Read};
-use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId};
+use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Validity};
 use tidelog_gateway::api::gateway_client::GatewayClient;
+use tidelog_gateway::outbox::{Limits, Outbox};
+use tidelog_node::port::Tamper;
+use tidelog_node::{Config, Hooks};
+use tidelog_store::{Disk, FolderDisk};
+use tokio::sync::oneshot;
 use tonic::transport::Channel;
 
 use crate::harness::{Cluster, Process, TIMEOUT};
@@ -34,6 +39,40 @@ pub fn start_in(cluster: &Cluster, dir: &str, offset: u16, flags: &[&str]) -> (P
 
 pub fn start(cluster: &Cluster, flags: &[&str]) -> (Process, App) {
     start_in(cluster, "outbox", 0, flags)
+}
+
+/// A running cluster whose validator 0 has `tamper` on its port, and runs until the sender is dropped.
+pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>) {
+    let mut cluster = Cluster::created(4);
+    let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
+    let hooks = Hooks { port: Some(std::sync::Arc::new(tamper)), ..Hooks::default() };
+    let (stop, stopped) = oneshot::channel();
+    let stopped = async { stopped.await.or(Ok(())) };
+    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
+    (1..4).for_each(|node| cluster.start(node));
+    (0..4).for_each(|node| cluster.until_voting(node));
+    (cluster, stop)
+}
+
+/// Leaves the outbox as a gateway would that is killed just as it sends a payment for each of `keys`,
+/// whose data is its key. Returns those.
+pub fn killed_while_sending(
+    cluster: &Cluster,
+    keys: &[impl AsRef<str>],
+    validity: Validity,
+) -> Vec<Payment> {
+    let folder = cluster.path("outbox");
+    let disk: std::sync::Arc<dyn Disk> = std::sync::Arc::new(FolderDisk::open(&folder).unwrap());
+    Outbox::create(&disk, committee(cluster).id()).unwrap();
+    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
+    let opened = Outbox::open(disk, &folder, committee(cluster).id(), limits);
+    let mut outbox = opened.unwrap();
+    let draft = |key: &str| outbox.identity().draft(key, &[], key.as_bytes()).unwrap();
+    let drafts = Vec::from_iter(keys.iter().map(|key| draft(key.as_ref())));
+    outbox.accept(&drafts, 0).unwrap();
+    let payments = outbox.stamp(validity).unwrap();
+    outbox.sync().unwrap();
+    payments
 }
 
 pub fn logged(cluster: &Cluster) -> String {
@@ -140,15 +179,36 @@ pub fn committee(cluster: &Cluster) -> std::sync::Arc<Committee> {
 
 /// A client that uses validator `node` alone.
 pub fn direct(cluster: &Cluster, node: u16) -> Client {
+    client(cluster, node, false)
+}
+
+/// A client that begins with validator `node`, and may turn to the others.
+pub fn roaming(cluster: &Cluster, node: u16) -> Client {
+    client(cluster, node, true)
+}
+
+fn client(cluster: &Cluster, node: u16, failover: bool) -> Client {
     let file = cluster_file(cluster);
-    let options = Options {
-        home: ValidatorId(node),
-        failover: false,
-        timeout: TIMEOUT,
-        ..Options::default()
-    };
+    let options =
+        Options { home: ValidatorId(node), failover, timeout: TIMEOUT, ..Options::default() };
     let addresses = file.addresses.into_iter().map(|addresses| addresses.client).collect();
     Client::new(file.committee, addresses, options).unwrap()
+}
+
+/// Has a copy of each of `payments` saved, whether it is valid there or not.
+pub async fn save_all(client: &Client, payments: &[Payment]) {
+    let (mut sender, mut saves) = client.pipeline();
+    sender.send(payments.iter().map(|it| it.bytes().clone()).collect()).await.unwrap();
+    drop(sender);
+    while saves.next().await.transpose().unwrap().is_some() {}
+}
+
+/// Makes the log longer, until something is saved after `slot`.
+pub async fn pass(cluster: &Cluster, slot: Slot) {
+    let (client, mut last) = (direct(cluster, 1), Slot(0));
+    while last <= slot {
+        last = client.submit(format!("{last} to {slot}").into()).await.unwrap().position.slot;
+    }
 }
 
 /// The payment that the receipt in `answer` proves to be validly at the answer's position.

@@ -1,16 +1,13 @@
 //! An application hangs up on each read long before the gateway has looked back far enough.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_node::port::Tamper;
-use tidelog_node::{Config, Hooks};
 use tokio::sync::watch;
 
 use super::harness::*;
-use crate::harness::Cluster;
 
 /// Each of these is too large to share a page.
 const PAGES: u8 = 16;
@@ -37,15 +34,8 @@ impl Tamper for Slow {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_retry_of_a_read_goes_on_where_the_last_was_left() {
-    let mut cluster = Cluster::created(4);
     let (pages, mut served) = watch::channel(0);
-    let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
-    let hooks = Hooks { port: Some(Arc::new(Slow(pages))), ..Hooks::default() };
-    let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
-    let stopped = async { stopped.await.or(Ok(())) };
-    std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
-    (1..4).for_each(|node| cluster.start(node));
-    (0..4).for_each(|node| cluster.until_voting(node));
+    let (cluster, _stop) = tampered(Slow(pages));
 
     let payer = direct(&cluster, 1);
     let validity = Validity::after(payer.head().await.unwrap(), Validity::LONGEST);

@@ -1,0 +1,74 @@
+//! What a page says of the log's end, when the validator is slow or misstates its prefix.
+
+use std::time::Duration;
+
+use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_core::{Payment, Validity};
+use tidelog_node::port::Tamper;
+use tokio::task::block_in_place;
+
+use super::harness::*;
+
+/// Does something to each page of a read.
+struct Pages(fn(&mut Page));
+
+impl Tamper for Pages {
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, page: &mut Page) {
+        self.0(page);
+    }
+}
+
+/// The request is that of docs/tutorial.md, with which Bob "is sure to see all that was saved".
+#[tokio::test(flavor = "multi_thread")]
+async fn a_current_page_that_is_not_full_has_all_that_was_saved() {
+    let slowly = |_: &mut Page| block_in_place(|| std::thread::sleep(Duration::from_secs(3)));
+    let (cluster, _stop) = tampered(Pages(slowly));
+    // Each of these ends a validator's page.
+    let stranger = direct(&cluster, 1);
+    let validity = Validity::after(stranger.head().await.unwrap(), Validity::LONGEST);
+    for key in 0..8 {
+        let large = Payment::new(validity, &[key], ["bob"], &[0; 300_000]).unwrap();
+        stranger.pay(&large).await.unwrap();
+    }
+
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    let paid = app.pay("invoice-1", "?topic=bob", "alice pays bob 10").await;
+    let (_, page) = insist(app.get("/v1/log?from=0&topic=bob&current=true")).await;
+    assert_eq!(page["current"], true);
+    assert_eq!(page["entries"].as_array().unwrap().last().map(position), Some(position(&paid)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_validator_that_overstates_the_log_keeps_no_reader_waiting_for_the_rest() {
+    const EXCESS: u64 = 1_000_000_000;
+    let (cluster, _stop) = tampered(Pages(|page| page.retrieved += EXCESS));
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    for key in ["1", "2"] {
+        app.pay(key, "?topic=bob", "alice pays bob 10").await;
+    }
+    for query in ["&current=true&limit=1", "&current=true", ""] {
+        let (_, page) = insist(app.get(&format!("/v1/log?from=0&topic=bob{query}"))).await;
+        assert!(page["retrieved"].as_u64().unwrap() < EXCESS, "{query}: {page}");
+    }
+    assert_eq!(app.log(0, "&topic=bob").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_never_ends_beyond_the_prefix_that_it_names() {
+    let (cluster, _stop) = tampered(Pages(|page| page.retrieved = 0));
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    app.pay("1", "", "alice pays bob 10").await;
+    let page = loop {
+        let (_, page) = insist(app.get("/v1/log?from=0")).await;
+        if page["next"] != 0 {
+            break page;
+        }
+    };
+    assert_eq!(page["retrieved"], page["next"]);
+}

@@ -1,0 +1,85 @@
+//! Somebody foresees a payment, and has its envelope ordered before it is valid. That voids nothing (G13).
+
+use std::sync::OnceLock;
+
+use tidelog_api::submit_response::Outcome;
+use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
+use tidelog_core::{Payment, Validity};
+use tidelog_node::port::Tamper;
+
+use super::harness::*;
+use crate::harness::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn somebody_who_foresees_a_payment_cannot_stop_it() {
+    const LIFETIME: u16 = 100;
+    let cluster = Cluster::running(4);
+    let flags = ["--via", "0", "--lifetime", &LIFETIME.to_string()];
+    let (gateway, app) = start(&cluster, &flags);
+    let january = proven(&committee(&cluster), &app.pay("rent-1", "?topic=bob", "pay 10").await);
+    drop(gateway);
+
+    let stranger = direct(&cluster, 0);
+    let head = stranger.head().await.unwrap();
+    let guess = |ahead| {
+        let validity = Validity::after(head.plus(ahead), LIFETIME);
+        Payment::new(validity, b"rent-2", january.topics(), b"pay 10").unwrap()
+    };
+    save_all(&stranger, &Vec::from_iter((2..20).map(guess))).await;
+
+    let (_gateway, app) = start(&cluster, &flags);
+    proven(&committee(&cluster), &app.pay("rent-2", "?topic=bob", "pay 10").await);
+}
+
+/// After its first receipt it orders nothing that it is sent, and gives that receipt again.
+#[derive(Default)]
+struct OneReceipt(OnceLock<SubmitResponse>);
+
+impl Tamper for OneReceipt {
+    fn submission(&self, request: &mut SubmitRequest) {
+        if self.0.get().is_some() {
+            request.transactions.fill("something else".into());
+        }
+    }
+
+    fn answer(&self, response: &mut SubmitResponse) {
+        if matches!(response.outcome, Some(Outcome::Pages(_))) {
+            *response = self.0.get_or_init(|| response.clone()).clone();
+        }
+    }
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, _: &mut Page) {}
+}
+
+/// Has validator 0 order `payment` too early, and then makes the log long enough for it.
+async fn foresee(cluster: &Cluster, payment: &Payment) {
+    let early = direct(cluster, 0).submit(payment.bytes().clone()).await.unwrap().position;
+    assert!(early.slot < payment.validity().first());
+    pass(cluster, payment.validity().first()).await;
+}
+
+async fn soon(cluster: &Cluster) -> Validity {
+    Validity::after(direct(cluster, 1).head().await.unwrap().plus(20), Validity::LONGEST)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_turns_from_a_liar_that_proves_only_the_early_copy() {
+    let (cluster, _stop) = tampered(OneReceipt::default());
+    let payment = killed_while_sending(&cluster, &["rent"], soon(&cluster).await).remove(0);
+    foresee(&cluster, &payment).await;
+
+    let (_gateway, app) = start(&cluster, &["--node", "0"]);
+    assert_eq!(proven(&committee(&cluster), &app.pay("rent", "", "rent").await), payment);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_the_library() {
+    let (cluster, _stop) = tampered(OneReceipt::default());
+    let payment = Payment::new(soon(&cluster).await, b"rent", ["bob"], b"pay 10").unwrap();
+    foresee(&cluster, &payment).await;
+
+    let receipt = roaming(&cluster, 0).pay(&payment).await.unwrap();
+    assert!(payment.validity().contains(receipt.slot));
+}
