@@ -3,6 +3,7 @@
 //! A reader that is resumed again and again polls the log, and a home that is cut off would tell it for ever
 //! that there is nothing new. So once home has had no new slot for [`ATTEMPT_TIMEOUT`], a read that finds
 //! none there goes on at another validator. If that has none either, the log is idle, and the wait begins anew.
+//! A new reader does not wait at all, since it may stand in for one that has waited long.
 
 use bytes::Bytes;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
@@ -80,7 +81,7 @@ pub struct EntryReader {
     current: bool,
     failed: bool,
     /// When home last had a new slot, or another validator had none either.
-    home_trusted_at: Instant,
+    home_trusted_at: Option<Instant>,
     /// Where this read has turned from home to another validator, if it has.
     left_home_at: Option<Slot>,
 }
@@ -95,7 +96,7 @@ impl EntryReader {
             counter: Counter::new(&source.validators, from),
             unjudged: None,
             failed: false,
-            home_trusted_at: Instant::now(),
+            home_trusted_at: None,
             left_home_at: None,
             current,
             source,
@@ -162,7 +163,7 @@ impl EntryReader {
             match (self.reader.next().await, self.left_home_at) {
                 (Some(Ok(page)), _) => {
                     if page.next > from && page.validator == self.source.validators.options.home {
-                        self.home_trusted_at = Instant::now();
+                        self.home_trusted_at = Some(Instant::now());
                     }
                     return Ok(Some(page));
                 }
@@ -170,12 +171,13 @@ impl EntryReader {
                 // Home has answered this read, so it does not fail for the others' sake.
                 (_, Some(left_at)) => {
                     if left_at == from {
-                        self.home_trusted_at = Instant::now();
+                        self.home_trusted_at = Some(Instant::now());
                     }
                     return Ok(None);
                 }
                 (None, None) => {
-                    let is_in_doubt = !current && self.home_trusted_at.elapsed() >= ATTEMPT_TIMEOUT;
+                    let is_old = |at: Instant| at.elapsed() >= ATTEMPT_TIMEOUT;
+                    let is_in_doubt = !current && self.home_trusted_at.is_none_or(is_old);
                     let other = self.source.validators.candidates().get(1).copied();
                     let first @ Some(_) = other.filter(|_| is_in_doubt) else { return Ok(None) };
                     let read = Read { follow: self.source.follow, ..Read::default() };

@@ -87,6 +87,15 @@ async fn a_payee_that_polls_is_paid_all_the_same() {
     }
 }
 
+/// A gateway keeps only so many readers, so with more payees than that each poll has a new one.
+#[tokio::test]
+async fn so_is_a_payee_whose_reader_is_never_kept() {
+    let parted = Parted::start().await;
+    let (client, (_, paid)) = (parted.client(), parted.pay().await);
+    let reader = || Mutex::new(client.entries(Select { from: paid.slot, ..Select::default() }));
+    eventually(async || poll(&reader()).await.filter(|last| *last == paid)).await;
+}
+
 #[tokio::test]
 async fn outcomes_are_read_where_the_head_came_from() {
     let parted = Parted::start().await;
