@@ -111,7 +111,8 @@ impl Auditor {
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
-        Ok(SlotContent::new(slot, digest, batch.is_some(), transactions.collect()))
+        let content = SlotContent::new(slot, digest, batch.is_some(), transactions.collect());
+        Ok(SlotContent { batch, ..content })
     }
 
     /// All that the slots from `first` on list under `topic`.

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rand::seq::IteratorRandom;
 use tidelog_api::{Overview, ReceiptRequest, Status, StatusRequest};
-use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId};
-use tokio::time::timeout;
+use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Verifier};
+use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
 use crate::head::Head;
 use crate::read::Scope;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
-    EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Select, Sender, Traffic,
-    audit, outcomes, pipeline,
+    EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Search, Select, Sender,
+    Traffic, audit, outcomes, pipeline,
 };
 
 /// A client of one cluster. Clones share their connections.
@@ -46,17 +47,34 @@ impl Client {
     /// Submits a payment, and returns a receipt which shows that it counts: at that position, or at an
     /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
     pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
-        let saved = self.submit(payment.bytes().clone()).await.map_err(|error| match error {
-            Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
-            error => error,
-        })?;
-        let (validity, slot) = (payment.validity(), saved.position.slot);
+        let (validity, began) = (payment.validity(), Instant::now());
+        let Options { mut home, timeout: after, .. } = *self.validators.options;
+        let saved = loop {
+            let saved = self.submit_at(home, payment.bytes().clone()).await;
+            let saved = saved.map_err(|error| match error {
+                Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
+                error => error,
+            })?;
+            if saved.position.slot >= validity.first() {
+                break saved;
+            }
+            // Anybody can have sent that copy, and a liar could answer with it for ever (rule E4).
+            if self.head.fresh(&self.validators).await?.0.next() < validity.first() {
+                return Err(Error::Early(validity.first()));
+            }
+            if began.elapsed() > after {
+                let early = Error::unavailable(saved.validator, "it proves only an early copy");
+                return Err(Error::Unpaid { after, trouble: Some(Box::new(early)) });
+            }
+            home = self.another(saved.validator);
+        };
+        let slot = saved.position.slot;
         if validity.contains(slot) {
             return Ok(saved.receipt(0));
         }
         let payments = std::slice::from_ref(payment);
         match outcomes::find(&self.validators, payments, slot, saved.validator).await?[0] {
-            Outcome::Counted(position) => self.receipt(position).await,
+            Outcome::Counted(position) => self.receipt_from(saved.validator, position).await,
             Outcome::Never => Err(Error::Expired(validity.expiry)),
             Outcome::Open => Err(Error::Early(validity.first())),
         }
@@ -69,6 +87,13 @@ impl Client {
         outcomes::find(&self.validators, payments, head, witness).await
     }
 
+    /// Starts a search for the first valid copy of each of `payments`, up to and including slot `head`, which
+    /// `witness` has shown to be ordered. It downloads least if they have a topic in common.
+    pub fn search(&self, payments: &[Payment], head: Slot, witness: ValidatorId) -> Search {
+        let topic = outcomes::common_topic(payments);
+        Search::new(self.validators.clone(), topic, payments.iter(), head, witness)
+    }
+
     /// Starts a read of what counts: each payment once, and plain transactions as they are.
     pub fn entries(&self, select: Select) -> EntryReader {
         EntryReader::new(self.validators.clone(), select)
@@ -76,7 +101,11 @@ impl Client {
 
     /// Submits one transaction, and waits until it is saved.
     pub async fn submit(&self, transaction: Bytes) -> Result<Saved, Error> {
-        let (mut sender, mut saves) = self.pipeline();
+        self.submit_at(self.validators.options.home, transaction).await
+    }
+
+    async fn submit_at(&self, first: ValidatorId, transaction: Bytes) -> Result<Saved, Error> {
+        let (mut sender, mut saves) = self.pipeline_at(first);
         sender.send(vec![transaction]).await?;
         let after = self.validators.options.timeout;
         match timeout(after, saves.next()).await {
@@ -88,7 +117,18 @@ impl Client {
     /// Starts a stream of submissions. What goes into the [`Sender`] is retried until it comes out
     /// of the [`Saves`] with a verified proof. This needs a tokio runtime.
     pub fn pipeline(&self) -> (Sender, Saves) {
-        pipeline::start(self.validators.clone())
+        self.pipeline_at(self.validators.options.home)
+    }
+
+    /// The same, but with failover it prefers validator `first` to home.
+    pub fn pipeline_at(&self, first: ValidatorId) -> (Sender, Saves) {
+        pipeline::start(self.validators.clone(), first)
+    }
+
+    /// Any validator but `failed` that this client may use. Without failover that is home all the same.
+    pub fn another(&self, failed: ValidatorId) -> ValidatorId {
+        let others = self.validators.candidates().into_iter().filter(|it| *it != failed);
+        others.choose(&mut rand::rng()).unwrap_or(failed)
     }
 
     /// Starts a read of the log as it is, with every copy of a payment.
@@ -98,6 +138,15 @@ impl Client {
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
+        self.receipt_from(self.validators.options.home, position).await
+    }
+
+    /// The same, but with failover it asks validator `first` before home.
+    pub async fn receipt_from(
+        &self,
+        first: ValidatorId,
+        position: Position,
+    ) -> Result<Receipt, Error> {
         let request = ReceiptRequest { slot: position.slot.0, index: position.index };
         let limit = if self.validators.options.failover {
             ATTEMPT_TIMEOUT
@@ -105,7 +154,9 @@ impl Client {
             self.validators.options.timeout
         };
         let (mut errors, mut vote_only) = (Vec::new(), None);
-        for validator in self.validators.candidates() {
+        let mut candidates = self.validators.candidates();
+        candidates.sort_by_key(|validator| *validator != first);
+        for validator in candidates {
             if errors.len() >= self.validators.tries() {
                 break;
             }
@@ -122,6 +173,26 @@ impl Client {
             }
         }
         Err(errors.into_iter().next().or(vote_only).unwrap_or(Error::Stopped))
+    }
+
+    /// All that is saved in the slot of `position`, which must hold a transaction. That takes one receipt and
+    /// the batch, so it is the way to prove many of them. With failover it asks validator `first` before home.
+    pub async fn saved_slot(&self, first: ValidatorId, position: Position) -> Result<Saved, Error> {
+        let read = Read { from: Position { index: 0, ..position }, ..Read::default() };
+        let scope = Scope { until: Some(position.slot.next()), first: Some(first), topic: None };
+        let mut reader = Reader::new(self.validators.clone(), read, scope);
+        let content = async {
+            loop {
+                let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
+                if let Some(content) = page.slots.into_iter().next() {
+                    return Ok((content, page.validator));
+                }
+            }
+        };
+        let (receipt, (content, validator)) =
+            tokio::try_join!(self.receipt_from(first, position), content)?;
+        Saved::of_slot(self.validators.committee.thresholds(), receipt.proof, content, validator)
+            .ok_or_else(|| Error::unavailable(first, "its receipt proves only part of the batch"))
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.

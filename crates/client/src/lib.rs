@@ -47,6 +47,7 @@ mod read;
 mod repeats;
 pub mod routing;
 mod saved;
+mod search;
 mod tls;
 mod validators;
 
@@ -61,5 +62,6 @@ pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
 pub use saved::Saved;
+pub use search::{FirstCopies, Search};
 pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
 pub use tls::Identity;

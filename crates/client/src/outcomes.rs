@@ -5,12 +5,10 @@
 
 use std::collections::HashMap;
 
-use bytes::Bytes;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 
-use crate::read::Scope;
 use crate::validators::Validators;
-use crate::{Error, Read, Reader};
+use crate::{Error, Search};
 
 /// If the payments have so little in common that it takes more topics than this, one read of the whole
 /// log serves them all. Each topic costs its validator a pass over the same slots.
@@ -37,22 +35,9 @@ pub(crate) async fn find(
 ) -> Result<Vec<Outcome>, Error> {
     let mut found = HashMap::new();
     for (topic, group) in by_topic(payments) {
-        let mut missing: HashMap<_, _> =
-            group.iter().map(|it| (it.bytes(), it.validity())).collect();
-        let from = missing.values().map(|it| it.first()).min().unwrap_or_default();
-        let last = missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head);
-        let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
-        let topic = topic.map(Bytes::copy_from_slice);
-        let scope = Scope { topic, until: Some(last.next()), first: Some(witness) };
-        let mut reader = Reader::new(validators.clone(), read, scope);
-        while !missing.is_empty()
-            && let Some(page) = reader.next().await
-        {
-            for (position, bytes) in page?.entries() {
-                if missing.get(bytes).is_some_and(|validity| validity.contains(position.slot)) {
-                    found.extend(missing.remove_entry(bytes).map(|(bytes, _)| (bytes, position)));
-                }
-            }
+        let mut search = Search::new(validators.clone(), topic, group.into_iter(), head, witness);
+        while let Some(firsts) = search.next().await? {
+            found.extend(firsts.copies.into_iter().map(|(position, bytes)| (bytes, position)));
         }
     }
     let outcome = |payment: &Payment| match found.get(payment.bytes()) {
@@ -61,6 +46,14 @@ pub(crate) async fn find(
         None => Outcome::Open,
     };
     Ok(payments.iter().map(outcome).collect())
+}
+
+/// A topic that all of `payments` are listed under, if there is one.
+pub(crate) fn common_topic(payments: &[Payment]) -> Option<&[u8]> {
+    match by_topic(payments)[..] {
+        [(topic, _)] => topic,
+        _ => None,
+    }
 }
 
 /// The reads that cover `payments`, each with those that it is to find. The topic that most of the

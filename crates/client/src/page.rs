@@ -1,7 +1,7 @@
 //! What a read returns.
 
 use bytes::Bytes;
-use tidelog_core::{Digest, Position, Slot, ValidatorId};
+use tidelog_core::{Batch, Digest, Position, Slot, ValidatorId};
 
 /// Consecutive slots of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,12 +47,14 @@ pub struct SlotContent {
     /// If asked for: the index of each of them that is a repeat, in rising order, with the latest
     /// earlier position of the same bytes.
     pub repeats: Vec<(u32, Position)>,
+    /// The batch whose bytes `transactions` share, if it is valid and was verified.
+    pub(crate) batch: Option<Batch>,
 }
 
 impl SlotContent {
     /// A whole slot.
     pub(crate) fn new(slot: Slot, header: Digest, valid: bool, transactions: Vec<Bytes>) -> Self {
-        Self { slot, header, valid, first_index: 0, transactions, repeats: Vec::new() }
+        Self { slot, header, valid, first_index: 0, transactions, repeats: Vec::new(), batch: None }
     }
 
     /// Every transaction with its position. Empty indices are left out.

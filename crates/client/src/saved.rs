@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::merkle::Branch;
-use tidelog_core::{CheckpointProof, OrderProof, Pages, Position, Proof, Receipt, ValidatorId};
+use tidelog_core::{
+    CheckpointProof, OrderProof, Pages, Position, Proof, Receipt, Thresholds, ValidatorId,
+};
 
+use crate::SlotContent;
 use crate::options::Receipts;
 use crate::routing::Run;
 
@@ -34,6 +37,29 @@ pub struct Saved {
 }
 
 impl Saved {
+    /// All of a verified slot, numbered by index, given the verified `proof` of any one of its transactions.
+    /// `None` if that is a page proof, and the batch a liar's from whose bytes no other can be made.
+    pub(crate) fn of_slot(
+        thresholds: Thresholds,
+        proof: Proof,
+        content: SlotContent,
+        validator: ValidatorId,
+    ) -> Option<Self> {
+        let batch = content.batch?;
+        let evidence = Arc::new(match proof {
+            Proof::Pages { order, .. } => {
+                let pages = Pages::under(thresholds, &order.header, &batch)?;
+                Evidence::Pages { order: Box::new(order), pages }
+            }
+            Proof::Compact { log, .. } => {
+                Evidence::Compact { log: Arc::new(log), branch: Branch::from(&batch.tree()) }
+            }
+        });
+        let position = Position { slot: content.slot, index: 0 };
+        let run = Run::new(0, content.transactions);
+        Some(Self { numbers: run.numbers(), position, validator, resent: false, run, evidence })
+    }
+
     /// The transactions.
     pub fn transactions(&self) -> &[Bytes] {
         self.run.transactions()

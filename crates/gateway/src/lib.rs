@@ -11,6 +11,7 @@
 //! A payment is its envelope's bytes (rule E1), and only the first valid copy of those counts (E3). So
 //! paying once comes down to this: a key gets one envelope, which is durable before it is first sent.
 
+mod copies;
 mod courier;
 mod error;
 mod gateway;
@@ -20,6 +21,7 @@ mod payments;
 mod port;
 mod reads;
 mod refusal;
+mod searches;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]

@@ -129,7 +129,15 @@ class Client:
         Calling this again with the same payment is always safe, at any validator and however late.
         It raises `Expired` if the payment will never count.
         """
-        if (saved := self.submit(payment.envelope)).counts:
+        first, deadline = payment.valid_slots.start, time.monotonic() + self._servers.timeout
+        while (saved := self.submit(payment.envelope)).slot < first:
+            # Anybody can have sent that copy, and a liar could answer with it for ever.
+            if self.head() + 1 < first:
+                raise ValueError(f"the payment is valid only from slot {first} on")
+            if time.monotonic() > deadline:
+                raise TimeoutError("the only receipt is for a copy that came too early")
+            self._servers.leave(self._servers.choose({}))
+        if saved.counts:
             return saved
         match self.outcome(payment):
             case Status(slot=int(slot), index=int(index)):

@@ -151,7 +151,7 @@ fn report(
     Ok(())
 }
 
-/// Payments whose receipts are for copies that came too late. An earlier copy may count.
+/// Payments whose receipts are for copies that are not valid. Another copy may count.
 #[derive(Default)]
 struct Late {
     numbers: Vec<u64>,
@@ -167,22 +167,30 @@ impl Late {
         }
         let outcomes = job.client.outcomes(&payments).await.map_err(with_remedy)?;
         for ((number, payment), outcome) in numbers.into_iter().zip(payments).zip(outcomes) {
-            match outcome {
-                Outcome::Counted(position) => {
-                    let receipt = match job.receipts {
-                        Some(_) => Some(job.client.receipt(position).await.map_err(with_remedy)?),
-                        None => None,
-                    };
+            let counted = match outcome {
+                Outcome::Counted(position) if job.receipts.is_some() => {
+                    Some((position, Some(job.client.receipt(position).await.map_err(with_remedy)?)))
+                }
+                Outcome::Counted(position) => Some((position, None)),
+                Outcome::Never => None,
+                // Its copy came too early, so somebody has foreseen it.
+                Outcome::Open => match job.client.pay(&payment).await {
+                    Ok(receipt) => Some((receipt.position(), Some(receipt))),
+                    Err(Error::Expired(_)) => None,
+                    Err(error) => return Err(with_remedy(error)),
+                },
+            };
+            match counted {
+                Some((position, receipt)) => {
                     report(job, &mut io::stdout(), (number, payment.bytes()), position, receipt)?;
                     progress.saved += 1;
                 }
-                Outcome::Never => {
+                None => {
                     if job.json {
                         writeln!(io::stdout(), "{}", json!({"number": number, "expired": true}))?;
                     }
                     progress.expired += 1;
                 }
-                Outcome::Open => bail!(Error::Early(payment.validity().first())),
             }
         }
         Ok(())

@@ -54,6 +54,8 @@ struct Entry {
     payment: Payment,
     stage: Stage,
     group: Location,
+    /// Its place in that group.
+    place: usize,
     promise: Promise,
 }
 
@@ -118,13 +120,18 @@ impl Pending {
 
     fn insert(&mut self, group: Location, drafts: Vec<(KeyHash, Draft)>) {
         let keys: Vec<_> = drafts.iter().map(|(key, _)| *key).collect();
-        for (key, Draft(payment)) in drafts {
+        for (place, (key, Draft(payment))) in drafts.into_iter().enumerate() {
             // A start can meet a key twice: it was settled, forgotten, and then used again.
             self.remove(key);
             self.weight += weight(&payment);
             *self.in_segment.entry(group.segment).or_default() += 1;
-            let entry =
-                Entry { payment, stage: Stage::Accepted, group, promise: Promise::default() };
+            let entry = Entry {
+                payment,
+                stage: Stage::Accepted,
+                group,
+                place,
+                promise: Promise::default(),
+            };
             self.entries.insert(key, entry);
         }
         self.unstamped.extend((!keys.is_empty()).then_some((group, keys)));
@@ -161,11 +168,12 @@ impl Pending {
         stamped
     }
 
-    /// All that may have been sent and has no settlement, oldest first.
+    /// All that may have been sent and has no settlement, in the order in which it was sent. In any other,
+    /// payments that are sent again would lie scattered in their batches, and each need a proof of its own.
     pub fn stamped(&self) -> Vec<Payment> {
         let mut entries =
             Vec::from_iter(self.entries.values().filter(|it| it.stage == Stage::Stamped));
-        entries.sort_by_key(|entry| entry.group);
+        entries.sort_by_key(|entry| (entry.group, entry.place));
         entries.into_iter().map(|entry| entry.payment.clone()).collect()
     }
 

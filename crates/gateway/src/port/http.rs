@@ -165,7 +165,8 @@ async fn read(
     };
     let _permit = shared.reads.permit()?;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let mut cursor = scopeguard::guard(shared.reads.resume(select, limit)?, |it| shared.reads.keep(it));
+    let mut cursor =
+        scopeguard::guard(shared.reads.resume(select, limit)?, |it| shared.reads.keep(it));
     let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
         let may_end = if must_be_current { cursor.is_current() } else { cursor.has_advanced() };

@@ -85,3 +85,16 @@ fn a_start_reads_only_the_newest_records() {
     // Reading that segment would have failed.
     assert_eq!(outcome(&mut folder.open(), 0), Some(at(0)));
 }
+
+#[test]
+fn after_a_restart_payments_are_sent_in_the_same_order() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    let draft = |key: u32| outbox.identity().draft(&key.to_string(), &[], b"10").unwrap();
+    let drafts = Vec::from_iter((0..100).map(draft));
+    drafts.chunks(50).for_each(|group| drop(outbox.accept(group, 0).unwrap()));
+    let sent = outbox.stamp(validity(0)).unwrap();
+    outbox.sync().unwrap();
+    drop(outbox);
+    assert!(folder.open().unsettled() == sent);
+}

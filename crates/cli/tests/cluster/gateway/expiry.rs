@@ -33,10 +33,10 @@ async fn a_payment_that_is_in_the_log_twice_is_answered_with_the_copy_that_reade
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn while_too_few_validators_have_downloaded_a_first_copy_no_other_is_given_in_its_place() {
+async fn a_first_copy_is_given_once_one_validator_has_downloaded_it_and_no_other_before() {
     let mut cluster = Cluster::created(4);
     let config = |node| format!(".tidelog/node-{node}/node.toml");
-    for node in 1..4 {
+    for node in 0..4 {
         cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = ");
         cluster.edit(&config(node), "[limits]", "[limits]\nwhole_log_mb = 1024");
     }

@@ -155,6 +155,25 @@ impl App {
         entries
     }
 
+    /// The value of `tidelog_gateway_` and `name`.
+    pub async fn metric(&self, name: &str) -> u64 {
+        let (_, text) = insist(self.get("/metrics")).await;
+        let name = format!("tidelog_gateway_{name} ");
+        let value = text.as_str().unwrap().lines().find_map(|line| line.strip_prefix(&name));
+        value.unwrap().parse().unwrap()
+    }
+
+    pub async fn until_metric(&self, name: &str, wanted: u64) {
+        let start = Instant::now();
+        loop {
+            match self.metric(name).await {
+                value if value == wanted => return,
+                value => assert!(start.elapsed() < TIMEOUT, "{name} is still {value}"),
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
     pub fn grpc(&self) -> GatewayClient<Channel> {
         GatewayClient::new(self.channel())
     }

@@ -59,7 +59,8 @@ impl Submissions {
                     Err(_) => tokio::time::sleep(ASK_AGAIN).await,
                 }
             };
-            let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
+            let tracker = Tracker::new(retry_cache, metrics, status.clone());
+            let barriers = Barriers::default();
             let task = Task {
                 tracker,
                 barriers,

@@ -194,7 +194,11 @@ async fn topic_reads_survive(cheat: fn(&mut Page)) {
 
     let told = counted(&cluster.pinned(0), Slot(0), Some("alice")).await;
     assert!(matches!(told, Err(Error::FalseAnswer { .. })), "{told:?}");
-    assert!(cluster.pinned(0).outcomes(&paid[2..]).await.is_err(), "it is not called unpaid");
+    // If the topic's proof only fails to come, the whole slots are read, about which this cheater is honest.
+    match cluster.pinned(0).outcomes(&paid[2..]).await {
+        Ok(fates) => assert_eq!(fates, [Fate::Counted(saved[2])], "it is not called unpaid"),
+        Err(error) => assert!(matches!(error, Error::FalseAnswer { .. }), "{error:?}"),
+    }
     let roaming = cluster.roaming();
     assert_eq!(counted(&roaming, Slot(0), Some("alice")).await.unwrap(), [saved[0], saved[2]]);
     assert_eq!(roaming.outcomes(&paid[2..]).await.unwrap(), [Fate::Counted(saved[2])]);

@@ -88,7 +88,9 @@ async fn a_copy_that_comes_too_early_voids_nothing() {
     let early = client.pay(&payment).await;
     assert!(matches!(early, Err(Error::Early(slot)) if slot == validity.first()), "{early:?}");
     pass(&client, validity.first()).await;
-    let position = cluster.pinned(1).pay(&payment).await.unwrap().position();
+    let position = client.pay(&payment).await.unwrap().position();
+    assert_eq!(client.submit(payment.bytes().clone()).await.unwrap().position, position);
+    cluster.pinned(1).pay(&payment).await.unwrap();
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [position]);
     assert_eq!(client.outcomes(&[payment]).await.unwrap(), [Outcome::Counted(position)]);
 }

@@ -1,0 +1,145 @@
+//! Searching the log for the first valid copies of some payments (rule E4).
+//!
+//! A read by topic downloads least, but its proof waits until f + 1 validators have downloaded the slots (E7).
+//! So while that is late, the search reads the same slots whole. That needs only one validator that has
+//! them (O7), and finds the same copies.
+
+use std::collections::HashMap;
+use std::future::ready;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use rand::seq::SliceRandom;
+use tidelog_api::StatusRequest;
+use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
+use tokio::time::{Instant, timeout};
+
+use crate::read::Scope;
+use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
+use crate::{Error, Page, Read, Reader};
+
+/// For how long whole slots are read, before the topic is tried again for the sake of a thin link.
+const WHOLE_FOR: Duration = Duration::from_secs(10);
+/// How many validators are asked at once how much of the log they have, and how long each may take.
+const ASKED_AT_ONCE: usize = 16;
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a search has found in some consecutive slots.
+pub struct FirstCopies {
+    /// Where payments count, in the log's order, with their bytes. There may be none.
+    pub copies: Vec<(Position, Bytes)>,
+    /// Who served those slots.
+    pub validator: ValidatorId,
+}
+
+/// A search in progress.
+pub struct Search {
+    validators: Validators,
+    topic: Option<Bytes>,
+    missing: HashMap<Bytes, Validity>,
+    /// The slots that are left.
+    next: Slot,
+    until: Slot,
+    /// Who is thought to have them. It is asked first, since home may be cut off and wait for them in vain.
+    witness: ValidatorId,
+    reader: Option<Reader>,
+    /// Since when whole slots are read, because the topic was late.
+    whole_since: Option<Instant>,
+}
+
+impl Search {
+    pub(crate) fn new<'a>(
+        validators: Validators,
+        topic: Option<&[u8]>,
+        payments: impl Iterator<Item = &'a Payment>,
+        head: Slot,
+        witness: ValidatorId,
+    ) -> Self {
+        let missing: HashMap<_, _> =
+            payments.map(|it| (it.bytes().clone(), it.validity())).collect();
+        Self {
+            topic: topic.map(Bytes::copy_from_slice),
+            next: missing.values().map(|it| it.first()).min().unwrap_or_default(),
+            until: missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head).next(),
+            reader: None,
+            whole_since: None,
+            validators,
+            missing,
+            witness,
+        }
+    }
+
+    /// What the next slots hold, or `None` at the end. After an error it can go on where it was.
+    pub async fn next(&mut self) -> Result<Option<FirstCopies>, Error> {
+        if self.missing.is_empty() || self.next >= self.until {
+            return Ok(None);
+        }
+        let page = self.next_page().await?;
+        (self.next, self.witness) = (page.next, page.validator);
+        let first_copy = |(position, bytes): (Position, &Bytes)| {
+            self.missing.get(bytes).filter(|validity| validity.contains(position.slot))?;
+            self.missing.remove_entry(bytes).map(|(bytes, _)| (position, bytes))
+        };
+        let copies = page.entries().filter_map(first_copy).collect();
+        Ok(Some(FirstCopies { copies, validator: page.validator }))
+    }
+
+    /// Whether the payment `envelope` is searched for, and has no valid copy in the slots so far.
+    pub fn is_missing(&self, envelope: &Bytes) -> bool {
+        self.missing.contains_key(envelope)
+    }
+
+    async fn next_page(&mut self) -> Result<Page, Error> {
+        if self.whole_since.take_if(|since| since.elapsed() > WHOLE_FOR).is_some() {
+            self.reader = None;
+        }
+        if self.topic.is_some() && self.whole_since.is_none() {
+            match self.read(self.topic.clone(), ATTEMPT_TIMEOUT).await {
+                Err(Error::Unavailable { .. }) => self.whole_since = Some(Instant::now()),
+                page_or_refusal => return page_or_refusal,
+            }
+        }
+        self.read(None, self.validators.options.timeout).await
+    }
+
+    /// A page with at least one slot. After a failure the next read begins anew, where it is likelier to work.
+    async fn read(&mut self, topic: Option<Bytes>, limit: Duration) -> Result<Page, Error> {
+        let (from, witness) = (self.next, self.witness);
+        let mut reader = self.reader.take().unwrap_or_else(|| {
+            let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
+            let scope = Scope { topic, until: Some(self.until), first: Some(witness) };
+            Reader::new(self.validators.clone(), read, scope)
+        });
+        let advance = async {
+            loop {
+                let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
+                if page.next > from {
+                    return Ok(page);
+                }
+            }
+        };
+        let late = |_| Error::unavailable(witness, format!("slot {from} is not proven in time"));
+        let page = timeout(limit, advance).await.map_err(late).flatten();
+        self.reader = page.is_ok().then_some(reader);
+        if matches!(page, Err(Error::Unavailable { .. })) {
+            self.witness = far_enough(&self.validators, self.until).await.unwrap_or(witness);
+        }
+        page
+    }
+}
+
+/// A validator that says it has all slots before `until`. Liars can say so too, so it is a random one.
+async fn far_enough(validators: &Validators, until: Slot) -> Option<ValidatorId> {
+    let mut candidates = validators.candidates();
+    candidates.shuffle(&mut rand::rng());
+    let ask = |validator| {
+        let mut stub = validators.stub(validator);
+        async move {
+            let status = answered(validator, STATUS_TIMEOUT, stub.get_status(StatusRequest {}));
+            let status = status.await.ok()?.into_inner();
+            (!status.vote_only && status.retrieved >= until.0).then_some(validator)
+        }
+    };
+    stream::iter(candidates).map(ask).buffered(ASKED_AT_ONCE).filter_map(ready).next().await
+}
