@@ -5,6 +5,7 @@
 
 mod blocks;
 mod bounds;
+mod cancelling_keys;
 mod certificates;
 mod checkpoints;
 mod durability;

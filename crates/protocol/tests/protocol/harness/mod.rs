@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidelog_core::{BlockNumber, Rules};
 
 pub use answers::Answers;
+pub use disk::Disk;
 pub use keys::{THRESHOLDS, signer, verifier};
 pub use proofs::*;
 pub use reader::{Reader, Stored, holding};
