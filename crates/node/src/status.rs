@@ -252,6 +252,8 @@ impl StatusBoard {
         }
         if let Some(((summary, _), (_, reader))) = notes.summary.as_ref().zip(self.stores.get()) {
             status.unrestored_slots = reader.stores().unrestored(summary, Slot(status.retrieved));
+            let lost = reader.stores().lost_recent_block(summary);
+            details.extend(lost.map(|number| format!("it is repairing block {number}")));
         }
         if notes.halted.is_some() {
             status.set_state(State::Halted);

@@ -31,6 +31,9 @@ pub trait Storage: Send {
     /// A block that was written or backfilled.
     fn block(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>, Unreadable>;
 
+    /// The newest blocks that were found damaged, and have not been written again with their decisions.
+    fn lost_blocks(&self) -> Vec<BlockNumber>;
+
     /// The bytes of an own batch that has not been retired.
     fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>, Unreadable>;
 
@@ -240,7 +243,9 @@ pub struct Summary {
     pub disk_was_old: u64,
     /// Its newest block.
     pub block: BlockNumber,
-    /// The length of the log that ends with that block.
+    /// The oldest of the W blocks that its next start needs with their decisions.
+    pub first_needed_block: BlockNumber,
+    /// The length of the log that ends with its newest block.
     pub ordered: Slot,
     /// It may have lost chunks below this slot, which retrieving gives back (rule S7). While it
     /// does not know how far the loss reaches, this is beyond `ordered`.

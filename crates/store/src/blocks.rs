@@ -7,7 +7,7 @@
 //! A block whose frame cannot be read stays held. It is only listed with the gaps until a read
 //! succeeds, so that if the cause is a bad sector, backfilling appends a second copy.
 
-use std::{num::NonZeroUsize, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, sync::Arc};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ pub struct Blocks {
     held: Mutex<RangeSet<u64>>,
     /// The held blocks whose frames could not be read. A copy would not help an unreadable row.
     unreadable: Mutex<RangeSet<u64>>,
+    /// The damaged blocks that a start may need, until they are written again with their proofs.
+    lost_decisions: Mutex<BTreeSet<BlockNumber>>,
     cache: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
     writer: Writer<Series<Numbers>>,
 }
@@ -62,6 +64,7 @@ impl Blocks {
             rows: Table::new(files, "blocks/index"),
             held: Mutex::default(),
             unreadable: Mutex::default(),
+            lost_decisions: Mutex::default(),
             cache: Mutex::new(LruCache::new(CACHED_BLOCKS)),
             writer: Writer::new(),
         }
@@ -121,12 +124,23 @@ impl Blocks {
     /// Makes blocks durable that were learned after newer ones, in any order.
     pub fn backfill(&self, blocks: &[Arc<FullBlock>]) -> Result<()> {
         let news: Vec<_> = blocks.iter().filter(|full| self.is_news(full)).collect();
-        if news.is_empty() {
-            return Ok(());
+        if !news.is_empty() {
+            self.append(news)?;
         }
+        let mut lost = self.lost_decisions.lock();
+        for full in blocks.iter().filter(|full| !full.decision.is_empty()) {
+            if self.held.lock().contains(&full.block.number.0) {
+                lost.remove(&full.block.number);
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&self, news: Vec<&Arc<FullBlock>>) -> Result<()> {
         let work = |series: &mut Series<Numbers>| {
             let mut rows = Vec::new();
-            for full in news {
+            // A copy with its proof may have been written meanwhile, and the last copy counts.
+            for full in news.into_iter().filter(|it| !it.decision.is_empty() || self.is_news(it)) {
                 if series.is_full_for(Draft::size_of(full)) {
                     self.publish(series, &mut rows)?;
                     self.roll(series)?;
@@ -261,6 +275,12 @@ impl Blocks {
         Some(BlockNumber(gap.start)..BlockNumber(gap.end))
     }
 
+    /// The newest blocks that were found damaged, and have not been written again with the proofs of
+    /// their decisions. A peer's copy has no such proof, so only ordering can make up for them.
+    pub fn lost_decisions(&self) -> Vec<BlockNumber> {
+        self.lost_decisions.lock().iter().copied().collect()
+    }
+
     /// The highest number of a held block.
     pub fn newest_number(&self) -> Option<BlockNumber> {
         self.held.lock().last().map(|range| BlockNumber(range.end - 1))
@@ -290,6 +310,9 @@ impl Blocks {
     }
 
     fn forget(&self, number: u64) {
+        let (needed, mut lost) = (self.first_needed_at_start(), self.lost_decisions.lock());
+        lost.insert(BlockNumber(number));
+        lost.retain(|number| number.0 >= needed);
         self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
     }

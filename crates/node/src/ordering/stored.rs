@@ -54,6 +54,10 @@ impl Storage for Stored {
         self.0.blocks().get(number).map_err(unreadable)
     }
 
+    fn lost_blocks(&self) -> Vec<BlockNumber> {
+        self.0.blocks().lost_decisions()
+    }
+
     fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>, Unreadable> {
         self.0.own_batch(root).map_err(unreadable)
     }

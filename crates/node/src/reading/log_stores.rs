@@ -62,6 +62,11 @@ impl LogStores {
         voted.max(health.lost_slots(retrieved))
     }
 
+    /// A block that its next start needs, that was found damaged, and that ordering has yet to write again.
+    pub fn lost_recent_block(&self, summary: &Summary) -> Option<BlockNumber> {
+        self.store.blocks().lost_decisions().pop().filter(|it| *it >= summary.first_needed_block)
+    }
+
     /// The stores themselves.
     pub fn store(&self) -> &Store {
         &self.store

@@ -324,6 +324,15 @@ impl Ledger {
         cx.emit(Event::Block(block.clone()));
     }
 
+    /// Writes the blocks again that the disk has lost and that it still has in memory. A start needs
+    /// the last W with their decisions, which backfilling does not bring (rule R7).
+    pub fn rewrite_lost_blocks(&self, cx: &mut Context) {
+        let lost = self.storage.lost_blocks();
+        for block in self.recent.iter().filter(|it| lost.contains(&it.block.number)) {
+            cx.write(Write::Block(block.clone()));
+        }
+    }
+
     /// Completes proofs.
     pub fn drive(&mut self, cx: &mut Context) {
         self.acks.drive(cx, self.number());

@@ -313,6 +313,7 @@ impl Ordering for Orderer {
                 break;
             }
         }
+        self.ledger.rewrite_lost_blocks(&mut self.cx);
         self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
         self.cx.take_step()
     }
@@ -327,6 +328,7 @@ impl Ordering for Orderer {
             state: self.recovery.state(self.head()),
             disk_was_old: self.recovery.disk_was_old,
             block: self.head(),
+            first_needed_block: self.head().minus(env.window()).next(),
             ordered: head.block.end_slot(),
             restore_to: self.recovery.restore_to(&self.ledger),
             cluster_block: self.ledger.cluster_block(&self.cx),

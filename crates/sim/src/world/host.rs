@@ -111,6 +111,7 @@ impl Host {
         self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
             summary.state == VotingState::Voting
                 && stores.unrestored(&summary, self.retrieved()) == 0
+                && stores.lost_recent_block(&summary).is_none()
         })
     }
 

@@ -51,6 +51,10 @@ impl Storage for Disk {
         Ok(self.read()?.blocks.get(&number).cloned())
     }
 
+    fn lost_blocks(&self) -> Vec<BlockNumber> {
+        Vec::new()
+    }
+
     fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>, Unreadable> {
         Ok(self.read()?.own_batches.get(root).cloned())
     }

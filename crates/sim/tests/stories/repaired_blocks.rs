@@ -1,0 +1,56 @@
+//! A block is damaged while the cluster is idle, so that it stays among those that a start needs (G10).
+
+use tidelog_core::BlockNumber;
+use tidelog_protocol::VotingState;
+use tidelog_sim::Cluster;
+
+/// The size of a row in the index of the blocks.
+const ROW_BITS: u64 = 32 * 8;
+
+fn idle_after_80_blocks() -> Cluster {
+    let mut cluster = Cluster::new(4);
+    // This flips nothing. It tells the simulator that these disks will be harmed.
+    [2, 3].into_iter().for_each(|id| _ = cluster.corrupt(id, "blocks", 0).start(id));
+    cluster.run_until_quiet().run_for_blocks(0, 80).run_until_quiet();
+    cluster
+}
+
+/// One bit flips in the block that is `age` before the newest, on two disks in turn. Each validator
+/// is restarted at the very moment at which it says that it is sound.
+fn story(age: u64) {
+    let mut cluster = idle_after_80_blocks();
+    let (newest, damaged) = (cluster.newest_block(), cluster.newest_block().minus(age));
+    for id in [2, 3] {
+        cluster.disk(id).flip_bit("blocks/index", damaged.0 * ROW_BITS);
+        // A reader comes across it.
+        let blocks = cluster.stores(id).store().blocks();
+        let missing = (1..=newest.0).filter(|it| blocks.get(BlockNumber(*it)).unwrap().is_none());
+        assert_eq!(Vec::from_iter(missing), [damaged.0]);
+
+        cluster.run_until("it to be sound", |cluster| {
+            cluster.is_restored(id) && cluster.stores(id).store().blocks().first_gap().is_none()
+        });
+        let block = cluster.stores(id).store().blocks().get(damaged).unwrap().expect("it is back");
+        assert!(age >= 4 || !block.decision.is_empty(), "a start needs its decision");
+        assert_eq!(cluster.restart(id).summary(id).state, VotingState::Checking);
+        cluster.run_until_quiet();
+    }
+
+    (0..4).for_each(|id| _ = cluster.restart(id));
+    cluster.run_until_quiet().run_for_blocks(0, 1);
+}
+
+#[test]
+fn a_repaired_old_block_costs_no_recovery() {
+    [4, 20].into_iter().for_each(story);
+}
+
+#[test]
+fn nor_does_a_recent_one() {
+    (1..4).for_each(story);
+}
+
+#[test]
+fn nor_does_the_newest() {
+    story(0);
+}

@@ -1,0 +1,22 @@
+# A damaged recent block halted the log at the next restart
+
+## How it showed
+
+In an idle cluster of four, one bit flipped in a recent block on two disks in turn. Each time the damage was met, and `status`
+then named nothing to restore, repair or fetch. After a restart both validators were `recovering`, and so the log had halted for good.
+
+## Cause
+
+A start needs the last W blocks with the proofs of their decisions. Backfilling repaired a block without its proof, and the
+newest block was neither fetched nor named. The next start took that for a lost disk.
+
+## Fix
+
+The block store remembers which of the newest blocks it found damaged, until they are written with their proofs. Ordering has
+those blocks in memory, and writes them again at its next poll, which comes within 4 s. Until then `status` says
+"it is repairing block N". A peer's copy can no longer be written over one with a proof that was stored a moment before.
+
+## Test
+
+`repaired_blocks.rs` among the simulator's stories damages each of the last five blocks and an old one, and restarts each
+validator at the moment at which it says that it is sound.
