@@ -112,6 +112,11 @@ impl Orderer {
         self.ledger.cluster_block(&self.cx) <= head.plus(self.cx.env.window())
     }
 
+    /// Whether no block has come for a while, and no honest validator is known to have a newer one.
+    fn waits_in_vain_for_blocks(&self) -> bool {
+        self.resend_ack.attempts > 0 && self.ledger.cluster_block(&self.cx) <= self.head()
+    }
+
     fn receive(&mut self, from: ValidatorId, message: Message) {
         let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
         match message {
@@ -137,6 +142,7 @@ impl Orderer {
                 // It may have been voting until a moment ago, and must not repeat those votes.
                 agreement.open(cx, horizon);
                 owner.leave_generation(cx, generation);
+                self.resend_ack = Backoff::new(cx.now(), RESEND_AFTER);
             }
             Some(Change::Missed) => self.resend_to(from),
             None => {}
@@ -200,12 +206,16 @@ impl Orderer {
         let Some(horizon) = self.recovery.horizon() else { return };
         self.apply_blocks();
         let (head, restoration) = (self.head(), self.recovery.restoration());
-        if self.recovery.knows_the_order(&self.cx, head) {
+        let knows_the_order = self.recovery.knows_the_order(&self.cx, head);
+        // The horizon may count from a block that only a liar has, and that takes traffic to make.
+        if knows_the_order || self.waits_in_vain_for_blocks() {
             if restoration.needs_fence(head) {
                 self.owner.fence(&mut self.cx, self.ledger.head());
             }
             // An idle cluster would leave a recovery unfinished for good (rules K4 and K6).
             self.own_lane().drive(restoration.last_block(head).is_none());
+        }
+        if knows_the_order {
             self.lanes.drive(&mut self.cx, self.ledger.storage().has_room_for_chunks());
         }
         let fit_to_lead = self.keeps_up(head) && self.recovery.state(head) == VotingState::Voting;

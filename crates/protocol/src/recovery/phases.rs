@@ -103,7 +103,7 @@ impl Recovery {
     }
 
     /// Whether it has caught up with the order as its peers knew it when it recovered. Only then
-    /// does it touch any lane (rule K5).
+    /// does it vote on any lane, or take submissions (rule K5).
     pub fn knows_the_order(&self, cx: &Context, head: BlockNumber) -> bool {
         self.horizon().is_some_and(|horizon| horizon_from(cx, head) >= horizon)
     }
@@ -313,8 +313,10 @@ impl Recovery {
     /// Adds to a step the stamps that it must carry and store (rule K2).
     pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) {
         self.peer_stamps.save(cx);
-        if self.horizon().is_some() {
-            self.counter.stamp(cx, head);
+        if let Some(horizon) = self.horizon() {
+            // This stamp replaces those from before a loss, when its head may have been higher than
+            // now, though never within W of the horizon.
+            self.counter.stamp(cx, head.max(horizon.minus(cx.env.window())));
         }
     }
 }

@@ -32,7 +32,7 @@ pub struct Stamp {
     pub incarnation: u64,
     /// A counter that rises with its safety records.
     pub counter: u64,
-    /// Its newest block, which bounds what it can have promised.
+    /// The newest block that it can ever have had, which bounds what it can have promised.
     pub block: BlockNumber,
     /// Only the validator itself can make this, so a liar cannot send it into recovery.
     pub mac: Mac,
