@@ -14,3 +14,4 @@ mod read_errors;
 mod refusals;
 mod reloads;
 mod storage;
+mod survivors;

@@ -122,8 +122,9 @@ impl Orderer {
         match message {
             Message::Recovery(message) => self.on_recovery_message(from, message),
             Message::Link(message) => self.on_link_message(from, message),
-            // Until it knows its horizon, it takes no part in anything else (rule K4).
-            _ if recovery.horizon().is_none() => {}
+            // Until it knows its horizon, it takes no part in anything else (rule K4). An ack on a
+            // stored block is true on any disk, and the survivors of a halted log need it (rule O3).
+            _ if recovery.horizon().is_none() && !message.is_about_an_old_ack() => {}
             Message::Dispersal(message) => self.on_dispersal_message(from, message),
             Message::Agreement(message) => agreement.handle(cx, lanes, from, message),
             Message::Ledger(message) => {
@@ -203,7 +204,7 @@ impl Orderer {
 
     fn drive(&mut self) {
         self.recovery.drive(&mut self.cx, &mut self.lanes, &self.ledger);
-        let Some(horizon) = self.recovery.horizon() else { return };
+        let Some(horizon) = self.recovery.horizon() else { return self.ledger.drive(&mut self.cx) };
         self.apply_blocks();
         let (head, restoration) = (self.head(), self.recovery.restoration());
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);

@@ -60,6 +60,11 @@ impl Message {
         }
     }
 
+    /// Whether it asks for the ack on a block that the receiver already has, or answers that.
+    pub(crate) fn is_about_an_old_ack(&self) -> bool {
+        matches!(self, Self::Ledger(LedgerMessage::WantAck(_) | LedgerMessage::Ack(..)))
+    }
+
     /// Whether others may rely on the sender to remember having sent it.
     pub(crate) fn is_promise(&self) -> bool {
         matches!(
