@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidelog_core::{Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
 
+use crate::check_budget::CheckBudget;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Outgoing, Step, Write};
@@ -31,6 +32,7 @@ pub(crate) struct Context {
     /// leaves after it.
     loopback: VecDeque<Message>,
     request_budgets: Vec<RateLimiter>,
+    check_budget: CheckBudget,
 }
 
 impl Context {
@@ -44,6 +46,7 @@ impl Context {
         let budget = RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1));
         Self {
             request_budgets: vec![budget; env.thresholds.n],
+            check_budget: CheckBudget::new(env.thresholds),
             env,
             verifier,
             signer,
@@ -119,6 +122,16 @@ impl Context {
             budget.spend(self.env.now, requests);
         }
         admitted
+    }
+
+    /// Whether `peer` has the budget to have aggregates verified that may bring nothing.
+    pub fn may_verify_for(&self, peer: ValidatorId) -> bool {
+        self.check_budget.allows(self.env.now, peer)
+    }
+
+    /// Charges `peer` for so many true aggregates that were verified in vain.
+    pub fn verified_in_vain(&mut self, peer: ValidatorId, aggregates: usize) {
+        self.check_budget.charge(self.env.now, peer, aggregates);
     }
 
     /// Sends the answer to a request that was [admitted](Self::admits). Its cost is known only now,

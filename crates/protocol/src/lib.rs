@@ -17,6 +17,7 @@
 
 mod agreement;
 mod backoff;
+mod check_budget;
 mod context;
 mod dispersal;
 mod env;

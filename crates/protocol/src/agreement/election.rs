@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{BlockNumber, Coin, CoinShare, Statement, ValidatorId, View};
+use tidelog_core::{BlockNumber, Coin, CoinShare, Statement, ValidatorId, ValidatorSet, View};
 
 use crate::context::Context;
 use crate::wire::{ElectedCertificate, QuorumCertificate};
@@ -16,6 +16,8 @@ pub(super) struct Election {
     /// Each proposer's commit certificate, and whether it has been verified.
     commits: BTreeMap<ValidatorId, (QuorumCertificate, bool)>,
     shares: BTreeMap<ValidatorId, CoinShare>,
+    /// Whose shares have been verified, so that no false one makes it verify them again.
+    true_shares: ValidatorSet,
     /// This validator's share, once released.
     pub share: Option<CoinShare>,
     pub coin: Option<Coin>,
@@ -28,6 +30,7 @@ impl Election {
             leader,
             commits: BTreeMap::new(),
             shares: BTreeMap::new(),
+            true_shares: ValidatorSet::default(),
             share: None,
             coin: None,
         }
@@ -107,9 +110,11 @@ impl Election {
             return;
         }
         self.shares.retain(|from, share| {
-            let is_true = cx.verifier.verify_share(*from, &self.statement, share);
-            if !is_true {
-                cx.env.ignore(*from, "a false coin share");
+            let is_true = self.true_shares.contains(*from)
+                || cx.verifier.verify_share(*from, &self.statement, share);
+            match is_true {
+                true => _ = self.true_shares.insert(*from),
+                false => cx.env.ignore(*from, "a false coin share"),
             }
             is_true
         });

@@ -165,12 +165,14 @@ impl Instance {
     }
 
     /// Takes what may still decide a view that it has left: a commit certificate, or the coin.
-    pub fn handle_late(&mut self, cx: &Context, from: ValidatorId, message: AgreementMessage) {
+    pub fn handle_late(&mut self, cx: &mut Context, from: ValidatorId, message: AgreementMessage) {
         let Some(election) = self.past_elections.get_mut(&message.view) else { return };
         let is_own =
             |it: &Ballot| (it.instance, it.view, it.proposer) == (self.number, message.view, from);
         match message.body {
-            ViewMessage::ViewChange(it) => _ = election.on_view_change(cx, it.coin),
+            ViewMessage::ViewChange(it) if !election.on_view_change(cx, it.coin) => {
+                cx.env.ignore(from, "a false coin")
+            }
             ViewMessage::CommitCertificate(it) if is_own(&it.ballot) => {
                 election.on_commit_certificate(cx, it)
             }
@@ -233,7 +235,7 @@ impl Instance {
         // be verified if this validator's own allows the same.
         let dictated = proposal.new_view.as_ref().and_then(ViewChangeCertificate::dictated);
         if dictated != self.dictated() {
-            if !cx.admits(proposer, 10) {
+            if !cx.may_verify_for(proposer) {
                 return;
             }
             let opens =
@@ -241,6 +243,8 @@ impl Instance {
             if !proposal.new_view.as_ref().is_some_and(opens) {
                 return cx.env.ignore(proposer, "a false view-change certificate");
             }
+            // A dictated cut gets its one vote at once. A fresh one may wait, and be sent again.
+            cx.verified_in_vain(proposer, dictated.is_none().into());
         }
         let (voter, records) = (&mut self.current.voter, &mut self.records);
         match (dictated, proposal.compact) {

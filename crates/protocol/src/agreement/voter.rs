@@ -122,15 +122,20 @@ impl Voter {
     ) {
         let Some(proposal) = self.waiting.get_mut(&proposer) else { return };
         let ballot = proposal.ballot;
-        if cut.digest() != ballot.cut {
+        if !cx.may_verify_for(proposer) || cut.digest() != ballot.cut {
             return;
         }
         let Some(lacking) = lanes.unvouched(cx, ballot.instance, &cut.tips, &certificates) else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
         if lacking.is_empty() {
-            self.vote(cx, records, ballot, Some(cut));
-        } else if proposal.cut.replace(cut).is_none() {
+            return self.vote(cx, records, ballot, Some(cut));
+        }
+        // Those that the lanes have not kept would be verified again with each repeat.
+        let tips = certificates.iter().map(|it| it.header.tip());
+        let not_kept = tips.filter(|tip| !lanes.is_ordered(tip) && !lanes.is_certified(tip));
+        cx.verified_in_vain(proposer, not_kept.count());
+        if proposal.cut.replace(cut).is_none() {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }

@@ -110,7 +110,7 @@ impl Lanes {
         }
         let verify = from != cx.me() && (relayed || held.is_some_and(|held| held.verified));
         if verify {
-            if !cx.admits(from, 0) {
+            if !cx.may_verify_for(from) {
                 return;
             }
             if !AvailabilityCertificate::verify_all(&*cx.verifier, fences, [&certificate]) {
@@ -121,7 +121,7 @@ impl Lanes {
         self.version += u64::from(certificates.add(certificate, verify || from == cx.me()));
         // The lane's quota bounds what is news, and a leader must take all that is forwarded (V3).
         if verify && !(relayed && certificates.of(&tip).is_some()) {
-            cx.admits(from, 2);
+            cx.verified_in_vain(from, 1);
         }
     }
 
@@ -226,6 +226,11 @@ impl Lanes {
         let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
         let tips = lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect();
         (tips, chains.map(|held| held.certificate.clone()).collect())
+    }
+
+    /// Whether it holds a verified certificate for `tip`, and so would not verify another.
+    pub fn is_certified(&self, tip: &Tip) -> bool {
+        self.lanes[tip.lane.index()].certificates.of(tip).is_some_and(|held| held.verified)
     }
 
     /// The lanes in which it cannot vouch for every batch between its ordered tip and the one in

@@ -158,7 +158,8 @@ impl Owner {
         let header = &shown.header;
         let known = header.id() <= head.tips[cx.me().index()].id()
             || self.unordered.get(&header.id()).is_some_and(|it| it.signed.header == *header);
-        if header.lane != cx.me() || known || header.generation < self.generation {
+        let is_news = header.lane == cx.me() && !known && header.generation >= self.generation;
+        if !is_news || !cx.admits(from, 4) {
             return;
         }
         if !shown.verify(&*cx.verifier) {

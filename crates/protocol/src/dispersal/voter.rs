@@ -32,6 +32,8 @@ pub(super) struct Voter {
     pub ordered: Tip,
     votes: BTreeMap<BatchId, Voted>,
     waiting: VecDeque<Waiting>,
+    /// How many more offers it has checked free of charge than it has cast votes.
+    unpaid_checks: usize,
     voted_rates: QuotaLimiter,
     pub ordered_rates: QuotaLimiter,
     /// Whether proof that the owner signed two headers for one height is on disk.
@@ -58,6 +60,7 @@ impl Voter {
             ordered,
             votes: BTreeMap::new(),
             waiting: VecDeque::new(),
+            unpaid_checks: 0,
             voted_rates: QuotaLimiter::new(quota, 1.0, VOTED_BURST),
             ordered_rates: QuotaLimiter::new(quota, 1.0, ORDERED_BURST),
             accused: false,
@@ -101,11 +104,20 @@ impl Voter {
         lost.map(|(id, voted)| cx.delete(Key::LaneVote(voted.tip.lane, id))).count()
     }
 
-    /// Checks an offer from this lane's owner, and says whether it has queued it.
+    /// The quota pays for checking the offers that get a new vote, and the owner's budget for all
+    /// others, beyond as many as may wait (rule M5).
+    fn admits_check(&mut self, cx: &mut Context) -> bool {
+        let is_free = self.unpaid_checks < MOST_WAITING;
+        self.unpaid_checks += usize::from(is_free);
+        is_free || cx.admits(self.ordered.lane, 4)
+    }
+
+    /// Checks an offer from this lane's owner and queues it, unless it comes too late.
     pub fn on_offer(&mut self, cx: &mut Context, offer: Offer) {
         let Offer { signed, chunk, as_of } = offer;
         let (lane, header) = (self.ordered.lane, signed.header);
-        if self.waiting.len() >= MOST_WAITING && !cx.admits(lane, 4) {
+        let is_late = header.height.0 > 0 && header.id() <= self.ordered.id();
+        if is_late || !self.admits_check(cx) {
             return;
         }
         let well_formed = header.lane == lane
@@ -199,6 +211,7 @@ impl Voter {
             }
         }
         self.voted_rates.spend(cx.now(), &header);
+        self.unpaid_checks = self.unpaid_checks.saturating_sub(1);
         if header.length > 0 {
             cx.write(Write::Chunk(header, offer.chunk.into_chunk()));
         }

@@ -20,6 +20,7 @@ mod own_lane;
 mod proposing;
 mod recovery;
 mod shapes;
+mod signature_checks;
 mod unclean;
 mod view_changes;
 mod views;

@@ -1,5 +1,6 @@
 //! Real keys, dealt once for all tests.
 
+use std::cell::Cell;
 use std::sync::{Arc, LazyLock};
 
 use rand::SeedableRng;
@@ -61,6 +62,17 @@ pub fn verifier(rules: Rules) -> Arc<dyn Verifier> {
 
 struct WithRules(Rules);
 
+thread_local!(static CHECKS: Cell<usize> = const { Cell::new(0) });
+
+/// How many signatures, aggregates, shares and coins this test's validator has verified.
+pub fn signature_checks() -> usize {
+    CHECKS.get()
+}
+
+fn count(checks: usize) {
+    CHECKS.set(CHECKS.get() + checks);
+}
+
 impl Verifier for WithRules {
     fn thresholds(&self) -> Thresholds {
         KEYS.committee.thresholds()
@@ -71,6 +83,7 @@ impl Verifier for WithRules {
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {
+        count(1);
         KEYS.committee.verify(signer, statement, signature)
     }
 
@@ -79,10 +92,12 @@ impl Verifier for WithRules {
     }
 
     fn verify_aggregates(&self, claims: &[(Statement, &Aggregate)]) -> bool {
+        count(claims.len());
         KEYS.committee.verify_aggregates(claims)
     }
 
     fn verify_share(&self, signer: ValidatorId, statement: &Statement, share: &CoinShare) -> bool {
+        count(1);
         KEYS.committee.verify_share(signer, statement, share)
     }
 
@@ -91,6 +106,7 @@ impl Verifier for WithRules {
     }
 
     fn verify_coin(&self, statement: &Statement, coin: &Coin) -> bool {
+        count(1);
         KEYS.committee.verify_coin(statement, coin)
     }
 }

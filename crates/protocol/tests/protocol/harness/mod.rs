@@ -13,7 +13,7 @@ use tidelog_core::{BlockNumber, Rules};
 
 pub use answers::Answers;
 pub use disk::Disk;
-pub use keys::{THRESHOLDS, signer, verifier};
+pub use keys::{THRESHOLDS, signature_checks, signer, verifier};
 pub use proofs::*;
 pub use reader::{Reader, Stored, holding};
 pub use solo::Solo;
