@@ -103,9 +103,9 @@ impl Audit {
         self.blocks.last_key_value().map_or((BlockNumber(0), Digest::ZERO), |it| (*it.0, *it.1))
     }
 
-    /// How many slots readers have been given.
-    pub fn read(&self) -> Slot {
-        Slot(self.leaves.len() as u64)
+    /// Whether any reader has been given `slot`.
+    pub fn has_read(&self, slot: Slot) -> bool {
+        self.leaves.contains_key(&slot)
     }
 
     pub fn invalid_slots(&self) -> Vec<Slot> {

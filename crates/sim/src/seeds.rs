@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
-use std::panic::catch_unwind;
 use std::thread;
 use std::time::Duration;
 
@@ -49,7 +48,9 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
     };
     let player = || {
         while let Some(seed) = next_seed() {
-            let history = catch_unwind(|| play(seed, n));
+            // A release build ends at a panic, and then only the thread's name tells the seed.
+            let named = thread::Builder::new().name(format!("seed {seed}"));
+            let history = named.spawn(move || play(seed, n)).expect("a thread starts").join();
             let tally = &mut shared.lock().1;
             match history {
                 Ok(history) => tally.add(seed, history),

@@ -181,8 +181,7 @@ impl World {
         });
         self.begin_ordering(host, found);
         if self.hosts[host].misbehaviour.is_none() {
-            // The last incarnation may have made slots durable that it never announced.
-            self.read_back(host, self.audit.read());
+            self.read_unannounced(host);
         }
         self.give_turn(self.now, host, Turn::PollRetriever);
         self.give_turn(self.now, host, Turn::Maintenance);

@@ -27,7 +27,7 @@ impl World {
             "same bytes: a verified read of slot {slot} would fail or differ"
         );
         // The audit holds every later reader of the slot against the first.
-        if self.audit.read() > slot {
+        if self.audit.has_read(slot) {
             return;
         }
         for (index, transaction, proof) in coding.page_proofs(&entry.header) {
