@@ -39,7 +39,7 @@ class Firms:
     def __init__(self, programs: Path, folder: Path, n: int, logs: Path, pen: Pen):
         self.tidelog, self.folder, self.logs, self.pen = programs / "tidelog", folder, logs, pen
         self.access = ["--cluster", folder / "cluster.toml", "--ca", folder / "port.pem"]
-        self.access += ["--token-file", folder / "firm-token"]
+        self.access += ["--identity", folder / "identity.pem"]
         self.database = Database(folder / "database", logs)
         self.processes: dict[str, subprocess.Popen] = {}
         self.commands: dict[str, list] = {}

@@ -4,6 +4,7 @@ import secrets
 import subprocess
 from hashlib import sha256
 from pathlib import Path
+from ssl import PEM_cert_to_DER_cert
 
 CLIENT_PORT = 7400
 # So small that chunks are evicted and old batches thinned while the faults go on.
@@ -23,7 +24,7 @@ key = "../port.key"
 CLIENT = """
 [[port.clients]]
 name = "{name}"
-token_sha256 = "{token}"
+{kind}_sha256 = "{hash}"
 rights = ["submit", "read"]
 """
 
@@ -31,14 +32,9 @@ rights = ["submit", "read"]
 def found(tidelog: Path, folder: Path, n: int, hosts: list[str]):
     """Validator i is to run on host i mod len(hosts), from `folder/node-i/node.toml`."""
     quietly(tidelog, "dev", "--no-run", "--nodes", n, "--dir", folder, "--base-port", CLIENT_PORT)
-    names = ",".join(f"DNS:{host}" for host in hosts)
-    quietly(
-        *"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256".split(),
-        *("-subj", "/CN=check", "-addext", f"subjectAltName={names}"),
-        *("-addext", "basicConstraints=critical,CA:FALSE"),
-        *("-keyout", folder / "port.key", "-out", folder / "port.pem"),
-    )
+    certify(folder, "port", ",".join(f"DNS:{host}" for host in hosts))
     listed = "".join(new_client(folder, name) for name in ("check", "firm", "hog"))
+    listed += new_identity(folder)
 
     cluster = (folder / "cluster.toml").read_text()
     # Chunk stores this small are refused with the usual quota.
@@ -56,7 +52,25 @@ def new_client(folder: Path, name: str) -> str:
     """Writes a new token to `folder`, and returns the client's entry for `node.toml`."""
     token = secrets.token_hex(32)
     (folder / f"{name}-token").write_text(token)
-    return CLIENT.format(name=name, token=sha256(token.encode()).hexdigest())
+    return CLIENT.format(name=name, kind="token", hash=sha256(token.encode()).hexdigest())
+
+
+def new_identity(folder: Path) -> str:
+    """The same for the certificate of gateways and exporters. A token would not let them fail over."""
+    certify(folder, "firm", "DNS:firm")
+    certificate = (folder / "firm.pem").read_text()
+    (folder / "identity.pem").write_text(certificate + (folder / "firm.key").read_text())
+    digest = sha256(PEM_cert_to_DER_cert(certificate)).hexdigest()
+    return CLIENT.format(name="gateways", kind="certificate", hash=digest)
+
+
+def certify(folder: Path, name: str, hosts: str):
+    quietly(
+        *"openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256".split(),
+        *("-subj", "/CN=check", "-addext", f"subjectAltName={hosts}"),
+        *("-addext", "basicConstraints=critical,CA:FALSE"),
+        *("-keyout", folder / f"{name}.key", "-out", folder / f"{name}.pem"),
+    )
 
 
 def peer_port(n: int, node: int) -> int:

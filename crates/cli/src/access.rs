@@ -1,7 +1,8 @@
 //! The options that all client commands share: which cluster, which validator, and as whom.
 //!
 //! A firm usually has credentials for its own validator only. `--via` names that one, and then no other
-//! is contacted. Without it, a command that has credentials asks all validators which one admits it.
+//! is contacted. Without it, a command that has a certificate asks all validators which one admits it.
+//! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
 use std::fs;
 use std::path::PathBuf;
@@ -28,7 +29,7 @@ pub struct Access {
     /// Print JSON
     #[arg(long)]
     pub json: bool,
-    /// A file that holds the token for validators' client ports
+    /// A file that holds the token for the validator that --via or --node names
     #[arg(long, env = "TIDELOG_TOKEN_FILE", value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A PEM file that holds this client's certificate and its key
@@ -46,7 +47,13 @@ impl Access {
 
     /// A client with `options`, but for its home and its credentials.
     pub async fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
-        if let Some((_, client)) = self.via(cluster, options.clone()).await? {
+        if let Some((via, client)) = self.via(cluster, options.clone()).await? {
+            let node = self.node.unwrap_or(via.0);
+            ensure!(
+                node == via.0,
+                "--node {node} contradicts --via, which allows only validator {via}\n\
+                 remedy: leave one of them out; TIDELOG_VIA counts as --via"
+            );
             return Ok(client);
         }
         let home = match self.node {
@@ -56,13 +63,13 @@ impl Access {
         self.client_of_all(cluster, Options { home, ..options })
     }
 
-    /// The validator that `--via` names, and a client that keeps to it. `--node` overrides that.
+    /// The validator that `--via` names, and a client that keeps to it.
     pub async fn via(
         &self,
         cluster: &Cluster,
         options: Options,
     ) -> Result<Option<(ValidatorId, Client)>> {
-        let Some(via) = self.via.as_ref().filter(|_| self.node.is_none()) else { return Ok(None) };
+        let Some(via) = &self.via else { return Ok(None) };
         let only = |address: &String, options| {
             self.connect(cluster, vec![address.clone(); cluster.addresses.len()], options)
         };
@@ -85,32 +92,25 @@ impl Access {
 
     /// A client that may contact any validator.
     pub fn client_of_all(&self, cluster: &Cluster, options: Options) -> Result<Client> {
+        ensure!(
+            self.token_file.is_none() || self.node.is_some(),
+            "nothing says which validator the token is for, and any other could misuse it\n\
+             remedy: name that validator with --via or --node"
+        );
         let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone());
         self.connect(cluster, addresses.collect(), options)
-    }
-
-    /// Whoever has seen a token can use it, so the user should hear when that may have happened.
-    pub fn warn_of_shown_token(&self, cluster: &Cluster, home: ValidatorId) {
-        if self.token_file.is_some() {
-            let name = &cluster.operators[home.index()].name;
-            eprintln!(
-                "note: every port that --ca trusts is shown the token. `--via {name}` keeps it to that one."
-            );
-        }
     }
 
     /// The first validator that admits this client. If none does, the command itself will say why.
     async fn find_home(&self, cluster: &Cluster) -> Result<ValidatorId> {
         let first = Options::default().home;
-        if self.token_file.is_none() && self.identity.is_none() {
+        if self.identity.is_none() {
             return Ok(first);
         }
         let client = &self.client_of_all(cluster, Options::default())?;
         let ask = |id| Box::pin(async move { client.status(id).await.map(|_| id) });
         let admitted = select_ok(cluster.committee.thresholds().validators().map(ask)).await;
-        let home =
-            admitted.map(|(id, _)| id).inspect(|home| self.warn_of_shown_token(cluster, *home));
-        Ok(home.unwrap_or(first))
+        Ok(admitted.map_or(first, |(id, _)| id))
     }
 
     fn connect(

@@ -14,7 +14,7 @@ use crate::read::Scope;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
     EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Search, Select, Sender,
-    Traffic, audit, outcomes, pipeline,
+    Traffic, audit, outcomes, pipeline, text,
 };
 
 /// A client of one cluster. Clones share their connections.
@@ -199,9 +199,10 @@ impl Client {
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
         self.validators.require_member(validator)?;
         let mut stub = self.validators.connections[validator.index()].shared();
-        Ok(answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}))
-            .await?
-            .into_inner())
+        let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}));
+        let mut status = answer.await?.into_inner();
+        text::clean_status(&mut status);
+        Ok(status)
     }
 
     /// A clone with connections of its own. Readers that are not polled fill their connection's
@@ -218,7 +219,9 @@ impl Client {
         self.validators.require_member(validator)?;
         let mut stub = self.validators.connections[validator.index()].shared();
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_overview(StatusRequest {}));
-        Ok(answer.await?.into_inner())
+        let mut overview = answer.await?.into_inner();
+        text::clean_overview(&mut overview);
+        Ok(overview)
     }
 
     /// What this client and its clones have exchanged with each validator so far, by id.

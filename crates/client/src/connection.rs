@@ -30,12 +30,13 @@ const WINDOW_BYTES: u32 = 4 << 20;
 /// How this client proves who it is, and recognises validators' ports.
 #[derive(Clone, Default)]
 pub struct Credentials {
-    /// Sent only over TLS or loopback, but to every validator that is used, and a liar among them
-    /// could present it to the others. A client that fails over is safer with `identity`.
+    /// The token for the home validator, sent only over TLS or loopback. No other validator is shown it,
+    /// since whoever has seen a token can use it. To fail over to locked ports, a client needs `identity`.
     pub token: Option<String>,
     /// A client certificate with its key.
     pub identity: Option<Identity>,
-    /// The certificates, in PEM, that `https` addresses are trusted by.
+    /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
+    /// vouches only for the hosts that it names.
     pub ca_pem: Option<Vec<u8>>,
 }
 

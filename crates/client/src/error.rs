@@ -6,6 +6,8 @@ use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{MAX_TRANSACTION_BYTES, ProofError, Slot, ValidatorId};
 use tonic::Code;
 
+use crate::text;
+
 /// Why a request failed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -93,6 +95,7 @@ impl Error {
         // A transport error says only that it is one: the cause is at the end of the chain.
         let causes = std::iter::successors(std::error::Error::source(status), |e| e.source());
         let reason = causes.last().map_or(status.message().to_owned(), ToString::to_string);
+        let reason = text::reason(&reason);
         match status.code() {
             Code::Unauthenticated | Code::PermissionDenied => Self::Denied { validator, reason },
             Code::FailedPrecondition => Self::VoteOnly { validator },
@@ -101,8 +104,8 @@ impl Error {
         }
     }
 
-    pub(crate) fn unavailable(validator: ValidatorId, reason: impl Into<String>) -> Self {
-        Self::Unavailable { validator, reason: reason.into() }
+    pub(crate) fn unavailable(validator: ValidatorId, reason: impl AsRef<str>) -> Self {
+        Self::Unavailable { validator, reason: text::reason(reason.as_ref()) }
     }
 }
 

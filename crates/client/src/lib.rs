@@ -48,7 +48,9 @@ mod repeats;
 pub mod routing;
 mod saved;
 mod search;
+mod text;
 mod tls;
+mod trust;
 mod validators;
 
 pub use client::Client;

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+
+use crate::trust;
 
 /// A client certificate with its key.
 #[derive(Clone)]
@@ -42,10 +44,8 @@ impl Tls {
         ca_pem: &[u8],
         identity: Option<&Identity>,
     ) -> Result<Self, Box<dyn Error>> {
-        let mut roots = RootCertStore::empty();
-        if roots.add_parsable_certificates(certificates(ca_pem)?).0 == 0 {
-            return Err("there is no usable certificate among those to trust".into());
-        }
+        let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
+        let roots = trust::roots(&certificates(ca_pem)?, &host)?;
         let provider = CryptoProvider::get_default().cloned();
         let provider = provider.unwrap_or_else(|| Arc::new(rustls_graviola::default_provider()));
         let builder = ClientConfig::builder_with_provider(provider)
@@ -60,7 +60,6 @@ impl Tls {
             None => builder.with_no_client_auth(),
         };
         config.alpn_protocols = vec![b"h2".into()];
-        let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
         Ok(Self { connector: Arc::new(config).into(), host })
     }
 

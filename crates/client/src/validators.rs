@@ -9,7 +9,7 @@ use tidelog_core::{Committee, ValidatorId, Verifier};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
-use crate::{Error, Options};
+use crate::{Credentials, Error, Options};
 
 /// How long one validator gets for a question that another could answer as well.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,8 +34,12 @@ impl Validators {
         if addresses.len() != n {
             return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
         }
-        let connect = |address: &String| Connection::new(address, &options.credentials);
-        let connections = addresses.iter().map(connect).collect::<Result<_, _>>()?;
+        let for_others = Credentials { token: None, ..options.credentials.clone() };
+        let connect = |(index, address): (usize, &String)| {
+            let is_home = index == options.home.index();
+            Connection::new(address, if is_home { &options.credentials } else { &for_others })
+        };
+        let connections = addresses.iter().enumerate().map(connect).collect::<Result<_, _>>()?;
         let validators =
             Self { committee, options: Arc::new(options), connections, remembered: Arc::default() };
         validators.require_member(validators.options.home)?;

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
 from ssl import SSLContext
 from typing import Any
+from urllib.parse import urlsplit
 
 from .batch import check_size
 from .cluster import Cluster
@@ -28,7 +29,8 @@ class Client:
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
-    or a client certificate. Threads may share a client.
+    or a client certificate. `token` goes only to the first validator that is named. Threads may share
+    a client.
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
@@ -47,6 +49,8 @@ class Client:
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
+        if tls:
+            _refuse_ports_that_can_sign(tls, cluster)
         self._cluster = cluster
         self._head = -math.inf, 0
         self._servers = Servers([cluster.addresses[it] for it in nodes], token, tls, timeout)
@@ -153,3 +157,15 @@ class Client:
         """
         read = partial(scan, self._cluster, self._servers, payment.first_topic)
         return outcome(read, payment, self.head())
+
+
+def _refuse_ports_that_can_sign(tls: SSLContext, cluster: Cluster) -> None:
+    """OpenSSL lets a trusted certificate sign for any host, unless it is marked as no authority's."""
+    hosts = {urlsplit(address).hostname for address in cluster.addresses}
+    for authority in tls.get_ca_certs():
+        names: Any = authority.get("subjectAltName", ())
+        if named := hosts.intersection(name.lower() for kind, name in names if kind != "DirName"):
+            raise ValueError(
+                f"the trusted certificate of {named.pop()} can sign for other validators too; "
+                "ask its operator for one with basicConstraints=critical,CA:FALSE"
+            )

@@ -30,10 +30,15 @@ class Servers:
     def __init__(
         self, addresses: Sequence[str], token: str | None, tls: SSLContext | None, timeout: float
     ):
-        self.credentials = {"authorization": f"Bearer {token}"} if token else {}
+        self._token = token
         self.tls, self.timeout = tls, timeout
         self.addresses = [address.rstrip("/") for address in addresses]
         self._present = 0
+
+    def credentials(self, address: str) -> dict[str, str]:
+        """The headers for `address`. Whoever has seen a token can use it, so only the first gets it."""
+        is_for_it = self._token and address == self.addresses[0]
+        return {"authorization": f"Bearer {self._token}"} if is_for_it else {}
 
     def choose(self, excluded: Mapping[str, Exception]) -> str:
         """The first from the present one on that is not excluded. With none, raises why."""
@@ -63,7 +68,7 @@ class Servers:
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
             request = Request(address + path, body, {"Content-Type": "application/octet-stream"})
-            for name, value in self.credentials.items():
+            for name, value in self.credentials(address).items():
                 request.add_unredirected_header(name, value)
             for name, raw in (headers or {}).items():
                 request.add_unredirected_header(name, raw.decode("latin-1"))

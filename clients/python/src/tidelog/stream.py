@@ -212,7 +212,7 @@ class Driver:
         tls = (self._servers.tls or ssl.create_default_context()) if secure else None
         async with Channel(url.hostname, url.port or (443 if secure else 80), ssl=tls) as channel:
             types = Cardinality.STREAM_STREAM, wire.SubmitRequest, wire.SubmitResponse
-            call = channel.request(wire.SUBMIT, *types, metadata=self._servers.credentials)
+            call = channel.request(wire.SUBMIT, *types, metadata=self._servers.credentials(address))
             async with call:
                 async with asyncio.timeout(SILENCE_SECONDS):
                     await call.send_request()

@@ -1,17 +1,18 @@
 //! `tidelog status`: a row for each validator, with what it reports, which cannot be verified.
 //!
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
-//! that it last sent to one that does answer. The command fails if the rows show no quorum.
+//! that it last sent to one that does answer. The command fails if there is no quorum.
 
+mod quorum;
 mod table;
 
 use std::io::{self, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde_json::json;
-use tidelog_client::{Client, Error, Options, State, Status};
-use tidelog_core::{Cluster, Operator, Thresholds, ValidatorId, Verifier};
+use tidelog_client::{Client, Error, Options, Status};
+use tidelog_core::{Cluster, Operator, ValidatorId, Verifier};
 
 use self::table::{Row, table};
 use crate::access::{Access, with_remedy};
@@ -32,12 +33,13 @@ pub async fn run(Args { access }: Args) -> Result<()> {
     let thresholds = cluster.committee.thresholds();
     let shown: Vec<_> =
         thresholds.validators().filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, asked) = match access.via(&cluster, Options::default()).await? {
-        Some((via, client)) => (client, vec![via]),
+    let (client, asked, others) = match access.via(&cluster, Options::default()).await? {
+        Some((via, client)) => (client, vec![via], Vec::new()),
         None => {
             let options =
                 Options { home: ValidatorId(access.node.unwrap_or(0)), ..Options::default() };
-            (access.client_of_all(&cluster, options)?, shown.clone())
+            let others = thresholds.validators().filter(|id| !shown.contains(id)).collect();
+            (access.client_of_all(&cluster, options)?, shown.clone(), others)
         }
     };
     let answers = ask(&client, asked.into_iter()).await;
@@ -55,14 +57,9 @@ pub async fn run(Args { access }: Args) -> Result<()> {
         table(&rows, &cluster.operators)
     };
     writeln!(io::stdout(), "{text}")?;
-    if let Some(witness) =
-        witness.filter(|_| answers.iter().any(|it| matches!(it.1, Err(Error::Denied { .. }))))
-    {
-        access.warn_of_shown_token(&cluster, witness);
-    }
     match total_failure(answers) {
         Some(error) => Err(with_remedy(error)),
-        None => require_quorum(&rows, thresholds),
+        None => quorum::require(&rows, others, &client, thresholds).await,
     }
 }
 
@@ -109,31 +106,6 @@ async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
             format!("validator {witness} {what} it")
         });
     }
-}
-
-fn require_quorum(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<()> {
-    let has_quorum = |status: &&Status| !status.is_cut_off() && !status.is_stalled();
-    let working = rows.iter().filter_map(|row| row.status.as_ref().ok()).filter(has_quorum);
-    if let [Row { id, .. }] = rows {
-        ensure!(
-            working.count() == 1,
-            "validator {id} has no quorum, so it can save nothing\n\
-             remedy: leave out --node to see whether it or the others are away"
-        );
-        return Ok(());
-    }
-    let voting = rows
-        .iter()
-        .filter(|row| row.status.as_ref().is_ok_and(|it| it.state() == State::Voting))
-        .count();
-    let working = working.filter(|status| status.state() == State::Voting).count();
-    ensure!(
-        working >= q,
-        "there is no quorum, so nothing can be saved: it takes {q} of the {n} validators, {voting} are seen \
-         to vote, and {working} of those make progress\n\
-         remedy: bring back those that are away, with their disks as they are"
-    );
-    Ok(())
 }
 
 fn as_json(row: &Row) -> serde_json::Value {

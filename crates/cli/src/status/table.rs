@@ -90,7 +90,7 @@ fn cells(row: &Row, operators: &[Operator]) -> Cells {
 fn notes(row: &Row, operators: &[Operator]) -> Vec<String> {
     let mut notes = match &row.status {
         Ok(status) => own_notes(status, operators),
-        Err(why) => vec![harmless(why)],
+        Err(why) => vec![shortened(why)],
     };
     let is_at_quota = row.quota_percent.is_some_and(Status::is_at_quota);
     notes.extend(is_at_quota.then(|| "its lane is at its quota".into()));
@@ -108,14 +108,14 @@ fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
     let Status { detail, accused, keys_used_twice, unrestored_slots, stalled_ms, .. } = status;
     let names = |ids: &[u32]| {
         let names = ids.iter().filter_map(|id| Some(&*operators.get(*id as usize)?.name));
-        harmless(&names.collect::<Vec<_>>().join(", "))
+        shortened(&names.collect::<Vec<_>>().join(", "))
     };
     let notes = [
         status.vote_only.then(|| "vote-only".into()),
         (!keys_used_twice.is_empty())
             .then(|| format!("two processes use the key of {}", names(keys_used_twice))),
         status.disk_was_old.then(|| "its key has made promises that its disk did not know".into()),
-        (!detail.is_empty()).then(|| harmless(detail)),
+        (!detail.is_empty()).then(|| shortened(detail)),
         status.is_stalled().then(|| format!("no progress for {} s", stalled_ms / 1000)),
         (*unrestored_slots > 0).then(|| format!("{unrestored_slots} slots of chunks to restore")),
         (!accused.is_empty()).then(|| format!("holds proof against {}", names(accused))),
@@ -123,7 +123,7 @@ fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
     notes.into_iter().flatten().collect()
 }
 
-/// Text from a validator must not be able to forge a row or send commands to the terminal.
-fn harmless(text: &str) -> String {
-    text.chars().take(300).map(|c| if c.is_control() { ' ' } else { c }).collect()
+/// The library has made a validator's text harmless. It must not flood the table either.
+fn shortened(text: &str) -> String {
+    text.chars().take(300).collect()
 }

@@ -2,11 +2,13 @@
 
 mod commands;
 mod crashes;
+mod credentials;
 mod exhaustion;
 mod export;
 mod founding;
 mod gateway;
 mod harness;
+mod liars;
 mod operators;
 mod outsiders;
 mod payments;

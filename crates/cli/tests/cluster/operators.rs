@@ -50,10 +50,10 @@ fn a_token_for_one_validator_is_enough_to_submit_read_and_see_them_all() {
     }
     fs::write(cluster.path("token"), "token of 5").unwrap();
     let url = format!("http://127.0.0.1:{}", cluster.client_port(5));
-    let ways: [&[&str]; 4] = [&[], &["--via", "5"], &["--via", "node-5"], &["--via", &url]];
+    let ways = [["--via", "5"], ["--via", "node-5"], ["--via", &url]];
     for (earlier, way) in ways.into_iter().enumerate() {
         let command =
-            |args: &[&str]| cluster.run(&[args, way, &["--token-file", "token"]].concat(), b"");
+            |args: &[&str]| cluster.run(&[args, &way, &["--token-file", "token"]].concat(), b"");
         until("all are seen to vote", || {
             let status = command(&["status"]);
             status.status.success()
@@ -66,13 +66,14 @@ fn a_token_for_one_validator_is_enough_to_submit_read_and_see_them_all() {
                 command(&["submit", &format!("payment {earlier}.{payment}"), "--timeout", "120"]);
             let said = String::from_utf8(saved.stderr).unwrap();
             assert!(saved.status.success(), "{said}");
-            assert_eq!(said.contains("is shown the token"), way.is_empty());
         }
         let log = String::from_utf8(command(&["read", "--current"]).stdout).unwrap();
         assert_eq!(log.lines().count(), 10 * (earlier + 1));
     }
     cluster.kill(2);
-    until("it is missed", || row(&cluster, &["--token-file", "token"], 2).contains("unreachable"));
+    until("it is missed", || {
+        row(&cluster, &["--via", "5", "--token-file", "token"], 2).contains("unreachable")
+    });
 }
 
 #[test]

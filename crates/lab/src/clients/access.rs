@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use nix::sched::{CloneFlags, setns};
-use tidelog_client::{Client, Credentials, Error, Options};
+use tidelog_client::{Client, Credentials, Error, Identity, Options};
 use tidelog_core::Committee;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -22,7 +22,8 @@ use crate::validators::Authority;
 /// One client's way to all validators.
 pub struct Access {
     addresses: Vec<String>,
-    credentials: Credentials,
+    /// If the ports are locked: the certificate to trust, and this client's own with its key, in PEM.
+    pems: Option<(String, String)>,
     /// Its tasks must be spawned here.
     pub runtime: Handle,
 }
@@ -41,17 +42,23 @@ pub struct Accesses {
 impl Access {
     /// A client that goes this way.
     pub fn client(&self, committee: &Arc<Committee>, options: Options) -> Result<Client, Error> {
-        let options = Options { credentials: self.credentials.clone(), ..options };
+        let credentials = Credentials {
+            ca_pem: self.pems.as_ref().map(|(trusted, _)| trusted.clone().into()),
+            identity: self.pems.as_ref().map(|(_, own)| Identity::from_pem(own, own)),
+            token: None,
+        };
+        let options = Options { credentials, ..options };
         Client::new(committee.clone(), self.addresses.clone(), options)
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.
     pub fn get(&self, node: Node, path: &str) -> reqwest::Result<reqwest::RequestBuilder> {
-        let Credentials { token, ca_pem, .. } = &self.credentials;
-        let trusted = ca_pem.as_deref().map(reqwest::Certificate::from_pem).transpose()?;
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only(trusted).build()?;
-        let request = http.get(format!("{}{path}", self.addresses[usize::from(node)]));
-        Ok(token.iter().fold(request, reqwest::RequestBuilder::bearer_auth))
+        let trusted = self.pems.as_ref().map(|it| reqwest::Certificate::from_pem(it.0.as_bytes()));
+        let mut http = reqwest::Client::builder().no_proxy().tls_certs_only(trusted.transpose()?);
+        if let Some((_, own)) = &self.pems {
+            http = http.identity(reqwest::Identity::from_pem(own.as_bytes())?);
+        }
+        Ok(http.build()?.get(format!("{}{path}", self.addresses[usize::from(node)])))
     }
 }
 
@@ -62,8 +69,13 @@ impl Accesses {
         let scheme = if authority.is_some() { "https" } else { "http" };
         let access = |from, client: Option<&Source>, runtime| {
             let address = |to| format!("{scheme}://{}", links.address(Route { from, to }));
-            let credentials = authority.map(|it| it.credentials(client)).unwrap_or_default();
-            Access { addresses: (0..scenario.nodes).map(address).collect(), credentials, runtime }
+            let pems =
+                authority.map(|it| anyhow::Ok((it.pem(), it.identity(client)?))).transpose()?;
+            anyhow::Ok(Access {
+                addresses: (0..scenario.nodes).map(address).collect(),
+                pems,
+                runtime,
+            })
         };
 
         let mut by_namespace: BTreeMap<Option<PathBuf>, Vec<_>> = BTreeMap::new();
@@ -75,13 +87,13 @@ impl Accesses {
                 by_namespace.entry(links.namespace(dialer)).or_default().push((dialer, source));
             }
         }
-        let direct = access(Dialer::DirectClient, None, Handle::current());
+        let direct = access(Dialer::DirectClient, None, Handle::current())?;
         let (clients, payees, runtimes) = Default::default();
         let mut all = Self { direct, clients, payees, runtimes };
         for (namespace, clients) in by_namespace {
             let runtime = all.runtime(namespace, clients.len())?;
             for (dialer, source) in clients {
-                all.clients.insert(source.client, access(dialer, Some(&source), runtime.clone()));
+                all.clients.insert(source.client, access(dialer, Some(&source), runtime.clone())?);
             }
         }
         for (reader, _, nodes) in scenario.payees() {
@@ -89,7 +101,7 @@ impl Accesses {
                 let dialer = links.sites().reader(reader, node);
                 if links.runs_client(dialer, node) {
                     let runtime = all.runtime(links.namespace(dialer), 1)?;
-                    all.payees.insert((reader, node), access(dialer, None, runtime));
+                    all.payees.insert((reader, node), access(dialer, None, runtime)?);
                 }
             }
         }

@@ -1,6 +1,6 @@
-//! The TLS certificates of the validators' client ports, and their clients' tokens.
+//! The TLS certificates of the validators' client ports, and of their clients.
 //!
-//! The authority's key and all tokens follow from the scenario's seed, so a client trusts, and is
+//! The keys of the authority and of all clients follow from the scenario's seed, so a client trusts, and is
 //! known to, the validators of every machine without anything being passed around.
 
 use std::fs;
@@ -8,8 +8,9 @@ use std::net::IpAddr;
 use std::path::Path;
 
 use rand::RngExt;
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
-use tidelog_client::Credentials;
+use rcgen::{
+    BasicConstraints, Certificate, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair,
+};
 use tidelog_core::Digest;
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
 
@@ -19,10 +20,10 @@ use crate::scenario::Scenario;
 /// What comes before the 32 bytes of an Ed25519 key in PKCS #8 (RFC 8410).
 const ED25519_PKCS8: [u8; 16] =
     [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
-/// The lab's readers and probes share one token, and are many.
+/// The lab's readers and probes share one certificate, and are many.
 const LAB_REQUESTS: u32 = 4096;
 
-/// Signs the ports' certificates, and issues the tokens.
+/// Signs the ports' certificates, and makes the clients'.
 pub struct Authority<'a> {
     scenario: &'a Scenario,
     issuer: CertifiedIssuer<'static, KeyPair>,
@@ -31,18 +32,22 @@ pub struct Authority<'a> {
 impl<'a> Authority<'a> {
     /// That of `scenario`.
     pub fn new(scenario: &'a Scenario) -> anyhow::Result<Self> {
-        let seed: [u8; 32] = scenario.rng("authority").random();
-        let key = KeyPair::try_from([ED25519_PKCS8.as_slice(), &seed].concat())?;
+        let key = seeded_key(scenario, "authority")?;
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "tidelog-lab");
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         Ok(Self { scenario, issuer: CertifiedIssuer::self_signed(params, key)? })
     }
 
-    /// Those of one client of a load, or else those of the lab's readers and probes.
-    pub fn credentials(&self, client: Option<&Source>) -> Credentials {
-        let (token, ca_pem) = (Some(self.token(&name(client))), Some(self.issuer.pem().into()));
-        Credentials { token, ca_pem, ..Credentials::default() }
+    /// The certificate by which the ports are trusted, in PEM.
+    pub fn pem(&self) -> String {
+        self.issuer.pem()
+    }
+
+    /// The certificate and the key, in PEM, of one client of a load, or else of the lab's readers and probes.
+    pub fn identity(&self, client: Option<&Source>) -> anyhow::Result<String> {
+        let (certificate, key) = self.certify(client)?;
+        Ok(certificate.pem() + &key.serialize_pem())
     }
 
     /// Locks a port that is called at `ips`, and writes its certificate and key into `folder`.
@@ -55,23 +60,29 @@ impl<'a> Authority<'a> {
         fs::write(&certificate_path, certificate.pem())?;
         fs::write(&key_path, key.serialize_pem())?;
 
-        let lab = ClientEntry { requests: Some(LAB_REQUESTS), ..self.entry(None) };
+        let lab = ClientEntry { requests: Some(LAB_REQUESTS), ..self.entry(None)? };
         let traffic = Traffic::new(self.scenario);
         let clients = traffic.sources().iter().map(|source| self.entry(Some(source)));
-        let clients = clients.chain([lab]).collect();
+        let clients = clients.chain([Ok(lab)]).collect::<anyhow::Result<_>>()?;
         Ok(PortConfig { certificate: Some(certificate_path), key: Some(key_path), clients })
     }
 
-    fn entry(&self, client: Option<&Source>) -> ClientEntry {
-        let name = name(client);
-        let token_sha256 = Some(Digest::of(self.token(&name).as_bytes()));
+    fn entry(&self, client: Option<&Source>) -> anyhow::Result<ClientEntry> {
+        let certificate_sha256 = Some(Digest::of(self.certify(client)?.0.der()));
         let rights = vec![Right::Submit, Right::Read];
-        ClientEntry { name, token_sha256, rights, ..ClientEntry::default() }
+        Ok(ClientEntry { name: name(client), certificate_sha256, rights, ..ClientEntry::default() })
     }
 
-    fn token(&self, name: &str) -> String {
-        hex::encode(self.scenario.rng(&format!("token of {name}")).random::<[u8; 32]>())
+    /// Ed25519 signs without randomness, so every machine makes the same certificate.
+    fn certify(&self, client: Option<&Source>) -> anyhow::Result<(Certificate, KeyPair)> {
+        let key = seeded_key(self.scenario, &format!("key of {}", name(client)))?;
+        Ok((CertificateParams::default().self_signed(&key)?, key))
     }
+}
+
+fn seeded_key(scenario: &Scenario, purpose: &str) -> anyhow::Result<KeyPair> {
+    let seed: [u8; 32] = scenario.rng(purpose).random();
+    Ok(KeyPair::try_from([ED25519_PKCS8.as_slice(), &seed].concat())?)
 }
 
 fn name(client: Option<&Source>) -> String {

@@ -1,0 +1,73 @@
+"""A token goes only to its validator, and a port's certificate vouches only for that port."""
+
+import ssl
+import subprocess
+import threading
+from contextlib import ExitStack, contextmanager
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from test_vectors import CLUSTER
+
+from tidelog import Client, Refused
+
+NO_AUTHORITY = "-addext basicConstraints=critical,CA:FALSE"
+
+
+@contextmanager
+def denying_port(shown: list, tls: ssl.SSLContext | None = None):
+    """The address of a port that notes the token of each request."""
+
+    class Port(BaseHTTPRequestHandler):
+        def do_GET(self):
+            shown.append(self.headers["Authorization"])
+            self.send_error(401)
+
+    with HTTPServer(("127.0.0.1", 0), Port) as server:
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"{'https' if tls else 'http'}://127.0.0.1:{server.server_port}"
+        server.shutdown()
+
+
+def test_only_the_first_validator_is_shown_the_token():
+    shown = [[], [], []]
+    with ExitStack() as ports, pytest.raises(Refused):
+        addresses = [ports.enter_context(denying_port(it)) for it in shown]
+        Client(replace(CLUSTER, addresses=addresses), [2, 0, 1], token="sesame").head()
+    assert shown == [[None], [None], ["Bearer sesame"]]
+
+
+def certify(folder, name: str, host: str, options: str) -> ssl.SSLContext:
+    """Writes NAME.pem, and returns what a port would serve with."""
+    command = (
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+        f"-keyout {name}.key -out {name}.pem -subj /CN={name} -addext subjectAltName={host} {options}"
+    )
+    subprocess.run(command.split(), cwd=folder, check=True, capture_output=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(folder / f"{name}.pem", folder / f"{name}.key")
+    return tls
+
+
+def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
+    acme = certify(tmp_path, "acme", "IP:127.0.0.1", NO_AUTHORITY)
+    certify(tmp_path, "mallory", "DNS:mallory.example", NO_AUTHORITY)
+    signer = "-CA mallory.pem -CAkey mallory.key"
+    forged = certify(tmp_path, "forged", "IP:127.0.0.1", f"{NO_AUTHORITY} {signer}")
+    tls, shown = ssl.create_default_context(cafile=tmp_path / "acme.pem"), []
+    tls.load_verify_locations(tmp_path / "mallory.pem")
+    for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
+        with denying_port(shown, served) as address, pytest.raises(outcome):
+            cluster = replace(CLUSTER, addresses=[address])
+            Client(cluster, token="sesame", tls=tls, timeout=timeout).head()
+    assert shown == ["Bearer sesame"]
+
+
+def test_a_port_s_certificate_that_could_sign_for_others_is_not_trusted(tmp_path):
+    certify(tmp_path, "mallory", "DNS:mallory.example", "-addext basicConstraints=CA:TRUE")
+    cluster = replace(CLUSTER, addresses=["https://acme.example", "https://mallory.example"])
+    with pytest.raises(ValueError, match="can sign for other validators"):
+        Client(cluster, tls=ssl.create_default_context(cafile=tmp_path / "mallory.pem"))

@@ -1,0 +1,76 @@
+//! Whether `tidelog status` succeeds. No validator's word alone decides that.
+//!
+//! The rows must show a quorum. But a liar writes its own row, and those that it is asked to fill in. So
+//! f + 1 validators, of which one is honest, must say first-hand that they have a quorum. If fewer can be
+//! asked, a barrier must be ordered. That costs the log a slot, and so is not the first choice.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::ready;
+use futures::{StreamExt, stream};
+use tidelog_client::{Client, State, Status};
+use tidelog_core::{Thresholds, ValidatorId};
+use tokio::time::timeout;
+
+use super::table::Row;
+
+/// Long enough to pass over a few validators that are silent.
+const BARRIER_TIME: Duration = Duration::from_secs(10);
+
+/// Judges `rows`. `others` are the validators that `client` may ask, and that have no row.
+pub async fn require(
+    rows: &[Row],
+    others: Vec<ValidatorId>,
+    client: &Client,
+    thresholds: Thresholds,
+) -> Result<()> {
+    let first_hand = rows.iter().filter(|row| row.heard_by.is_none());
+    let witnesses = first_hand.filter(|row| row.status.as_ref().is_ok_and(is_working)).count();
+    let missing = (thresholds.f + 1).saturating_sub(witnesses);
+    let is_proven = async || matches!(timeout(BARRIER_TIME, client.head()).await, Ok(Ok(_)));
+    if let Err(error) = require_in_rows(rows, thresholds) {
+        // The rows of validators that are closed to this client may be a liar's slander.
+        let is_disputed = missing == 0 && rows.iter().any(|row| row.heard_by.is_some());
+        return if is_disputed && is_proven().await { Ok(()) } else { Err(error) };
+    }
+    let answers = stream::iter(others).map(|id| client.status(id));
+    let answers = answers.buffer_unordered(thresholds.f + missing);
+    let more = answers.filter(|it| ready(it.as_ref().is_ok_and(is_working))).take(missing);
+    ensure!(
+        more.count().await == missing || is_proven().await,
+        "there seems to be no quorum: too few validators confirm one first-hand, and nothing was \
+         ordered in {BARRIER_TIME:?}\n\
+         remedy: do not rely on the rows above, and ask the operators of the others"
+    );
+    Ok(())
+}
+
+fn has_quorum(status: &Status) -> bool {
+    !status.is_cut_off() && !status.is_stalled()
+}
+
+fn is_working(status: &Status) -> bool {
+    has_quorum(status) && status.state() == State::Voting
+}
+
+fn require_in_rows(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<()> {
+    let statuses = rows.iter().filter_map(|row| row.status.as_ref().ok());
+    if let [Row { id, status, .. }] = rows {
+        ensure!(
+            status.as_ref().is_ok_and(has_quorum),
+            "validator {id} has no quorum, so it can save nothing\n\
+             remedy: leave out --node to see whether it or the others are away"
+        );
+        return Ok(());
+    }
+    let voting = statuses.clone().filter(|it| it.state() == State::Voting).count();
+    let working = statuses.filter(|it| is_working(it)).count();
+    ensure!(
+        working >= q,
+        "there is no quorum, so nothing can be saved: it takes {q} of the {n} validators, {voting} are seen \
+         to vote, and {working} of those make progress\n\
+         remedy: bring back those that are away, with their disks as they are"
+    );
+    Ok(())
+}

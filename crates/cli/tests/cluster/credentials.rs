@@ -1,0 +1,97 @@
+//! A token goes only to the validator that it is for, and a port's certificate vouches only for that port.
+
+use std::fs;
+
+use rcgen::{CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use tidelog_core::Digest;
+
+use crate::harness::{Cluster, until};
+
+const TOKEN: [&str; 2] = ["--token-file", "token"];
+
+/// Every port would take the token, so a command that shows it to another gets an answer there.
+fn locked() -> Cluster {
+    let cluster = Cluster::created(4);
+    fs::write(cluster.path("token"), "sesame").unwrap();
+    let hash = Digest::of(b"sesame");
+    let client = format!(
+        "[[port.clients]]\nname = 'ops'\ntoken_sha256 = '{hash}'\nrights = ['submit', 'read']\n[listen]"
+    );
+    (0..4)
+        .for_each(|it| cluster.edit(&format!(".tidelog/node-{it}/node.toml"), "[listen]", &client));
+    cluster
+}
+
+#[test]
+fn while_home_is_away_no_other_validator_is_shown_its_token() {
+    let mut cluster = locked();
+    (1..4).for_each(|node| cluster.start(node));
+    let submit = |flags: &[&str]| cluster.run(&[&["submit", "x"], flags, &TOKEN].concat(), b"");
+    for node in ["1", "2", "3"] {
+        until("it saves", || submit(&["--node", node]).status.success());
+    }
+    assert!(!submit(&["--node", "0"]).status.success());
+    assert!(!submit(&["--node", "0", "--via", "0"]).status.success());
+}
+
+#[test]
+fn a_token_for_nobody_and_flags_that_name_two_validators_are_refused() {
+    let cluster = locked();
+    for command in [&["submit", "x"][..], &["read"], &["gateway", "--dir", "outbox"]] {
+        let refusal = |flags: &[&str]| cluster.refusal(&[command, flags].concat());
+        assert!(refusal(&TOKEN).contains("which validator the token is for"));
+        assert!(refusal(&["--via", "0", "--node", "1"]).contains("contradicts --via"));
+    }
+    let refusal = cluster.refusal(&[&["status"][..], &TOKEN].concat());
+    assert!(refusal.contains("which validator the token is for"));
+}
+
+fn port_of(hosts: &[&str]) -> CertificateParams {
+    let mut params =
+        CertificateParams::new(Vec::from_iter(hosts.iter().map(|&it| it.into()))).unwrap();
+    params.distinguished_name.push(DnType::CommonName, hosts[0]);
+    params.is_ca = IsCa::ExplicitNoCa;
+    params
+}
+
+fn self_signed(hosts: &[&str]) -> CertifiedIssuer<'static, KeyPair> {
+    CertifiedIssuer::self_signed(port_of(hosts), KeyPair::generate().unwrap()).unwrap()
+}
+
+#[test]
+fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
+    let mut cluster = Cluster::created(4);
+    let (acme, mallory) = (self_signed(&["127.0.0.1"]), self_signed(&["mallory.example"]));
+    let key = KeyPair::generate().unwrap();
+    let forged = port_of(&["127.0.0.1"]).signed_by(&key, &mallory).unwrap();
+    let greedy = self_signed(&["mallory.example", "127.0.0.1"]);
+    let served = [
+        (acme.pem(), acme.key().serialize_pem()),
+        (forged.pem(), key.serialize_pem()),
+        (greedy.pem(), greedy.key().serialize_pem()),
+    ];
+    for (node, (certificate, key)) in served.into_iter().enumerate() {
+        let folder = format!(".tidelog/node-{node}");
+        fs::write(cluster.path(&format!("{folder}/port.pem")), certificate).unwrap();
+        fs::write(cluster.path(&format!("{folder}/port.key")), key).unwrap();
+        let port = "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n[listen]";
+        cluster.edit(&format!("{folder}/node.toml"), "[listen]", port);
+        cluster.start(node);
+    }
+    let read = |node, trusted: String| {
+        fs::write(cluster.path("ports.pem"), trusted).unwrap();
+        let url = format!("https://127.0.0.1:{}", cluster.client_port(node));
+        cluster.run(&["read", "--via", &url, "--ca", "ports.pem"], b"")
+    };
+    let renewed = self_signed(&["127.0.0.1"]);
+    until("Acme is trusted", || {
+        read(0, mallory.pem() + &acme.pem() + &renewed.pem()).status.success()
+    });
+    until("the greedy one serves", || read(2, greedy.pem()).status.success());
+
+    let said = |node, trusted| String::from_utf8(read(node, trusted).stderr).unwrap();
+    until("the forgery is refused", || {
+        said(1, acme.pem() + &mallory.pem()).contains("invalid peer certificate")
+    });
+    assert!(said(2, acme.pem() + &greedy.pem()).contains("both name this host"));
+}

@@ -1,0 +1,19 @@
+# One port's certificate vouched for every port
+
+## How it showed
+A firm whose port certificate was in `--ca` signed one for another firm's host. On the path to that host it was taken for that firm, and got the token.
+
+## Cause
+All of `--ca` became roots, and rustls does not hold a root to `CA:FALSE`.
+
+## Fix
+The roots for a host are the authorities, and those other certificates that name this host (`client/src/trust.rs`). A firm could also list another's host
+beside its own, so two certificates that name one host with different lists of names are refused.
+OpenSSL does hold a root to `CA:FALSE`. Python refuses a context in which a certificate names a validator's host and can sign.
+
+## Test
+`another_firm_that_is_trusted_cannot_pose_as_a_port`, in Rust and in Python.
+
+## Cost
+The client builds 159 crates where it built 153. A root without `CA:TRUE` is no authority any more.
+Whoever adds a certificate must still see that it is no authority's. In Python, which cannot list a context's other certificates, they must also check its names.
