@@ -16,7 +16,7 @@ pub struct Args {
     /// The validator's node.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// First rebuild the indexes, the tree and the manifests from the data that they describe
+    /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
     #[arg(long)]
     rebuild: bool,
     /// Print the result as JSON
@@ -34,9 +34,6 @@ pub fn run(args: Args) -> Result<()> {
     );
     let disk = Arc::new(FolderDisk::open(config.data())?);
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
-    if args.rebuild {
-        rebuild(disk.clone(), archive.clone(), settings)?;
-    }
     let style =
         ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} slots, {eta} left")?;
     let bar = ProgressBar::no_length().with_style(style);
@@ -44,7 +41,10 @@ pub fn run(args: Args) -> Result<()> {
         bar.set_length(all.0);
         bar.set_position(done.0);
     };
-    let inspection = fsck(disk, archive, settings, show);
+    let inspection = match args.rebuild {
+        true => rebuild(disk, archive, settings),
+        false => fsck(disk, archive, settings, show),
+    };
     bar.finish_and_clear();
     let inspection = inspection?;
 
@@ -56,8 +56,8 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         !inspection.has_losses(),
         "validator {} lacks data that it should have\n\
-         remedy: check the hardware, and run this again with --rebuild; then start the validator, \
-         which fetches the rest from its peers; a damaged slot in the archive is repaired once it is read",
+         remedy: check the hardware, and run this with --rebuild, which also tells the validator \
+         what it has lost; then start it, and it fetches that from its peers",
         config.id()
     );
     ensure!(
@@ -84,6 +84,9 @@ fn describe(inspection: &Inspection, out: &mut impl Write) -> io::Result<()> {
     writeln!(out, "archive         {packs} objects")?;
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
+    }
+    for run in &inspection.lost_spilled {
+        writeln!(out, "MISSING chunks  of slots {} to {}", run.start, run.end.minus(1))?;
     }
     for file in &inspection.repaired_files {
         writeln!(out, "repaired file   {file}")?;

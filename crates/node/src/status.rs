@@ -336,6 +336,9 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     if let Some(run) = store.log().first_damaged() {
         details.push(format!("it is repairing slots {} to {}", run.start, run.end.minus(1)));
     }
+    if health.is_searching {
+        details.push("it is searching its disk and archive for what it must restore".into());
+    }
     details.extend(health.damaged_files.first().map(|file| format!("it has met damage in {file}")));
     if !store.has_room_for_chunks() {
         details.push("its chunk store is too full to vote for new batches".into());

@@ -143,6 +143,8 @@ pub enum Write {
         /// Its slot.
         slot: Slot,
     },
+    /// This step's records answer for so many [losses of chunks](Storage::chunk_losses) (rule K6).
+    TakeOverLosses(u64),
 }
 
 /// A message for some peers.
@@ -250,6 +252,8 @@ pub struct Summary {
     /// It may have lost chunks below this slot, which retrieving gives back (rule S7). While it
     /// does not know how far the loss reaches, this is beyond `ordered`.
     pub restore_to: Slot,
+    /// How many [losses of chunks](Storage::chunk_losses) `restore_to` takes into account.
+    pub chunk_losses: u64,
     /// The newest block that f + 1 validators say they have.
     pub cluster_block: BlockNumber,
     /// The generation of its own lane.

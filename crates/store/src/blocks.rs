@@ -19,6 +19,7 @@ use crate::{
     Result, Settings,
     disk::Files,
     format::{Draft, Location, Series, Table},
+    losses::{Loss, Losses},
     writer::Writer,
 };
 
@@ -46,6 +47,7 @@ struct Row {
 pub struct Blocks {
     files: Files,
     segment_bytes: u64,
+    losses: Arc<Losses>,
     rows: Table<Row, 28>,
     held: Mutex<RangeSet<u64>>,
     /// The held blocks whose frames could not be read. A copy would not help an unreadable row.
@@ -57,10 +59,11 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub(crate) fn new(files: &Files, settings: &Settings) -> Self {
+    pub(crate) fn new(files: &Files, settings: &Settings, losses: Arc<Losses>) -> Self {
         Self {
             files: files.clone(),
             segment_bytes: settings.segment_bytes.into(),
+            losses,
             rows: Table::new(files, "blocks/index"),
             held: Mutex::default(),
             unreadable: Mutex::default(),
@@ -97,14 +100,13 @@ impl Blocks {
         let mut series = Series::<Numbers>::open(&self.files, FOLDER, self.segment_bytes)?;
         let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
         let mut held: RangeSet<u64> = runs.cloned().collect();
-        let rows_were_lost = self.rows.len()? < held.last().map_or(0, |range| range.end);
+        let indexed = self.rows.len()?;
+        let rows_were_lost = indexed < held.last().map_or(0, |range| range.end);
         if rows_were_lost {
             self.rows.report_damage();
         }
         let from_scratch = everything || rows_were_lost || series.state_was_lost;
-        if from_scratch {
-            held.clear();
-        }
+        let in_doubt = if from_scratch { std::mem::take(&mut held) } else { RangeSet::new() };
         let first = if from_scratch { series.manifest.first } else { series.manifest.last };
         for segment in first..=series.manifest.last {
             let frames = Location::scan::<FullBlock>(&self.files, FOLDER, segment)?;
@@ -112,6 +114,15 @@ impl Blocks {
             let rows: Vec<_> = frames.map(|(location, full)| row(location, &full)).collect();
             self.rows.put(&rows)?;
             held.extend(rows.iter().map(|(number, _)| *number..number + 1));
+        }
+        // A scan cannot get past a bad sector, but a row may still lead to a block beyond it.
+        let unseen: Vec<_> = in_doubt.iter().flat_map(|run| held.gaps(run)).collect();
+        for number in unseen.into_iter().flat_map(|run| run.start..run.end.min(indexed)) {
+            let Some(Row { location, .. }) = self.rows.get(number)? else { continue };
+            let full = location.read::<FullBlock>(&self.files, FOLDER)?;
+            if full.is_some_and(|full| full.block.number.0 == number) {
+                held.insert(number..number + 1);
+            }
         }
         *self.held.lock() = held;
         self.cache.lock().clear();
@@ -173,6 +184,7 @@ impl Blocks {
             self.cache.lock().pop(&BlockNumber(number));
             self.held.lock().insert(number..number + 1);
             self.unreadable.lock().remove(number..number + 1);
+            self.losses.strike(|lost| lost.blocks.remove(number..number + 1));
         }
         Ok(())
     }
@@ -207,6 +219,8 @@ impl Blocks {
         if full.is_none() {
             location.report_damage(&self.files, FOLDER);
             self.forget(number.0);
+        } else {
+            self.losses.strike(|lost| lost.blocks.remove(number.0..number.0 + 1));
         }
         Ok(full.map(|full| (full, location)))
     }
@@ -271,6 +285,8 @@ impl Blocks {
         for run in self.unreadable.lock().iter().filter(|run| run.start < needed) {
             usable.remove(run.start..run.end.min(needed));
         }
+        // After a restart, the manifest still counts these as held.
+        self.losses.look(|lost| lost.blocks.iter().for_each(|run| usable.remove(run.clone())));
         let gap = usable.gaps(&below_newest).next()?;
         Some(BlockNumber(gap.start)..BlockNumber(gap.end))
     }
@@ -315,6 +331,7 @@ impl Blocks {
         lost.retain(|number| number.0 >= needed);
         self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
+        self.losses.add(Loss::Blocks(number..number + 1));
     }
 }
 

@@ -15,6 +15,7 @@ pub struct Commit {
     pub(crate) chunks: Vec<(Header, Chunk)>,
     pub(crate) blocks: Vec<Arc<FullBlock>>,
     pub(crate) own: Vec<(Digest, OwnChange)>,
+    pub(crate) chunk_losses: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -54,9 +55,15 @@ impl Commit {
         self.own.push((root, OwnChange::Retire(slot)));
     }
 
+    /// Says that its records answer for the first `count` of the [losses of
+    /// chunks](crate::Store::chunk_losses), so that the store need not remember them (rule K6).
+    pub fn take_over_chunk_losses(&mut self, count: u64) {
+        self.chunk_losses = self.chunk_losses.max(count);
+    }
+
     /// Whether there is nothing to write.
     pub fn is_empty(&self) -> bool {
-        let Self { records, chunks, blocks, own } = self;
+        let Self { records, chunks, blocks, own, chunk_losses: _ } = self;
         records.is_empty() && chunks.is_empty() && blocks.is_empty() && own.is_empty()
     }
 }

@@ -19,6 +19,7 @@ use crate::{
     disk::ScratchDisk,
     format::{Location, Manifest, Segment, segment_path},
     log::{self, Archived},
+    losses::{Loss, Lost},
     safety,
 };
 
@@ -45,6 +46,8 @@ pub struct Inspection {
     pub packs: u64,
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
+    /// The slots whose spilled chunks the archive may have lost, and that are still owed.
+    pub lost_spilled: Vec<Range<Slot>>,
     /// Files that are gone, or do not hold what was written to them.
     pub damaged_files: Vec<String>,
     /// Damaged files whose slots or blocks are all held elsewhere, as they are after a repair.
@@ -59,6 +62,7 @@ impl Inspection {
         !(self.records_intact
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
+            && self.lost_spilled.is_empty()
             && self.damaged_files.is_empty())
     }
 
@@ -74,8 +78,18 @@ pub fn fsck(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
     settings: Settings,
-    mut progress: impl FnMut(Slot, Slot),
+    progress: impl FnMut(Slot, Slot),
 ) -> Result<Inspection> {
+    inspect(disk, archive, settings, progress).map(|(inspection, _)| inspection)
+}
+
+/// [`fsck`], and the list of losses as it would be if the validator had read all that itself.
+pub(crate) fn inspect(
+    disk: Arc<dyn Disk>,
+    archive: Arc<dyn Archive>,
+    settings: Settings,
+    mut progress: impl FnMut(Slot, Slot),
+) -> Result<(Inspection, Lost)> {
     let (store, found) = Store::open(Arc::new(ScratchDisk::over(disk)), archive, settings)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
@@ -89,6 +103,7 @@ pub fn fsck(
     inspector.segments::<blocks::Numbers>(blocks::FOLDER)?;
     inspector.segments::<log::Closed>(log::FOLDER)?;
     inspector.blocks(&mut report)?;
+    inspector.spilled()?;
     inspector.try_read(store.log().verify_tree())?;
     store
         .accused()
@@ -104,16 +119,23 @@ pub fn fsck(
         }
         progress(slot.next(), report.slots);
     }
+    damaged.iter().for_each(|run| store.losses.add(Loss::Slots(run.start.0..run.end.0)));
+    let lost = store.losses.look(Lost::clone);
+    if report.slots < lost.log_end {
+        damaged.insert(report.slots..lost.log_end);
+    }
     report.damaged_slots = damaged.into_iter().collect();
+    report.lost_spilled = lost.spilled.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
     let is_repaired = |path: &String| {
         let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
         of_slots && report.damaged_slots.is_empty()
+            || path.starts_with("archive/spilled/") && report.lost_spilled.is_empty()
             || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
     };
     (report.repaired_files, report.damaged_files) =
         store.files.damaged().into_iter().partition(is_repaired);
-    Ok(report)
+    Ok((report, lost))
 }
 
 struct Inspector<'a> {
@@ -150,11 +172,25 @@ impl Inspector<'_> {
             for (location, stored) in Location::scan::<Stored>(files, chunks::FOLDER, segment)? {
                 match stored.chunk.verify(thresholds, &stored.header, me) {
                     Some(_) => count += 1,
-                    None => location.report_damage(files, chunks::FOLDER),
+                    None => {
+                        location.report_damage(files, chunks::FOLDER);
+                        self.store.losses.add(Loss::Chunks(segment_path(chunks::FOLDER, segment)));
+                    }
                 }
             }
         }
         Ok(count)
+    }
+
+    /// Reads every pack of chunks that the archive must hold, which lists what they have lost.
+    fn spilled(&self) -> Result<()> {
+        let (Store { chunks, packs, .. }, log) = (self.store, self.store.log());
+        while self.try_read(chunks.strike_restored(log))? == Some(true) {}
+        let mut left = 0..u64::MAX;
+        while !left.is_empty() {
+            self.try_read(chunks.scrub_spilled(&mut left, log, packs))?;
+        }
+        Ok(())
     }
 
     fn blocks(&self, report: &mut Inspection) -> Result<()> {

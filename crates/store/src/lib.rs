@@ -7,6 +7,8 @@
 //! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
 //! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
+//! | `spilled` | the names of the archive's packs of chunks | what is not released |
+//! | `losses` | what is lost and not yet restored | joining neighbours |
 //! | `set-aside` | damaged files that were given up | four of each kind |
 //! | `archive` | what the budgets pushed out, unless that goes to a bucket | nothing |
 //!
@@ -26,7 +28,9 @@ mod disk;
 mod error;
 mod format;
 mod fsck;
+mod health;
 mod log;
+mod losses;
 mod owner;
 mod rebuild;
 mod record_log;
@@ -34,6 +38,7 @@ mod safety;
 mod scrub;
 mod settings;
 mod store;
+mod upgrade;
 mod writer;
 
 pub use archive::{Archive, BucketArchive, FolderArchive};
@@ -45,10 +50,11 @@ pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
+pub use health::Health;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use owner::Owner;
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
 pub use safety::{Found, OwnBatch};
 pub use settings::{Retention, Settings};
-pub use store::{Health, Maintenance, Store};
+pub use store::{Maintenance, Store};

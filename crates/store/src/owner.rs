@@ -15,8 +15,9 @@ use crate::{
     blocks, chunks,
     disk::Files,
     format::{Manifest, Scan, note},
-    log,
+    log, losses,
     safety::{self, journal::State},
+    upgrade,
 };
 
 pub(crate) const PATH: &str = "owner";
@@ -47,7 +48,11 @@ impl Owner {
             return Err(Error::Foreign { found, expected: self });
         }
         let series = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER];
-        for path in series.map(Manifest::<()>::path).into_iter().chain([spills::PATH.into()]) {
+        let notes = match files.size(upgrade::SPILLED_PACKS)? {
+            0 => vec![spills::INDEX.into(), losses::PATH.into()],
+            _ => vec![upgrade::SPILLED_PACKS.into()],
+        };
+        for path in series.map(Manifest::<()>::path).into_iter().chain(notes) {
             match files.read_whole(&path)? {
                 // This refuses an old format even if its journal is gone.
                 Some(file) => drop(Scan::new(&path, &file)?),

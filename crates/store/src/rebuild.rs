@@ -3,19 +3,31 @@
 use std::sync::Arc;
 
 use crate::{
-    Archive, Blocks, Disk, Result, Settings, WholeLog, archive::packs::Packs, chunks::Chunks,
-    disk::Files, safety,
+    Archive, Blocks, Disk, Inspection, Result, Settings, WholeLog, archive::packs::Packs,
+    chunks::Chunks, disk::Files, fsck::inspect, losses::Losses, safety,
 };
 
-/// Rebuilds a stopped validator's indexes, tree and manifests. It asks no peer, leaves the journal
-/// as it is, and drops nothing but torn tails. If it is cut short, run it again.
-pub fn rebuild(disk: Arc<dyn Disk>, archive: Arc<dyn Archive>, settings: Settings) -> Result<()> {
-    let files = Files::new(disk);
+/// Rebuilds a stopped validator's indexes, tree and manifests, and then checks it like
+/// [`fsck`](crate::fsck()). All that is lost goes on its list of losses, to be restored after its next
+/// start. It asks no peer, leaves the journal as it is, and drops nothing but torn tails. If it is cut
+/// short, run it again.
+pub fn rebuild(
+    disk: Arc<dyn Disk>,
+    archive: Arc<dyn Archive>,
+    settings: Settings,
+) -> Result<Inspection> {
+    let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
-    let packs = Arc::new(Packs::open(archive, &files, settings.owner())?);
+    let losses = Arc::new(Losses::open(&files)?);
+    let packs = Arc::new(Packs::open(archive.clone(), &files, settings.owner(), losses.clone())?);
     safety::open_own(&files, &settings)?;
-    Chunks::new(&files, &settings).reopen()?;
-    Blocks::new(&files, &settings).rebuild()?;
-    WholeLog::rebuild(&files, settings, packs.clone())?;
-    packs.claim()
+    Chunks::new(&files, &settings, losses.clone()).reopen()?;
+    Blocks::new(&files, &settings, losses.clone()).rebuild()?;
+    WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
+    losses.save()?;
+    packs.claim()?;
+    let (inspection, lost) = inspect(disk, archive, settings, |_, _| ())?;
+    losses.add_all(lost);
+    losses.save()?;
+    Ok(inspection)
 }

@@ -1,45 +1,134 @@
-//! One slow pass over the blocks and the whole log after each start.
+//! Slow passes over everything that the validator has vouched for, one after another for ever.
 //!
-//! A start reads only the newest of them, and old slots may go unread for years. Damage there would
-//! quietly make this validator one of the f for those batches. Reading is all it takes to have it
-//! repaired. The pass goes from new to old, since what stopped the validator most likely hit the new.
+//! Old slots and spilled chunks may go unread for years. Damage there would quietly make this
+//! validator one of the f for those batches. Reading is all it takes to have it listed and restored.
+//! A pass goes from new to old, since what stopped the validator most likely hit the new.
+//!
+//! After a new loss, all passes begin afresh and go faster. That is a **search**. It is repeated until
+//! one has read everything and found nothing new, and only then is the list of losses complete.
 
 use std::ops::Range;
 
 use tidelog_core::{BlockNumber, Slot};
 
-use crate::{Blocks, Result, WholeLog};
+use crate::{Result, Store};
 
-/// Of the blocks, and again of the log. With a step every 100 ms, that is about 10 MB a second.
-const STEP_BYTES: u64 = 1_000_000;
-/// The least that a slot or a block counts for.
+/// How much of one store on the disk a step reads. With a step every 100 ms, that is 10 MB a second.
+const DISK_BYTES: u64 = 1_000_000;
+/// The same for each section of the archive, which may share a link with the validator's peers.
+const ARCHIVE_BYTES: u64 = 200_000;
+/// How many times as fast a search goes, since an operator may be waiting for its end.
+const SEARCH_PACE: u64 = 10;
+/// The least that a read counts for.
 const READ_BYTES: u64 = 4096;
+/// After a pass, a store is left alone for ten times as many steps as the pass took...
+const REST_FACTOR: u64 = 10;
+/// ...but for at least a minute...
+const SHORTEST_REST: u64 = 600;
+/// ...and at most a day.
+const LONGEST_REST: u64 = 864_000;
 
-/// What is left to read.
 #[derive(Default)]
 pub(crate) struct Scrub {
-    blocks: Range<u64>,
-    slots: Range<u64>,
+    blocks: Pass,
+    log: Pass,
+    chunks: Pass,
+    thinned: Pass,
+    spilled: Pass,
+    /// The search that is under way, as the list of losses numbers it.
+    search: Option<u64>,
+}
+
+/// The reading of one store, whose parts are numbered.
+#[derive(Default)]
+struct Pass {
+    /// What is left to read, while a pass is under way.
+    left: Option<Range<u64>>,
+    /// What earlier steps have read beyond their share.
+    ahead: u64,
+    steps: u64,
+    has_skipped: bool,
+    /// For how many more steps the store is left alone.
+    rest: u64,
 }
 
 impl Scrub {
-    pub fn new(blocks: &Blocks, log: &WholeLog) -> Self {
-        let newest = blocks.newest_number().unwrap_or_default();
-        Self { blocks: 1..newest.next().0, slots: 0..log.len().0 }
+    pub fn new() -> Self {
+        // The start has just read the whole chunk store.
+        Self { chunks: Pass { rest: SHORTEST_REST, ..Pass::default() }, ..Self::default() }
     }
 
-    pub fn step(&mut self, blocks: &Blocks, log: &WholeLog) {
-        read_back(&mut self.blocks, |number| blocks.scrub(BlockNumber(number)));
-        read_back(&mut self.slots, |slot| log.scrub(Slot(slot)));
+    pub fn step(&mut self, store: &Store) {
+        let Store { losses, chunks, packs, .. } = store;
+        let (blocks, log) = (store.blocks(), store.log());
+        if let (None, search @ Some(_)) = (self.search, losses.search_wanted()) {
+            *self = Self { search, ..Self::default() };
+        }
+        let pace = if self.search.is_some() { SEARCH_PACE } else { 1 };
+
+        let share = pace * DISK_BYTES;
+        let numbers = || 1..blocks.newest_number().unwrap_or_default().next().0;
+        self.blocks.step(share, numbers, each(|number| blocks.scrub(BlockNumber(number))));
+        self.log.step(share, || 0..log.len().0, each(|slot| log.scrub(Slot(slot))));
+        self.chunks.step(share, || chunks.segments(), each(|segment| chunks.scrub(segment)));
+
+        let share = pace * ARCHIVE_BYTES;
+        let afresh = |end| {
+            packs.forget_cached();
+            0..end
+        };
+        // While the archive does not answer, every read fails at once, and a pass would skip it all.
+        if packs.is_readable() {
+            let read = each(|slot| log.scrub_archived(Slot(slot)));
+            self.thinned.step(share, || afresh(log.archived_below().0), read);
+            let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, log, packs);
+            self.spilled.step(share, || afresh(u64::MAX), read);
+        }
+
+        let Self { blocks, log, chunks, thinned, spilled, search } = self;
+        let passes = [blocks, log, chunks, thinned, spilled];
+        if search.is_none() {
+            passes.into_iter().for_each(|pass| pass.rest = pass.rest.saturating_sub(1));
+        } else if let Some(number) = search.take_if(|_| passes.iter().all(|pass| pass.rest > 0))
+            && !passes.iter().any(|pass| pass.has_skipped)
+        {
+            losses.searched(number);
+        }
     }
 }
 
-/// A failed read ends the step, and the next goes on after it: a bad sector must not end the pass.
-fn read_back(left: &mut Range<u64>, read: impl Fn(u64) -> Result<u64>) {
-    let mut bytes = 0;
-    while bytes < STEP_BYTES
-        && let Some(Ok(size)) = left.next_back().map(&read)
-    {
-        bytes += size.max(READ_BYTES);
+/// Has a pass give every number to `read`.
+fn each(read: impl Fn(u64) -> Result<u64>) -> impl Fn(&mut Range<u64>) -> Result<u64> {
+    move |left| left.next_back().map_or(Ok(0), &read)
+}
+
+impl Pass {
+    /// Reads about `share` bytes, unless it rests. `read` takes something off the end of what is left,
+    /// and says how many bytes that was.
+    fn step(
+        &mut self,
+        share: u64,
+        everything: impl FnOnce() -> Range<u64>,
+        read: impl Fn(&mut Range<u64>) -> Result<u64>,
+    ) {
+        if self.rest > 0 {
+            return;
+        }
+        let left = self.left.get_or_insert_with(everything);
+        while self.ahead < share && !left.is_empty() {
+            // A failed read ends the step, and the next goes on after it: a bad sector must not end
+            // the pass.
+            let Ok(bytes) = read(left) else {
+                self.has_skipped = true;
+                break;
+            };
+            self.ahead += bytes.max(READ_BYTES);
+        }
+        self.ahead = self.ahead.saturating_sub(share);
+        self.steps += 1;
+        if left.is_empty() {
+            let rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
+            *self = Self { rest, has_skipped: self.has_skipped, ..Self::default() };
+        }
     }
 }

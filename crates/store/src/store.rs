@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
-    Archive, Blocks, Commit, Disk, Error, Found, Judged, OwnBatch, Result, Settings, WholeLog,
-    archive::packs::{Packs, Section},
-    chunks::{Chunks, Stored},
+    Archive, Blocks, Commit, Disk, Error, Found, Health, Judged, OwnBatch, Result, Settings,
+    WholeLog,
+    archive::packs::Packs,
+    chunks::Chunks,
     disk::Files,
     format::note,
-    log::Archived,
+    losses::{Losses, Lost},
     safety::Safety,
     scrub::Scrub,
 };
@@ -26,7 +27,8 @@ pub struct Store {
     pub(crate) files: Files,
     settings: Settings,
     safety: Safety,
-    chunks: Chunks,
+    pub(crate) losses: Arc<Losses>,
+    pub(crate) chunks: Chunks,
     blocks: Blocks,
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
@@ -42,42 +44,9 @@ pub struct Store {
 pub enum Maintenance {
     /// Keeps the chunk store within its budget, and follows how far lost chunks are restored.
     Chunks,
-    /// Keeps the whole log within its budget, and the archive free of released chunks. After a
-    /// start it also reads the blocks and the log once, slowly, to find damage.
+    /// Keeps the whole log within its budget, and the archive free of released chunks. It also
+    /// reads all stores and the archive, slowly and again and again, to find damage.
     Archive,
-}
-
-/// How the stores are doing.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Health {
-    /// How much of its budget the chunk store has used.
-    pub chunk_bytes: u64,
-    /// How much of its budget the whole log has used.
-    pub log_bytes: u64,
-    /// How much has gone to the archive since the store was opened.
-    pub archived_bytes: u64,
-    /// Roughly where the slots begin that have not moved to the archive.
-    pub thinned_below: Slot,
-    /// Below this slot, the validator owes no chunk that it cannot produce (rule S7).
-    pub restored: Slot,
-    /// If the whole log has lost its end, how long it may have been. Else zero.
-    pub lost_up_to: Slot,
-    /// How many slots of the whole log are known to be damaged.
-    pub damaged_slots: u64,
-    /// What is wrong with the archive, if anything.
-    pub archive_alarm: Option<String>,
-    /// Which read of the disk failed and why, until it has been repeated with success.
-    pub read_alarm: Option<String>,
-    /// The files in which damage was met since the store was opened, up to 100 of them.
-    pub damaged_files: Vec<String>,
-}
-
-impl Health {
-    /// How many slots the whole log has lost, and has not got back by the time that it is `retrieved`
-    /// slots long. Their chunks are owed too, whatever `restored` says (rule S7).
-    pub fn lost_slots(&self, retrieved: Slot) -> u64 {
-        self.lost_up_to.minus(retrieved.0).0 + self.damaged_slots
-    }
 }
 
 impl Store {
@@ -97,23 +66,28 @@ impl Store {
     ) -> Result<(Self, Found)> {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
-        let packs = Arc::new(Packs::open(archive, &files, settings.owner())?);
+        let losses = Arc::new(Losses::open(&files)?);
+        let packs = Arc::new(Packs::open(archive, &files, settings.owner(), losses.clone())?);
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names.iter().filter_map(|name| name.parse().ok().map(ValidatorId)).collect();
         let store = Self {
-            safety: Safety::new(&files, settings),
-            chunks: Chunks::new(&files, &settings),
-            blocks: Blocks::new(&files, &settings),
-            log: WholeLog::open(&files, settings, packs.clone())?,
+            safety: Safety::new(&files, settings, losses.clone()),
+            chunks: Chunks::new(&files, &settings, losses.clone()),
+            blocks: Blocks::new(&files, &settings, losses.clone()),
+            log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
+            losses,
             files,
             settings,
             packs,
-            scrub: Mutex::default(),
+            scrub: Scrub::new().into(),
             restored: Mutex::default(),
             accused: Mutex::new(accused),
         };
+        // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
+        if store.losses.look(|lost| lost.log_end) <= store.log.len() {
+            store.losses.strike(|lost| lost.log_end = Slot(0));
+        }
         let found = store.reopen()?;
-        *store.scrub.lock() = Scrub::new(&store.blocks, &store.log);
         Ok((store, found))
     }
 
@@ -142,7 +116,11 @@ impl Store {
         if !fit {
             return Err(Error::ChunksFull { budget: self.settings.chunk_budget });
         }
-        self.chunks.drop_loss_note();
+        if commit.chunk_losses > 0 {
+            self.losses.hand_over(commit.chunk_losses);
+            // A loss that stays listed costs only one more restoration.
+            self.losses.save().ok();
+        }
         Ok(())
     }
 
@@ -162,10 +140,11 @@ impl Store {
         self.chunks.has(&header.digest())
     }
 
-    /// How often the chunk store has found chunks damaged since it was opened. The validator must
-    /// then withdraw its lane votes.
+    /// How often chunks of unknown slots were found lost since the opening. One from before counts
+    /// too, until a commit has [taken it over](Commit::take_over_chunk_losses). The validator must then
+    /// withdraw its lane votes.
     pub fn chunk_losses(&self) -> u64 {
-        self.chunks.losses()
+        self.losses.chunk_losses()
     }
 
     /// The own batches that are kept, oldest first: all that are not retired, and about the newest
@@ -212,15 +191,8 @@ impl Store {
     /// It fails only if no place has the chunk and some place could not be read.
     pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
         let stored = || self.chunks.get(&header.digest());
-        let spilled = || {
-            let stored = self.packs.find::<Stored>(Section::Spilled, slot)?;
-            Ok(stored.filter(|stored| stored.header == *header).map(|stored| stored.chunk))
-        };
-        let thinned = || {
-            let archived = self.packs.find::<Archived>(Section::Log, slot)?;
-            let archived = archived.filter(|archived| archived.header() == header);
-            Ok(archived.and_then(|archived| archived.into_chunk(&self.settings)))
-        };
+        let spilled = || self.chunks.spilled(header, slot, &self.log, &self.packs);
+        let thinned = || self.log.archived_chunk(header, slot);
         let mut outcome = Ok(None);
         for look in [&stored as &dyn Fn() -> Result<Option<Chunk>>, &spilled, &thinned] {
             match look() {
@@ -242,9 +214,10 @@ impl Store {
         self.chunks.released()
     }
 
-    /// If the whole log has lost its end, how long it may have been. Else zero.
-    pub fn log_lost_up_to(&self) -> Slot {
-        self.safety.log_lost_up_to()
+    /// How long the whole log must grow to give back its own lost end and the lost spilled chunks.
+    pub fn lost_up_to(&self) -> Slot {
+        let spilled_end = |lost: &Lost| lost.spilled.last().map_or(Slot(0), |run| Slot(run.end));
+        self.losses.look(|lost| lost.log_end.max(spilled_end(lost)))
     }
 
     /// Does a bounded piece of one kind of maintenance, and says whether to call again at once
@@ -255,19 +228,21 @@ impl Store {
             Err(Error::Archive { .. }) => Ok(false),
             outcome => outcome,
         };
-        match kind {
+        let has_more = match kind {
             Maintenance::Chunks => {
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
-                Ok(unless_archive(evicted)? | self.advance_restored()?)
+                let restored = self.advance_restored()? | self.chunks.strike_restored(&self.log)?;
+                unless_archive(evicted)? | restored
             }
             Maintenance::Archive => {
                 self.files.probe();
-                self.scrub.lock().step(&self.blocks, &self.log);
+                self.scrub.lock().step(self);
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                Ok(unless_archive(self.chunks.sweep(&self.packs))?
-                    | unless_archive(self.log.thin())?)
+                unless_archive(self.chunks.sweep(&self.packs))? | unless_archive(self.log.thin())?
             }
-        }
+        };
+        self.losses.save()?;
+        Ok(has_more)
     }
 
     /// Retrieving a clean batch gives its chunk back. That of an unclean one cannot be made again,
@@ -306,14 +281,17 @@ impl Store {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
+        let lost = self.losses.look(Lost::clone);
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
             archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
             restored: *self.restored.lock(),
-            lost_up_to: self.safety.log_lost_up_to(),
-            damaged_slots: self.log.damaged_slots(),
+            lost_up_to: lost.log_end,
+            damaged_slots: lost.slots.count(),
+            lost_spilled: lost.spilled.count(),
+            is_searching: lost.unknown,
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),
             damaged_files: self.files.some_damaged(),

@@ -81,7 +81,10 @@ fn weight(step: &Step) -> u32 {
     let bytes = |write: &Write| match write {
         Write::Chunk(_, chunk) => chunk.data.len(),
         Write::OwnBatch(_, bytes) | Write::Record { value: bytes, .. } => bytes.len(),
-        Write::Block(_) | Write::Forget { .. } | Write::Retire { .. } => 0,
+        Write::Block(_)
+        | Write::Forget { .. }
+        | Write::Retire { .. }
+        | Write::TakeOverLosses(_) => 0,
     };
     let total = STEP_BYTES + step.writes.iter().map(bytes).sum::<usize>();
     total.min(WAITING_BYTES as usize) as u32

@@ -44,6 +44,7 @@ pub fn stage(commit: &mut Commit, write: Write) {
         Write::Block(block) => commit.put_block(block),
         Write::OwnBatch(header, bytes) => commit.put_own_batch(header.root, bytes),
         Write::Retire { root, slot } => commit.retire_own_batch(root, slot),
+        Write::TakeOverLosses(count) => commit.take_over_chunk_losses(count),
     }
 }
 

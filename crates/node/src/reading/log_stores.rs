@@ -59,7 +59,9 @@ impl LogStores {
         let health = self.store.health();
         let released = self.is_vote_only() && VoteOnly::is_released(summary, &self.store);
         let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
-        voted.max(health.lost_slots(retrieved))
+        // Until the search and ordering have said how far a loss reaches, it counts as one slot.
+        let is_unsure = health.is_searching || self.store.chunk_losses() > summary.chunk_losses;
+        voted.max(health.lost_slots(retrieved)).max(is_unsure.into())
     }
 
     /// A block that its next start needs, that was found damaged, and that ordering has yet to write again.

@@ -25,7 +25,7 @@ impl VoteOnly {
     /// The first slot that it has no reason to download.
     pub fn download_end(&self, store: &Store) -> Slot {
         let restore_to = Some(*self.restore_to.lock()).filter(|end| store.released() < *end);
-        restore_to.unwrap_or_default().max(store.log_lost_up_to())
+        restore_to.unwrap_or_default().max(store.lost_up_to())
     }
 
     /// Whether a release has made up for all the chunks that it has lost.

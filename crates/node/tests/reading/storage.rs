@@ -3,6 +3,7 @@
 use tidelog_core::Slot;
 use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
+use tidelog_store::Disk;
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
@@ -103,4 +104,31 @@ fn a_power_cut_loses_nothing_that_was_called_retrieved() {
     cluster[0].restart();
     assert!(cluster[0].retrieved() >= retrieved && retrieved > Slot(0));
     cluster.bring_back(0).run_for(seconds(3)).assert_has_log(0);
+}
+
+/// Rule S7. Ordering goes on meanwhile, so nothing compares the log with what the journal knows.
+#[test]
+fn a_log_that_is_cut_back_while_it_runs_counts_as_slots_to_restore() {
+    let mut cluster = Cluster::new(4);
+    cluster.grow(5, 3_000).run_for(seconds(2));
+    cluster[0].stuck_appends = Some(Vec::new());
+    cluster.grow(1, 3_000).run_for(seconds(2));
+    assert_eq!(cluster[0].retrieved(), Slot(20));
+
+    // An append fails, and opening the log again finds it gone.
+    let (now, appends) = (cluster.now, cluster[0].stuck_appends.take().unwrap());
+    cluster[0].disk.set_full(true);
+    appends.into_iter().for_each(|job| cluster[0].perform(now, job));
+    cluster[0].disk.set_full(false);
+    for path in cluster[0].disk.files().into_keys().filter(|path| path.starts_with("log/")) {
+        cluster[0].disk.remove(&path).unwrap();
+    }
+    cluster[0].stuck_judging = Some(Vec::new());
+    assert_eq!(cluster.run_for(seconds(5))[0].retrieved(), Slot(0));
+    assert_eq!(cluster[0].store().health().lost_slots(Slot(0)), 20);
+
+    cluster[0].restart();
+    assert_eq!(cluster[0].store().health().lost_slots(Slot(0)), 24, "as far as its blocks go");
+    cluster.bring_back(0).run_for(seconds(10)).assert_has_log(0);
+    assert_eq!(cluster[0].store().health().lost_slots(cluster.end()), 0);
 }

@@ -342,6 +342,7 @@ impl Ordering for Orderer {
             first_needed_block: self.head().minus(env.window()).next(),
             ordered: head.block.end_slot(),
             restore_to: self.recovery.restore_to(&self.ledger),
+            chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),
             generation: self.owner.generation(),
             height: head.tips[env.me.index()].height,

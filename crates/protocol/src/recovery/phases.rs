@@ -10,7 +10,7 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
-use crate::step::VotingState;
+use crate::step::{VotingState, Write};
 use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
@@ -299,7 +299,13 @@ impl Recovery {
                 "chunks that this validator voted for are damaged, and will be restored"
             );
             self.on_lost_chunks(cx, ledger.head().block.number);
+            cx.write(Write::TakeOverLosses(losses));
         }
+    }
+
+    /// How many of the store's losses of chunks it has acted on.
+    pub fn chunk_losses(&self) -> u64 {
+        self.chunk_losses.unwrap_or(0)
     }
 
     pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes, ledger: &Ledger) {

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod folder;
+pub(crate) mod name;
 mod ownership;
 pub(crate) mod packs;
 pub(crate) mod spills;

@@ -5,21 +5,27 @@
 //! list one folder and fetch the packs whose range covers it. So memory does not grow with the
 //! archive, and an archive that outlives its validator's disk is of use at once.
 
-use std::{collections::BTreeMap, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, io, num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::Slot;
 
-use super::{Archive, ownership::Ownership, spills::Spills};
+use super::{
+    Archive,
+    name::{FOLDER_SLOTS, PackName},
+    ownership::Ownership,
+    spills::Spills,
+};
 use crate::{
     Error, Owner, Result,
     disk::{Files, folder_of},
     format::{Draft, Frame, Scan},
+    losses::Losses,
+    upgrade::upgrade,
 };
 
-pub(crate) const FOLDER_SLOTS: u64 = 10_000;
 /// A pack is fetched whole, which suits those who read the archive: they read on in slot order.
 const PACK_BYTES: u64 = 4_000_000;
 const CACHED_PACK_BYTES: u64 = 32_000_000;
@@ -47,9 +53,13 @@ impl Section {
         let number = slot.0 / FOLDER_SLOTS;
         format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
     }
+
+    pub fn path(self, name: PackName) -> String {
+        format!("{}/{name}", self.folder(name.first))
+    }
 }
 
-type Listing = Vec<(RangeInclusive<Slot>, String)>;
+type Listing = Vec<(PackName, String)>;
 
 struct Pack {
     frames: BTreeMap<Slot, Frame>,
@@ -61,7 +71,7 @@ pub(crate) struct Packs {
     archive: Arc<dyn Archive>,
     files: Files,
     ownership: Ownership,
-    spills: Spills,
+    pub spills: Spills,
     seen: Mutex<Seen>,
 }
 
@@ -77,7 +87,12 @@ struct Seen {
 
 impl Packs {
     /// The archive itself is not contacted yet.
-    pub fn open(archive: Arc<dyn Archive>, files: &Files, owner: Owner) -> Result<Self> {
+    pub fn open(
+        archive: Arc<dyn Archive>,
+        files: &Files,
+        owner: Owner,
+        losses: Arc<Losses>,
+    ) -> Result<Self> {
         let seen = Seen {
             listings: LruCache::new(CACHED_LISTINGS),
             packs: LruCache::unbounded(),
@@ -86,7 +101,9 @@ impl Packs {
             read_fault: None,
             write_fault: None,
         };
-        let (ownership, spills) = (Ownership::new(owner, files), Spills::open(files)?);
+        let (ownership, spills) =
+            (Ownership::new(owner, files), Spills::open(files, losses.clone())?);
+        upgrade(files, &losses, &spills)?;
         Ok(Self { archive, files: files.clone(), ownership, spills, seen: Mutex::new(seen) })
     }
 
@@ -105,16 +122,15 @@ impl Packs {
                 size += Draft::size_of(&next);
                 pack.push(next);
             }
-            let slots: Vec<_> = pack.iter().flat_map(|(slot, _)| slot.0.to_le_bytes()).collect();
-            let (first, last, sum) = (*first.0, *pack[pack.len() - 1].0, crc32fast::hash(&slots));
-            let name =
-                format!("{}/{:013}-{:013}-{sum:08x}", section.folder(first), first.0, last.0);
+            let slots: Vec<_> = pack.iter().map(|(slot, _)| **slot).collect();
+            let pack_name = PackName::of(&slots).expect("a pack has its first slot");
+            let name = section.path(pack_name);
             let mut draft = Draft::new(&name);
             pack.iter().for_each(|value| draft.push(value));
             self.write("store", &name, || self.archive.put(&name, draft.into_file()))?;
             self.seen.lock().bytes_put += size;
             if let Section::Spilled = section {
-                self.spills.add(last, name)?;
+                self.spills.add(&[pack_name])?;
             }
         }
         Ok(())
@@ -123,7 +139,7 @@ impl Packs {
     /// The value at `slot`. `None` means that the archive answered, and has no good copy.
     pub fn find<T: DeserializeOwned>(&self, section: Section, slot: Slot) -> Result<Option<T>> {
         let listing = self.listing(section.folder(slot))?;
-        for (_, name) in listing.iter().filter(|(slots, _)| slots.contains(&slot)) {
+        for (_, name) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
             let value = self.pack(name)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
             if let Some((_, value)) = value {
                 return Ok(Some(value));
@@ -132,13 +148,47 @@ impl Packs {
         Ok(None)
     }
 
+    /// The slots that a pack still holds, which are none if it is gone, and about its size.
+    pub fn slots_in(&self, section: Section, name: PackName) -> Result<(Vec<Slot>, u64)> {
+        let pack = self.pack(&section.path(name))?;
+        Ok((pack.frames.keys().copied().collect(), pack.memory))
+    }
+
+    /// Has the catalogue list all spilled packs that the archive holds, if it may lack some.
+    pub fn complete_spills(&self) -> Result<()> {
+        if self.spills.is_partial() {
+            for folder in self.folders(Section::Spilled)? {
+                self.spills.add(&Vec::from_iter(self.listing(folder)?.iter().map(|it| it.0)))?;
+            }
+            self.spills.set_partial(false)?;
+        }
+        Ok(())
+    }
+
+    /// Has the next reads go to the archive itself, which may have lost what the caches still hold.
+    pub fn forget_cached(&self) {
+        let mut seen = self.seen.lock();
+        seen.changes += 1;
+        seen.listings.clear();
+        seen.packs.clear();
+    }
+
+    /// Whether a read would be tried, and not fail at once.
+    pub fn is_readable(&self) -> bool {
+        self.seen.lock().read_fault.is_none()
+    }
+
     /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.
     pub fn sweep(&self, slot: Slot, released: Slot) -> Result<()> {
         let listing = self.listing(Section::Spilled.folder(slot))?;
-        let mut spent = listing.iter().filter(|(slots, _)| *slots.end() < released).peekable();
-        let has_work = spent.peek().is_some() || self.spills.has_any_below(released);
-        // On a full disk the list cannot be written, and deleting is what makes room.
+        let mut spent = listing.iter().filter(|(name, _)| name.last < released).peekable();
+        let has_work = spent.peek().is_some() || self.spills.is_behind(released);
         let unlisted = if has_work { self.spills.release(released) } else { Ok(()) };
+        // On a full disk the list cannot be written, and deleting is what makes room. If the validator
+        // stops before it can, it takes these packs for lost until it hears of the release again.
+        if unlisted.as_ref().is_err_and(|error| !error.is_for_want_of_room()) {
+            return unlisted;
+        }
         spent.try_for_each(|(_, name)| self.write("delete", name, || self.archive.delete(name)))?;
         unlisted
     }
@@ -162,24 +212,26 @@ impl Packs {
         }
     }
 
-    /// Reads every pack, reports those that are damaged or gone, and says how many there are.
+    /// Reads every pack, reports those that are damaged, and says how many there are.
     pub fn verify(&self) -> Result<u64> {
+        let mut count = 0;
+        for folder in [self.folders(Section::Spilled)?, self.folders(Section::Log)?].concat() {
+            for (_, name) in self.listing(folder)?.iter() {
+                self.pack(name)?;
+                count += 1;
+            }
+        }
+        Ok(count)
+    }
+
+    /// The folders that hold the packs of `section`.
+    fn folders(&self, section: Section) -> Result<Vec<String>> {
         let inside = |folder: &str| -> Result<Vec<String>> {
             let (names, _) = self.read("list", folder, || self.archive.list(folder))?;
             Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
         };
-        let (mut count, mut promised) = (0, self.spills.names());
-        for outer in [inside(Section::Spilled.name())?, inside(Section::Log.name())?].concat() {
-            for folder in inside(&outer)? {
-                for (_, name) in self.listing(folder)?.iter() {
-                    self.pack(name)?;
-                    promised.remove(name);
-                    count += 1;
-                }
-            }
-        }
-        promised.iter().for_each(|name| self.files.report_damage(&format!("archive/{name}")));
-        Ok(count)
+        let outer = inside(section.name())?;
+        Ok(outer.iter().map(|outer| inside(outer)).collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// What is wrong with the archive, if anything.
@@ -197,10 +249,7 @@ impl Packs {
             return Ok(listing.clone());
         }
         let (names, changes) = self.read("list", &folder, || self.archive.list(&folder))?;
-        let parse = |name: &String| {
-            let mut numbers = name.split('-').map(|part| part.parse().ok().map(Slot));
-            Some((numbers.next()??..=numbers.next()??, format!("{folder}/{name}")))
-        };
+        let parse = |name: &String| Some((PackName::parse(name)?, format!("{folder}/{name}")));
         let listing = Arc::new(names.iter().filter_map(parse).collect::<Listing>());
         let mut seen = self.seen.lock();
         if seen.changes == changes {

@@ -1,74 +1,155 @@
-//! A local list of the packs of spilled chunks that are not yet released.
+//! A local catalogue of the packs of spilled chunks that are not yet released.
 //!
-//! Votes promised those chunks, and nothing else on the disk says that they exist. Only `fsck`
-//! reads the list, to tell that one of the packs has gone.
+//! Votes promised those chunks, and a validator does not vote for every batch. So only this can tell
+//! a pack that the archive has lost from one that it never had. Each folder of the archive has a note
+//! here with the names of its packs, and an index says which notes must exist.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidelog_core::Slot;
 
-use crate::{Result, disk::Files, format::note};
+use super::name::{FOLDER_SLOTS, PackName};
+use crate::{
+    Result,
+    disk::Files,
+    format::note,
+    losses::{Loss, Losses},
+};
 
-pub(crate) const PATH: &str = "spilled/packs";
-/// About 16 GB of chunks. The list is written whole, so packs beyond these are left out of it.
-const LISTED_PACKS: usize = 4096;
+pub(crate) const INDEX: &str = "spilled/index";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct List {
+struct Index {
     /// Packs that end below this slot may have been deleted.
     released: Slot,
-    /// The last slot and the name of each pack.
-    packs: BTreeSet<(Slot, String)>,
+    folders: BTreeSet<u64>,
+    /// Whether the archive may hold packs that should be listed, and are not.
+    is_partial: bool,
+    /// Whether a release is still to be written.
+    #[serde(skip)]
+    is_behind: bool,
 }
 
-pub(super) struct Spills {
+type Names = BTreeSet<PackName>;
+
+pub(crate) struct Spills {
     files: Files,
-    list: Mutex<List>,
+    losses: Arc<Losses>,
+    /// The lock is held while any of the files is read or written.
+    index: Mutex<Index>,
+}
+
+fn path(folder: u64) -> String {
+    format!("spilled/{folder:09}")
 }
 
 impl Spills {
-    pub fn open(files: &Files) -> Result<Self> {
-        let found: Option<List> = note::read(files, PATH)?;
-        let needs_writing = found.is_none() || files.has_damage(PATH);
-        let list = found.unwrap_or_default();
-        if needs_writing {
-            note::write(files, PATH, &list)?;
+    pub fn open(files: &Files, losses: Arc<Losses>) -> Result<Self> {
+        let found: Option<Index> = note::read(files, INDEX)?;
+        let is_lost = found.is_none() && files.has_damage(INDEX);
+        if is_lost {
+            losses.add(Loss::Chunks(INDEX.into()));
+            losses.save()?;
         }
-        Ok(Self { files: files.clone(), list: Mutex::new(list) })
+        let index = found.unwrap_or(Index { is_partial: is_lost, ..Index::default() });
+        // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
+        note::write(files, INDEX, &index)?;
+        Ok(Self { files: files.clone(), losses, index: index.into() })
     }
 
-    /// Lists a pack, once it is in the archive.
-    pub fn add(&self, last: Slot, name: String) -> Result<()> {
-        self.change(|list| {
-            if list.packs.len() < LISTED_PACKS {
-                list.packs.insert((last, name));
+    /// Lists packs, once they are in the archive.
+    pub fn add(&self, packs: &[PackName]) -> Result<()> {
+        let mut index = self.index.lock();
+        for group in packs.chunk_by(|this, next| this.folder() == next.folder()) {
+            let folder = group[0].folder();
+            let mut names = self.load(&mut index, folder)?;
+            names.extend(group);
+            note::write(&self.files, &path(folder), &names)?;
+            if !index.folders.contains(&folder) {
+                self.change(&mut index, |index| _ = index.folders.insert(folder))?;
             }
-        })
+        }
+        Ok(())
     }
 
     /// Takes the packs below `released` off the list, before any of them is deleted.
     pub fn release(&self, released: Slot) -> Result<()> {
-        self.change(|list| list.released = list.released.max(released))
+        let mut index = self.index.lock();
+        let spent = Vec::from_iter(index.folders.range(..released.0 / FOLDER_SLOTS).copied());
+        index.is_behind = true;
+        self.change(&mut index, |index| {
+            (index.released, index.is_behind) = (index.released.max(released), false);
+            spent.iter().for_each(|folder| _ = index.folders.remove(folder));
+        })?;
+        spent.into_iter().try_for_each(|folder| self.files.remove(&path(folder)))
     }
 
-    pub fn has_any_below(&self, slot: Slot) -> bool {
-        self.list.lock().packs.first().is_some_and(|(last, _)| *last < slot)
+    /// Whether [`Self::release`] has work to do even if no pack is to be deleted.
+    pub fn is_behind(&self, released: Slot) -> bool {
+        let index = self.index.lock();
+        index.is_behind || index.folders.range(..released.0 / FOLDER_SLOTS).next().is_some()
     }
 
-    /// The packs that the archive must hold.
-    pub fn names(&self) -> BTreeSet<String> {
-        self.list.lock().packs.iter().map(|(_, name)| name.clone()).collect()
+    pub fn is_partial(&self) -> bool {
+        self.index.lock().is_partial
     }
 
-    fn change(&self, edit: impl FnOnce(&mut List)) -> Result<()> {
-        let mut list = self.list.lock();
-        let mut changed = list.clone();
+    pub fn set_partial(&self, is_partial: bool) -> Result<()> {
+        self.change(&mut self.index.lock(), |index| index.is_partial = is_partial)
+    }
+
+    /// The packs that the archive must hold, and that may have the chunk of `slot`.
+    pub fn covering(&self, slot: Slot) -> Result<Vec<PackName>> {
+        let names = self.load(&mut self.index.lock(), slot.0 / FOLDER_SLOTS)?;
+        Ok(names.into_iter().filter(|name| name.slots().contains(&slot.0)).collect())
+    }
+
+    /// Of the packs that the archive must hold, those with the highest last slot below `end`.
+    pub fn last_below(&self, end: Slot) -> Result<Vec<PackName>> {
+        let mut index = self.index.lock();
+        let mut folders = ..=end.0 / FOLDER_SLOTS;
+        while let Some(folder) = index.folders.range(folders).next_back().copied() {
+            let mut names = self.load(&mut index, folder)?;
+            let last = names.iter().map(|name| name.last).filter(|last| *last < end).max();
+            names.retain(|name| Some(name.last) == last);
+            match folder.checked_sub(1) {
+                Some(before) if names.is_empty() => folders = ..=before,
+                _ => return Ok(Vec::from_iter(names)),
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The packs of `folder`. If its note is lost, nothing says any more which chunks were there.
+    fn load(&self, index: &mut Index, folder: u64) -> Result<Names> {
+        if !index.folders.contains(&folder) {
+            return Ok(Names::new());
+        }
+        let path = path(folder);
+        let file = self.files.read_whole(&path)?.unwrap_or_default();
+        let (found, is_intact) = note::decode::<Names>(&path, &file)?;
+        if found.is_none() {
+            self.losses.add(Loss::Chunks(path.clone()));
+            self.losses.save()?;
+            self.change(index, |index| index.is_partial = true)?;
+        }
+        let needs_writing = !is_intact || found.is_none();
+        let mut names = found.unwrap_or_default();
+        if needs_writing {
+            self.files.report_damage(&path);
+            note::write(&self.files, &path, &names)?;
+        }
+        names.retain(|name| name.last >= index.released);
+        Ok(names)
+    }
+
+    fn change(&self, index: &mut Index, edit: impl FnOnce(&mut Index)) -> Result<()> {
+        let mut changed = index.clone();
         edit(&mut changed);
-        changed.packs.retain(|(last, _)| *last >= changed.released);
-        note::write(&self.files, PATH, &changed)?;
-        *list = changed;
+        note::write(&self.files, INDEX, &changed)?;
+        *index = changed;
         Ok(())
     }
 }

@@ -8,7 +8,7 @@
 //! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | not known to be ordered | copied to the newest segment; lane quotas bound these |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tidelog_core::{BlockNumber, Slot};
 
@@ -18,14 +18,11 @@ use super::{
 };
 use crate::{
     Result,
-    archive::packs::{FOLDER_SLOTS, Packs, Section},
+    archive::packs::{Packs, Section},
     blocks::Blocks,
     format::{Location, Series},
     log::WholeLog,
 };
-
-/// How many of the archive's folders one sweep looks into.
-const SWEPT_AT_ONCE: usize = 16;
 
 /// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
 /// pointless until a new block is known.
@@ -53,7 +50,7 @@ impl Chunks {
         };
         let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
         let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
-        self.forget_damaged(segment, &chunks);
+        self.forget_all_but(segment, chunks.iter().map(|it| it.header.digest()).collect());
         let held = self.index.lock().charges.get(&segment).copied().unwrap_or(0);
 
         let (mut copied, mut spilled, released) = (Vec::new(), BTreeMap::new(), self.released());
@@ -71,15 +68,6 @@ impl Chunks {
         self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;
         rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
         Ok(true)
-    }
-
-    /// Takes out of the index whatever it has in `segment` besides the chunks that were `found`.
-    fn forget_damaged(&self, segment: u32, found: &[Stored]) {
-        let found: BTreeSet<_> = found.iter().map(|stored| stored.header.digest()).collect();
-        let mut index = self.index.lock();
-        let before = index.locations.len();
-        index.locations.retain(|digest, at| at.segment != segment || found.contains(digest));
-        index.losses += u64::from(index.locations.len() < before);
     }
 
     /// Copying stands in for the archive where that frees enough: a few chunks are not worth
@@ -102,7 +90,7 @@ impl Chunks {
         Ok(())
     }
 
-    /// Deletes `segment` once `copied` are durable elsewhere.
+    /// Deletes `segment` once `copied` are durable elsewhere, and so is the news of any loss in it.
     fn replace(
         &self,
         series: &mut Series<Progress>,
@@ -110,6 +98,7 @@ impl Chunks {
         copied: &[Stored],
     ) -> Result<()> {
         self.append(series, copied)?;
+        self.losses.save()?;
         let mut index = self.index.lock();
         index.locations.retain(|_, location| location.segment != segment);
         series.manifest.state = index.progress;
@@ -117,17 +106,5 @@ impl Chunks {
         series.delete_first()?;
         self.index.lock().charges.remove(&segment);
         Ok(())
-    }
-
-    /// Deletes spilled chunks that have been released since, and says whether there is more to do.
-    pub fn sweep(&self, packs: &Packs) -> Result<bool> {
-        let Progress { released, swept } = self.index.lock().progress;
-        let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
-        for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
-            packs.sweep(folder, released)?;
-            // Stays one folder behind, because an eviction that is under way may still write there.
-            self.index.lock().progress.swept = swept.max(folder.minus(FOLDER_SLOTS));
-        }
-        Ok(folders.next().is_some())
     }
 }

@@ -6,8 +6,13 @@
 mod budget;
 mod evict;
 mod fate;
+mod spilled;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,13 +22,12 @@ use self::budget::Budget;
 use crate::{
     Result, Settings,
     disk::Files,
-    format::{Draft, Location, Manifest, Segment, Series, note, segment_path},
+    format::{Draft, Location, Manifest, Segment, Series, segment_path},
+    losses::{Loss, Losses},
     writer::Writer,
 };
 
 pub(crate) const FOLDER: &str = "chunks";
-/// Names a damaged segment that opening has mended, until the validator has acted on the loss.
-const LOSS: &str = "chunks/loss";
 
 /// A frame of the chunk store.
 #[derive(Serialize, Deserialize)]
@@ -46,6 +50,7 @@ pub(crate) struct Progress {
 pub(crate) struct Chunks {
     files: Files,
     budget: Budget,
+    losses: Arc<Losses>,
     index: Mutex<Index>,
     writer: Writer<Series<Progress>>,
     /// Held throughout an eviction.
@@ -59,9 +64,6 @@ struct Index {
     charges: BTreeMap<u32, u64>,
     /// What a refused commit is waiting for.
     wanted: u64,
-    /// How often chunks were found damaged.
-    losses: u64,
-    has_loss_note: bool,
     progress: Progress,
 }
 
@@ -72,10 +74,11 @@ impl Index {
 }
 
 impl Chunks {
-    pub fn new(files: &Files, settings: &Settings) -> Self {
+    pub fn new(files: &Files, settings: &Settings, losses: Arc<Losses>) -> Self {
         Self {
             files: files.clone(),
             budget: Budget::of(settings),
+            losses,
             index: Mutex::default(),
             writer: Writer::new(),
             rounds: Mutex::default(),
@@ -90,9 +93,7 @@ impl Chunks {
     /// Indexes every segment, or after a failed write only those that it may have touched.
     fn recover(&self) -> Result<Series<Progress>> {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
-        if known.is_none() {
-            self.note_loss()?;
-        }
+        self.list_what_opening_hides(known.is_some())?;
         let series =
             Series::<Progress>::open_forgetful(&self.files, FOLDER, self.budget.segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
@@ -102,41 +103,62 @@ impl Chunks {
             let charges =
                 found.iter().map(|(_, location)| self.budget.charge(location.size.into()));
             let charge = charges.sum::<u64>().max(self.files.size(&segment_path(FOLDER, segment))?);
+            if known.is_some() {
+                self.forget_all_but(segment, found.iter().map(|(digest, _)| *digest).collect());
+            }
             let mut index = self.index.lock();
             index.charges.insert(segment, charge);
             index.locations.extend(found);
         }
-        let mut index = self.index.lock();
-        index.charges.retain(|segment, _| (first..=last).contains(segment));
-        if known.is_none() {
-            index.progress = series.manifest.state;
-            index.losses += u64::from(self.files.damaged().iter().any(|it| it.starts_with(FOLDER)));
+        let indexed = Vec::from_iter(self.index.lock().charges.keys().copied());
+        for gone in indexed.into_iter().filter(|segment| !(first..=last).contains(segment)) {
+            // An eviction that failed at its very end has emptied it already.
+            self.forget_all_but(gone, BTreeSet::new());
+            self.index.lock().charges.remove(&gone);
         }
+        if known.is_none() {
+            self.index.lock().progress = series.manifest.state;
+            if let Some(path) = self.damaged_segment().filter(|_| self.losses.chunk_losses() == 0) {
+                self.losses.add(Loss::Chunks(path));
+            }
+        }
+        self.losses.save()?;
         Ok(series)
     }
 
-    /// Opening the series writes a damaged last segment anew. Without a note, a rebuild or a start
-    /// that is cut short would leave no sign that chunks are gone.
-    fn note_loss(&self) -> Result<()> {
+    /// Opening the series writes a last segment anew that has lost its end, and so it does a lost
+    /// manifest, which alone could tell that whole segments are gone.
+    fn list_what_opening_hides(&self, was_open: bool) -> Result<()> {
+        let path = Manifest::<Progress>::path(FOLDER);
         let (manifest, found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
-        let existed = found || self.files.has_damage(&Manifest::<Progress>::path(FOLDER));
-        let last = segment_path(FOLDER, manifest.last);
-        if existed && Segment::scan(&self.files, &last)?.is_cut_short() {
-            note::write(&self.files, LOSS, &last)?;
+        if was_open || found || self.files.has_damage(&path) {
+            let last = Segment::scan(&self.files, &segment_path(FOLDER, manifest.last))?;
+            if last.is_cut_short() || !found {
+                self.losses.add(Loss::Chunks(self.damaged_segment().unwrap_or(path)));
+            }
         }
-        if let Some(damaged) = note::read::<String>(&self.files, LOSS)? {
-            self.files.report_damage(&damaged);
-            self.index.lock().has_loss_note = true;
-        }
-        Ok(())
+        self.losses.save()
     }
 
-    /// Call it after a commit, since a validator's first holds what it makes of a loss (rule K6).
-    pub fn drop_loss_note(&self) {
-        if std::mem::take(&mut self.index.lock().has_loss_note) {
-            // A note that stays costs only one more restoration.
-            self.files.remove(LOSS).ok();
+    fn damaged_segment(&self) -> Option<String> {
+        self.files.damaged().into_iter().rfind(|path| path.starts_with("chunks/0"))
+    }
+
+    /// Whatever the index has in `segment` besides the chunks that were `found` there is lost.
+    fn forget_all_but(&self, segment: u32, found: BTreeSet<Digest>) {
+        let mut index = self.index.lock();
+        let before = index.locations.len();
+        index.locations.retain(|digest, at| at.segment != segment || found.contains(digest));
+        if index.locations.len() < before {
+            self.lose(segment);
         }
+    }
+
+    /// Call it with the index locked, so that no eviction finds the chunk gone and the loss unlisted.
+    fn lose(&self, segment: u32) {
+        let path = segment_path(FOLDER, segment);
+        self.files.report_damage(&path);
+        self.losses.add(Loss::Chunks(path));
     }
 
     /// Whether `charge` more bytes leave room to copy any two segments.
@@ -163,8 +185,20 @@ impl Chunks {
         self.index.lock().locations.contains_key(digest)
     }
 
-    pub fn losses(&self) -> u64 {
-        self.index.lock().losses
+    /// The numbers of its segments.
+    pub fn segments(&self) -> Range<u64> {
+        let charges = &self.index.lock().charges;
+        let ends = charges.keys().next().zip(charges.keys().next_back());
+        ends.map_or(0..0, |(first, last)| u64::from(*first)..u64::from(*last) + 1)
+    }
+
+    /// Reads the chunks of a segment only to detect damage, and says how many bytes that took.
+    pub fn scrub(&self, segment: u64) -> Result<u64> {
+        let index = self.index.lock();
+        let held = index.locations.iter().filter(|(_, at)| u64::from(at.segment) == segment);
+        let held: Vec<_> = held.map(|(digest, at)| (*digest, u64::from(at.size))).collect();
+        drop(index);
+        held.iter().map(|(digest, size)| self.get(digest).map(|_| *size)).sum()
     }
 
     /// Makes the chunks durable, or writes nothing and says `false` if they do not fit.
@@ -241,8 +275,7 @@ impl Chunks {
             let mut index = self.index.lock();
             if index.locations.get(digest) == Some(&location) {
                 index.locations.remove(digest);
-                index.losses += 1;
-                location.report_damage(&self.files, FOLDER);
+                self.lose(location.segment);
             }
         }
     }

@@ -7,11 +7,13 @@
 
 mod frame;
 pub(crate) mod note;
+mod runs;
 mod segment;
 mod series;
 mod table;
 
 pub(crate) use frame::{Draft, Frame, Scan};
+pub(crate) use runs::Runs;
 pub(crate) use segment::Segment;
 pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path};

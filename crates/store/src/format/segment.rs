@@ -83,6 +83,13 @@ impl Segment {
         self.unwritten.push(value);
     }
 
+    /// Makes all that was pushed durable, and the mark too, since no later sync will. Without its
+    /// mark, damage to the last frames would pass for a torn tail for ever.
+    pub fn close(&mut self) -> Result<()> {
+        self.sync()?;
+        self.files.sync(&self.unwritten.path)
+    }
+
     /// Makes all that was pushed durable.
     pub fn sync(&mut self) -> Result<()> {
         if self.unwritten.bytes.is_empty() {

@@ -78,6 +78,8 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
             if manifest.first <= manifest.last && (manifest.last == 0 || size(0)? + size(1)? > 0) {
                 return Ok((manifest, true));
             }
+            files.report_damage(&segment_path(folder, manifest.last));
+            files.report_damage(&Self::path(folder));
         }
         let names = files.list(folder)?;
         let segments = || names.iter().filter_map(|name| name.parse::<u32>().ok());
@@ -156,7 +158,7 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Syncs the last segment and starts another.
     pub fn roll(&mut self) -> Result<()> {
-        self.sync()?;
+        self.last.close()?;
         self.manifest.last += 1;
         self.last = Segment::create(&self.files, &segment_path(self.folder, self.manifest.last))?;
         self.save()

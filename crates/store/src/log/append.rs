@@ -11,6 +11,7 @@ use crate::{
     Error, Result,
     archive::packs::Section,
     format::{Draft, Location, Series, segment_path},
+    losses::Loss,
 };
 
 /// While recovery walks a long run of slots, it holds no more tree nodes than these make.
@@ -68,7 +69,20 @@ impl Appender {
         }
         // A row is written only after its frame is synced, so rows beyond the last frame prove that
         // frames were lost.
-        appender.bridge(log, closed.len.max(Slot(rows)), replay)?;
+        let known = closed.len.max(Slot(rows));
+        appender.bridge(log, known, replay)?;
+        let (known, len) = (known.max(log.len()), appender.len());
+        if len < known {
+            log.losses.add(Loss::LogEnd(known));
+        }
+        log.losses.strike(|lost| {
+            // Slots beyond the end cannot be repaired. They are retrieved again, as part of that end.
+            let beyond = lost.slots.last().map(|run| Slot(run.end)).filter(|end| *end > len);
+            lost.log_end = lost.log_end.max(beyond.unwrap_or_default());
+            lost.slots.remove(len.0..u64::MAX);
+        });
+        log.extent.lock().unreadable.remove(len.0..u64::MAX);
+        log.losses.save()?;
         if from_scratch {
             let sizes = (first..last).map(|segment| log.files.size(&segment_path(FOLDER, segment)));
             let bytes = sizes.sum::<Result<u64>>()?;
@@ -145,9 +159,8 @@ impl Appender {
         log.rows.put(&self.rows)?;
         log.tree.write(&mut self.edge)?;
         for (slot, _) in self.rows.drain(..).filter(|(_, row)| row.repaired) {
-            let mut extent = log.extent.lock();
-            extent.damaged.remove(slot..slot + 1);
-            extent.unreadable.remove(slot..slot + 1);
+            log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
+            log.extent.lock().unreadable.remove(slot..slot + 1);
         }
         Ok(())
     }

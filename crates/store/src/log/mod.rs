@@ -29,12 +29,13 @@ use crate::{
     archive::packs::Packs,
     disk::Files,
     format::{Location, Table},
+    losses::{Loss, Losses},
     writer::Writer,
 };
 
 pub(crate) const FOLDER: &str = "log";
-/// Damage beyond this many runs of slots is listed when it is met again.
-const DAMAGED_RUNS: usize = 1024;
+/// Unreadable slots beyond this many runs are listed when they are met again.
+const UNREADABLE_RUNS: usize = 1024;
 
 /// One judged slot. Recovery decodes only the first two fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,14 +118,13 @@ struct Extent {
     first_segment: u32,
     thinned_below: Slot,
     bytes: u64,
-    damaged: RangeSet<u64>,
     /// The slots whose frames could not be read. A copy would not help an unreadable row.
     unreadable: RangeSet<u64>,
 }
 
 /// Adds `slot` to a list of slots to repair, unless that would make the list too long.
 fn list(runs: &mut RangeSet<u64>, slot: Slot) {
-    if runs.len() < DAMAGED_RUNS || runs.contains(&slot.minus(1).0) {
+    if runs.len() < UNREADABLE_RUNS || runs.contains(&slot.minus(1).0) {
         runs.insert(slot.0..slot.next().0);
     }
 }
@@ -134,6 +134,7 @@ pub struct WholeLog {
     files: Files,
     settings: Settings,
     packs: Arc<Packs>,
+    losses: Arc<Losses>,
     rows: Rows,
     tree: Tree,
     extent: Mutex<Extent>,
@@ -143,26 +144,37 @@ pub struct WholeLog {
 }
 
 impl WholeLog {
-    pub(crate) fn open(files: &Files, settings: Settings, packs: Arc<Packs>) -> Result<Self> {
-        let log = Self::new(files, settings, packs);
+    pub(crate) fn open(
+        files: &Files,
+        settings: Settings,
+        packs: Arc<Packs>,
+        losses: Arc<Losses>,
+    ) -> Result<Self> {
+        let log = Self::new(files, settings, packs, losses);
         log.write(|_| Ok(()))?;
         Ok(log)
     }
 
     /// Writes the index, the tree and the manifest anew from the segments and the archive.
-    pub(crate) fn rebuild(files: &Files, settings: Settings, packs: Arc<Packs>) -> Result<()> {
-        let log = Self::new(files, settings, packs);
+    pub(crate) fn rebuild(
+        files: &Files,
+        settings: Settings,
+        packs: Arc<Packs>,
+        losses: Arc<Losses>,
+    ) -> Result<()> {
+        let log = Self::new(files, settings, packs, losses);
         Appender::recover(&log, Replay::Everything)?;
         (0..log.len().0).try_for_each(|slot| log.scrub(Slot(slot)).map(drop))?;
         log.rows.sync()?;
         log.tree.sync()
     }
 
-    fn new(files: &Files, settings: Settings, packs: Arc<Packs>) -> Self {
+    fn new(files: &Files, settings: Settings, packs: Arc<Packs>, losses: Arc<Losses>) -> Self {
         Self {
             files: files.clone(),
             settings,
             packs,
+            losses,
             rows: rows(files),
             tree: Tree::new(files),
             extent: Mutex::default(),
@@ -215,20 +227,14 @@ impl WholeLog {
 
     /// The oldest run of slots that are known to need [`Self::repair`], or else that cannot be read.
     pub fn first_damaged(&self) -> Option<Range<Slot>> {
-        let extent = self.extent.lock();
-        let run = extent.damaged.first().or(extent.unreadable.first())?;
+        let damaged = self.losses.look(|lost| lost.slots.first().cloned());
+        let run = damaged.or_else(|| self.extent.lock().unreadable.first().cloned())?;
         Some(Slot(run.start)..Slot(run.end))
-    }
-
-    /// How many slots are known to need [`Self::repair`].
-    pub(crate) fn damaged_slots(&self) -> u64 {
-        self.extent.lock().damaged.iter().map(|run| run.end - run.start).sum()
     }
 
     /// Whether `slot` is known to be damaged, or reading it now shows damage or fails.
     pub fn needs_repair(&self, slot: Slot) -> bool {
-        let is_listed = self.extent.lock().damaged.contains(&slot.0);
-        is_listed || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
+        self.is_listed(slot) || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
     }
 
     /// Roughly where the slots begin that have not moved to the archive.
@@ -253,8 +259,12 @@ impl WholeLog {
         location.segment >= self.extent.lock().first_segment
     }
 
+    fn is_listed(&self, slot: Slot) -> bool {
+        self.losses.look(|lost| lost.slots.contains(&slot.0))
+    }
+
     fn damaged(&self, slot: Slot) -> Held {
-        list(&mut self.extent.lock().damaged, slot);
+        self.losses.add(Loss::Slots(slot.0..slot.next().0));
         Held::Damaged
     }
 }

@@ -1,9 +1,9 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
-use tidelog_core::{Digest, Leaf, Recoding, Slot};
+use tidelog_core::{Chunk, Digest, Header, Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
-use crate::{Result, archive::packs::Section};
+use crate::{Result, archive::packs::Section, format::Draft};
 
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
@@ -98,16 +98,49 @@ impl WholeLog {
     }
 
     /// Reads a slot, its row and its nodes only to detect damage, and says how many bytes that
-    /// took. It leaves out the archive, which in production checks itself and charges for reads.
+    /// took. The archive has a slower pace, and so a pass of its own.
     pub(crate) fn scrub(&self, slot: Slot) -> Result<u64> {
         if slot >= self.len() {
             return Ok(0);
         }
-        let is_archived = slot < self.thinned_below()
-            && self.row(slot)?.is_some_and(|row| !self.is_local(&row.location));
-        let held = if is_archived { None } else { self.read(slot)? };
+        let held = if self.is_archived(slot)? { None } else { self.read(slot)? };
         self.tree.scrub(slot)?;
         Ok(if let Some(Held::Whole(entry)) = held { entry.bytes.len() as u64 } else { 0 })
+    }
+
+    /// Like [`Self::scrub`], for a slot that has moved to the archive.
+    pub(crate) fn scrub_archived(&self, slot: Slot) -> Result<u64> {
+        let archived = if self.is_archived(slot)? { self.archived(slot)? } else { None };
+        Ok(archived.as_ref().map_or(0, Draft::size_of))
+    }
+
+    /// This validator's chunk of the clean batch at `slot`, if the archive has it.
+    pub(crate) fn archived_chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
+        let archived = self.archived(slot)?.filter(|archived| archived.header() == header);
+        Ok(archived.and_then(|archived| archived.into_chunk(&self.settings)))
+    }
+
+    /// What the archive has of `slot`. If that is nothing and the slot was moved there, it is lost.
+    fn archived(&self, slot: Slot) -> Result<Option<Archived>> {
+        // This comes first, since a thinning may move the slot at any moment.
+        let was_moved = self.is_archived(slot);
+        let archived = self.packs.find(Section::Log, slot)?;
+        if archived.is_none() && was_moved? {
+            self.damaged(slot);
+        }
+        Ok(archived)
+    }
+
+    /// A bound on the slots that have moved to the archive. [`Self::thinned_below`] is none, since a
+    /// lost manifest takes it back to zero.
+    pub(crate) fn archived_below(&self) -> Slot {
+        let extent = self.extent.lock();
+        if extent.first_segment > 0 { extent.len } else { Slot(0) }
+    }
+
+    fn is_archived(&self, slot: Slot) -> Result<bool> {
+        Ok(slot < self.archived_below()
+            && self.row(slot)?.is_some_and(|row| !self.is_local(&row.location)))
     }
 
     /// Reports damage anywhere in the tree.
@@ -119,9 +152,9 @@ impl WholeLog {
     /// batch, since no bytes encode to its chunks.
     pub(crate) fn can_encode(&self, slot: Slot) -> Result<bool> {
         let extent = self.extent.lock();
-        let in_doubt = extent.damaged.contains(&slot.0) || extent.unreadable.contains(&slot.0);
-        let is_held = slot < extent.len && !in_doubt;
+        let is_held = slot < extent.len && !extent.unreadable.contains(&slot.0);
         drop(extent);
+        let is_held = is_held && !self.is_listed(slot);
         let is_clean = |row: Row| Judged::of(&row.leaf, row.mended) == Judged::Clean;
         Ok(is_held && self.row(slot)?.is_some_and(is_clean))
     }

@@ -13,7 +13,8 @@ use super::{FOLDER, LogEntry, WholeLog};
 use crate::{
     Result, Retention, Settings,
     archive::packs::Section,
-    format::{Draft, Location},
+    format::{Draft, Location, segment_path},
+    losses::Loss,
 };
 
 /// A slot of the whole log as the archive has it.
@@ -93,6 +94,11 @@ impl WholeLog {
             .collect();
         self.packs.put(Section::Log, &archived)?;
         let thinned_below = self.audit(segment, &archived)?;
+        if self.files.has_damage(&segment_path(FOLDER, segment)) {
+            // It may also have held the repairs of older slots, which the audit does not go back to.
+            self.losses.add(Loss::Unknown);
+        }
+        self.losses.save()?;
         self.write(|appender| appender.delete_first(self, thinned_below))?;
         Ok(true)
     }

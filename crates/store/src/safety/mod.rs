@@ -8,7 +8,7 @@
 
 pub(crate) mod journal;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
@@ -21,6 +21,7 @@ use crate::{
     commit::OwnChange,
     disk::Files,
     format::{Draft, Series},
+    losses::{self, Losses},
     owner,
     writer::Writer,
 };
@@ -59,7 +60,7 @@ pub(crate) struct Safety {
     files: Files,
     settings: Settings,
     state: RwLock<State>,
-    log_lost_up_to: RwLock<Slot>,
+    losses: Arc<Losses>,
     writer: Writer<Writing>,
 }
 
@@ -85,10 +86,9 @@ impl Safety {
     }
 
     /// It holds nothing until [`Self::reopen`].
-    pub fn new(files: &Files, settings: Settings) -> Self {
+    pub fn new(files: &Files, settings: Settings, losses: Arc<Losses>) -> Self {
         let state = State::new(settings.owner(), None).into();
-        let log_lost_up_to = RwLock::default();
-        Self { files: files.clone(), settings, state, log_lost_up_to, writer: Writer::new() }
+        Self { files: files.clone(), settings, state, losses, writer: Writer::new() }
     }
 
     /// Call it last, when all other series are open.
@@ -105,7 +105,7 @@ impl Safety {
                 // The log may have grown after the last commit, as far as the blocks go.
                 let ordered = blocks.newest()?.map(|newest| newest.block.end_slot());
                 state.log_length = state.log_length.max(ordered.unwrap_or_default());
-                *self.log_lost_up_to.write() = state.log_length;
+                self.losses.add(losses::Loss::LogEnd(state.log_length));
             }
             let journal = self.rewrite(&state)?;
             let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
@@ -243,11 +243,6 @@ impl Safety {
             writing.own.delete_first()?;
         }
         Ok(())
-    }
-
-    /// How long the whole log may have been, if an opening found it shorter than the journal says.
-    pub fn log_lost_up_to(&self) -> Slot {
-        *self.log_lost_up_to.read()
     }
 
     pub fn own_batches(&self) -> Vec<OwnBatch> {

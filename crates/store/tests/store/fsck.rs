@@ -164,10 +164,11 @@ fn neither_a_rebuild_nor_a_start_that_is_cut_short_hides_that_chunks_are_lost() 
         drop(machine.open());
         machine.disk.power_cut();
 
-        // The validator's first commit holds what it makes of the loss.
         let store = machine.open();
         assert_eq!(store.chunk_losses(), 1);
-        store.commit(&record("restore", "everything")).unwrap();
+        let mut commit = record("restore", "everything");
+        commit.take_over_chunk_losses(1);
+        store.commit(&commit).unwrap();
         assert_eq!(machine.open().chunk_losses(), 0);
         assert!(machine.fsck().is_clean());
     }

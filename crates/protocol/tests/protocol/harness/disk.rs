@@ -37,6 +37,7 @@ impl Disk {
                 Write::Block(block) => _ = disk.blocks.insert(block.block.number, block),
                 Write::OwnBatch(header, bytes) => _ = disk.own_batches.insert(header.root, bytes),
                 Write::Retire { root, .. } => _ = disk.own_batches.remove(&root),
+                Write::TakeOverLosses(_) => {}
             }
         }
     }

@@ -1,0 +1,50 @@
+//! The name of a pack, `SECTION/AAAAAA/BBB/FIRST-LAST-SUM`, which says what slots it holds.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::Slot;
+
+/// How many slots a folder of the archive stands for. No pack has slots of two folders.
+pub(crate) const FOLDER_SLOTS: u64 = 10_000;
+
+/// The last part of the name.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PackName {
+    pub first: Slot,
+    pub last: Slot,
+    /// A checksum of the slots, since a pack need not have all between the first and the last.
+    sum: u32,
+}
+
+impl PackName {
+    /// The name of a pack with these slots, which rise, unless there are none.
+    pub fn of(slots: &[Slot]) -> Option<Self> {
+        let bytes: Vec<_> = slots.iter().flat_map(|slot| slot.0.to_le_bytes()).collect();
+        Some(Self { first: *slots.first()?, last: *slots.last()?, sum: crc32fast::hash(&bytes) })
+    }
+
+    /// Reads a name, with or without its folders.
+    pub fn parse(path: &str) -> Option<Self> {
+        let mut parts = path.rsplit('/').next()?.split('-');
+        let [first, last] = [parts.next()?, parts.next()?].map(|it| it.parse().ok().map(Slot));
+        let name =
+            Self { first: first?, last: last?, sum: u32::from_str_radix(parts.next()?, 16).ok()? };
+        (name.first <= name.last && name.last.0 / FOLDER_SLOTS == name.folder()).then_some(name)
+    }
+
+    pub fn slots(self) -> Range<u64> {
+        self.first.0..self.last.0.saturating_add(1)
+    }
+
+    /// The number of its folder.
+    pub fn folder(self) -> u64 {
+        self.first.0 / FOLDER_SLOTS
+    }
+}
+
+impl std::fmt::Display for PackName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:013}-{:013}-{:08x}", self.first.0, self.last.0, self.sum)
+    }
+}

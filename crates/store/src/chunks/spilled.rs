@@ -1,0 +1,106 @@
+//! The chunks that were pushed out to the archive.
+//!
+//! A validator that only votes has nearly all its chunks there. So a chunk that the
+//! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other. It
+//! is made up for once its slot is released, or is clean and in the whole log (rule S7).
+
+use std::ops::Range;
+
+use tidelog_core::{Chunk, Header, Slot};
+
+use super::{Chunks, Progress, Stored};
+use crate::{
+    Result,
+    archive::{
+        name::{FOLDER_SLOTS, PackName},
+        packs::{Packs, Section},
+    },
+    log::WholeLog,
+    losses::Loss,
+};
+
+/// How many of the archive's folders one sweep looks into.
+const SWEPT_AT_ONCE: usize = 16;
+/// How many lost chunks one piece of maintenance looks for in the whole log.
+const STRUCK_AT_ONCE: usize = 4096;
+
+impl Chunks {
+    /// The spilled chunk of the batch at `slot`. If there is none and should be, that is a loss.
+    pub fn spilled(
+        &self,
+        header: &Header,
+        slot: Slot,
+        log: &WholeLog,
+        packs: &Packs,
+    ) -> Result<Option<Chunk>> {
+        let stored = packs.find::<Stored>(Section::Spilled, slot)?;
+        if stored.is_none() && slot >= self.released() {
+            for name in packs.spills.covering(slot)? {
+                self.check_pack(name, log, packs)?;
+            }
+        }
+        Ok(stored.filter(|stored| stored.header == *header).map(|stored| stored.chunk))
+    }
+
+    /// Reads the last packs that end within `left` only to detect damage, takes them off its end, and
+    /// says how many bytes that took.
+    pub fn scrub_spilled(
+        &self,
+        left: &mut Range<u64>,
+        log: &WholeLog,
+        packs: &Packs,
+    ) -> Result<u64> {
+        let end = Slot(std::mem::take(&mut left.end));
+        packs.complete_spills()?;
+        let names = packs.spills.last_below(end)?;
+        left.end = names.first().map_or(0, |name| name.last.0);
+        names.into_iter().map(|name| self.check_pack(name, log, packs)).sum()
+    }
+
+    /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
+    /// slots, but not which, so each that it lacks between the first and the last counts.
+    fn check_pack(&self, name: PackName, log: &WholeLog, packs: &Packs) -> Result<u64> {
+        let (held, bytes) = packs.slots_in(Section::Spilled, name)?;
+        // A pack that was swept meanwhile is released by now.
+        let released = self.released();
+        if PackName::of(&held) == Some(name) || name.last < released {
+            return Ok(bytes);
+        }
+        self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
+        for slot in name.slots().map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
+            if slot >= released && !log.can_encode(slot).unwrap_or(false) {
+                self.losses.add(Loss::Spilled(slot.0..slot.next().0));
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Takes the spilled chunks that have been made up for off the list of losses, and says whether
+    /// there were any.
+    pub fn strike_restored(&self, log: &WholeLog) -> Result<bool> {
+        let (released, retrieved) = (self.released(), log.len());
+        self.losses.strike(|lost| lost.spilled.remove(0..released.0));
+        let lost = self.losses.look(|lost| lost.spilled.clone());
+        let candidates = lost.iter().cloned().flatten().take_while(|slot| *slot < retrieved.0);
+        let mut struck_any = false;
+        for slot in candidates.take(STRUCK_AT_ONCE) {
+            if log.can_encode(Slot(slot))? {
+                self.losses.strike(|lost| lost.spilled.remove(slot..slot + 1));
+                struck_any = true;
+            }
+        }
+        Ok(struck_any)
+    }
+
+    /// Deletes spilled chunks that have been released since, and says whether there is more to do.
+    pub fn sweep(&self, packs: &Packs) -> Result<bool> {
+        let Progress { released, swept } = self.index.lock().progress;
+        let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
+        for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
+            packs.sweep(folder, released)?;
+            // Stays one folder behind, because an eviction that is under way may still write there.
+            self.index.lock().progress.swept = swept.max(folder.minus(FOLDER_SLOTS));
+        }
+        Ok(folders.next().is_some())
+    }
+}

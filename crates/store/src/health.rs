@@ -1,0 +1,40 @@
+//! The figures that the stores give to `status` and the metrics.
+
+use tidelog_core::Slot;
+
+/// How the stores are doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Health {
+    /// How much of its budget the chunk store has used.
+    pub chunk_bytes: u64,
+    /// How much of its budget the whole log has used.
+    pub log_bytes: u64,
+    /// How much has gone to the archive since the store was opened.
+    pub archived_bytes: u64,
+    /// Roughly where the slots begin that have not moved to the archive.
+    pub thinned_below: Slot,
+    /// Below this slot, the validator owes no chunk that it cannot produce (rule S7).
+    pub restored: Slot,
+    /// If the whole log has lost its end, how long it may have been. Else zero.
+    pub lost_up_to: Slot,
+    /// How many slots of the whole log are known to be damaged.
+    pub damaged_slots: u64,
+    /// For how many slots a spilled chunk is lost, and not yet made up for.
+    pub lost_spilled: u64,
+    /// Whether damage was met, and the stores have not been searched for more since.
+    pub is_searching: bool,
+    /// What is wrong with the archive, if anything.
+    pub archive_alarm: Option<String>,
+    /// Which read of the disk failed and why, until it has been repeated with success.
+    pub read_alarm: Option<String>,
+    /// The files in which damage was met since the store was opened, up to 100 of them.
+    pub damaged_files: Vec<String>,
+}
+
+impl Health {
+    /// How many slots and spilled chunks are lost, and not back by the time that the whole log is
+    /// `retrieved` slots long. They are owed too, whatever `restored` says (rule S7).
+    pub fn lost_slots(&self, retrieved: Slot) -> u64 {
+        self.lost_up_to.minus(retrieved.0).0 + self.damaged_slots + self.lost_spilled
+    }
+}

@@ -1,0 +1,179 @@
+//! The list of what the validator has lost, and has not got back yet (rule S5).
+//!
+//! Every store reports here, whoever finds the damage: a start, a read, an eviction, a thinning, the
+//! scrub or a rebuild. The status and the restoring read this list, so no loss can reach one of them
+//! and miss the other.
+//!
+//! The list is a file, and is [saved](Losses::save) before a damaged file is deleted or mended, since
+//! that file may be the only other sign of the loss. Taking something off the list needs no hurry:
+//! after a crash it is merely restored twice.
+//!
+//! Damage seldom comes alone, and whoever met it has read only a part. So every new loss also asks
+//! the [scrub](crate::scrub) to search all stores, and the validator is not sound until that is done.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidelog_core::Slot;
+
+use crate::{
+    Result,
+    disk::Files,
+    format::{Runs, note},
+};
+
+pub(crate) const PATH: &str = "losses/list";
+
+/// Something that is gone.
+pub(crate) enum Loss {
+    /// Chunks that this file held or listed. Their slots are unknown, and they may have none yet, so
+    /// the validator withdraws its votes and restores every slot (rule K6).
+    Chunks(String),
+    /// The spilled chunks of these slots. They are back once the slots are retrieved (rule S7).
+    Spilled(Range<u64>),
+    /// These slots of the whole log. They are recalled (rule R8).
+    Slots(Range<u64>),
+    /// The end of the whole log, which may have been this long. It is retrieved again.
+    LogEnd(Slot),
+    /// These blocks. They are backfilled (rule R7).
+    Blocks(Range<u64>),
+    /// Perhaps something, which only a search can tell.
+    Unknown,
+}
+
+/// All that is lost, with a field for each kind of [`Loss`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Lost {
+    pub chunks: Option<String>,
+    pub spilled: Runs,
+    pub slots: Runs,
+    pub log_end: Slot,
+    pub blocks: Runs,
+    pub unknown: bool,
+}
+
+pub(crate) struct Losses {
+    files: Files,
+    known: Mutex<Known>,
+    /// What the file says, unless that is in doubt. The lock is held while it is written.
+    saved: Mutex<Option<Lost>>,
+}
+
+struct Known {
+    lost: Lost,
+    /// How many new losses there have been since the opening.
+    news: u64,
+    /// How many [`Loss::Chunks`] there have been since the opening, or were listed then.
+    chunk_losses: u64,
+}
+
+impl Losses {
+    /// Reads the list. If that is lost itself, anything may have been on it.
+    pub fn open(files: &Files) -> Result<Self> {
+        let lost = match note::read(files, PATH)? {
+            None if files.has_damage(PATH) => {
+                Lost { chunks: Some(PATH.into()), unknown: true, ..Lost::default() }
+            }
+            found => found.unwrap_or_default(),
+        };
+        // A manifest that was made anew is only a reason to doubt, and no file is known to be gone.
+        let damaged = lost.chunks.iter().filter(|path| !path.ends_with("manifest"));
+        damaged.for_each(|path| files.report_damage(path));
+        let known = Known { chunk_losses: lost.chunks.is_some().into(), news: 0, lost };
+        let losses = Self { files: files.clone(), known: known.into(), saved: Mutex::default() };
+        // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
+        losses.save()?;
+        Ok(losses)
+    }
+
+    /// Lists a loss, unless it is listed already.
+    ///
+    /// Only the loss that begins a search is saved at once, since after a crash that search finds the
+    /// others again. They are saved by maintenance, which also tries again if this write fails.
+    pub fn add(&self, loss: Loss) {
+        let mut known = self.known.lock();
+        let Known { lost, news, chunk_losses } = &mut *known;
+        let is_new = match loss {
+            Loss::Chunks(path) => {
+                lost.chunks.get_or_insert(path);
+                *chunk_losses += 1;
+                true
+            }
+            Loss::Spilled(slots) => lost.spilled.insert(slots),
+            Loss::Slots(slots) => lost.slots.insert(slots),
+            Loss::LogEnd(end) => {
+                let before = lost.log_end;
+                lost.log_end = before.max(end);
+                end > before
+            }
+            Loss::Blocks(numbers) => lost.blocks.insert(numbers),
+            Loss::Unknown => true,
+        };
+        *news += u64::from(is_new);
+        let begins_search = is_new && !std::mem::replace(&mut lost.unknown, true);
+        drop(known);
+        if begins_search {
+            self.save().ok();
+        }
+    }
+
+    /// Lists everything in `found`.
+    pub fn add_all(&self, found: Lost) {
+        let Lost { chunks, spilled, slots, log_end, blocks, unknown } = found;
+        let losses = chunks.map(Loss::Chunks).into_iter().chain([Loss::LogEnd(log_end)]);
+        losses
+            .chain(spilled.iter().cloned().map(Loss::Spilled))
+            .chain(slots.iter().cloned().map(Loss::Slots))
+            .chain(blocks.iter().cloned().map(Loss::Blocks))
+            .chain(unknown.then_some(Loss::Unknown))
+            .for_each(|loss| self.add(loss));
+    }
+
+    /// Makes the list durable as it now is. It writes only if something has changed.
+    pub fn save(&self) -> Result<()> {
+        let mut saved = self.saved.lock();
+        let lost = self.look(Lost::clone);
+        if saved.as_ref() != Some(&lost) {
+            *saved = None;
+            note::write(&self.files, PATH, &lost)?;
+            *saved = Some(lost);
+        }
+        Ok(())
+    }
+
+    /// Reads the list. It waits for no disk.
+    pub fn look<T>(&self, read: impl FnOnce(&Lost) -> T) -> T {
+        read(&self.known.lock().lost)
+    }
+
+    /// Takes off the list what is back, or is no longer owed.
+    pub fn strike(&self, edit: impl FnOnce(&mut Lost)) {
+        edit(&mut self.known.lock().lost);
+    }
+
+    /// If a search is wanted, the number to give to [`Self::searched`] after it.
+    pub fn search_wanted(&self) -> Option<u64> {
+        let known = self.known.lock();
+        known.lost.unknown.then_some(known.news)
+    }
+
+    /// All stores have been read. If more was lost meanwhile, another search is wanted.
+    pub fn searched(&self, news: u64) {
+        let mut known = self.known.lock();
+        known.lost.unknown &= known.news != news;
+    }
+
+    pub fn chunk_losses(&self) -> u64 {
+        self.known.lock().chunk_losses
+    }
+
+    /// The safety records now answer for the first `count` losses of chunks. One that was found since
+    /// stays on the list.
+    pub fn hand_over(&self, count: u64) {
+        let mut known = self.known.lock();
+        if count >= known.chunk_losses {
+            known.lost.chunks = None;
+        }
+    }
+}
