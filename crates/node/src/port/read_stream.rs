@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use prost::Message;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
-use tidelog_core::{Batch, Body, MAX_BATCH_BYTES, Slot, SlotProof};
+use tidelog_core::{Batch, MAX_BATCH_BYTES, Slot, SlotProof};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -232,14 +232,7 @@ impl ReadStream {
             Some(span) => Some(self.services.order.chain(span).await?),
             None => None,
         };
-        let body = match entry.body() {
-            Some(body) => body,
-            None => {
-                let log = self.in_time(self.services.log.prove(entry.slot())).await??;
-                let batch = entry.batch.clone().unwrap_or_default();
-                Body::Checkpoint { log, batch: batch.bytes().clone() }
-            }
-        };
+        let body = self.in_time(self.services.log.body(entry)).await??;
         let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }

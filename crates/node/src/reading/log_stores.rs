@@ -200,7 +200,7 @@ impl LogStores {
 
     fn look_up(&self, slot: Slot, header: &Header) -> Holding {
         if self.has_judged_invalid(slot, header) {
-            return Holding::Invalid(None);
+            return Holding::Invalid(or_later(self.store.chunk(header, slot)));
         }
         let whole = self.whole(slot, header).map(Holding::Whole);
         whole.unwrap_or_else(|| self.chunk(Form::Unclean, slot, header))

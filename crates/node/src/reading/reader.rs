@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
-use tidelog_core::{CheckpointProof, Slot, ValidatorId};
+use tidelog_core::{Body, CheckpointProof, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{Certified, Entry, Event, Input};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +22,8 @@ use super::log_stores::LogStores;
 const RECENT_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
 /// Room for all that retrieval recalls at once, so that nothing is pushed out before it is read.
 const RECALLED_BYTES: NonZero<usize> = NonZero::new(48 << 20).unwrap();
+/// Recalled entries with their evidence, which a reader takes at once.
+const EVIDENCE_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
 /// What an entry weighs beyond its batch.
 const ENTRY_BYTES: usize = 1024;
 /// How many proofs from peers are kept.
@@ -66,6 +68,7 @@ impl WeightScale<Slot, Entry> for ByLength {
 struct State {
     recent: Entries,
     recalled: Entries,
+    with_evidence: Entries,
     proofs: CLruCache<Slot, CheckpointProof>,
     certified: Option<Arc<Certified>>,
     behind_since: Option<Instant>,
@@ -90,6 +93,7 @@ impl Shared {
         let state = State {
             recent: Entries::with_scale(RECENT_BYTES, ByLength),
             recalled: Entries::with_scale(RECALLED_BYTES, ByLength),
+            with_evidence: Entries::with_scale(EVIDENCE_BYTES, ByLength),
             proofs: CLruCache::new(PROOFS),
             certified: None,
             behind_since: None,
@@ -113,7 +117,10 @@ impl Shared {
                 return;
             }
             Event::Recalled(entries) => {
-                // With their evidence, they might not fit.
+                for entry in entries.iter().filter(|entry| entry.evidence.is_some()) {
+                    remember(&mut state.with_evidence, entry.clone());
+                }
+                // With their evidence, they might not all fit.
                 let bare = entries.into_iter().map(|entry| Entry { evidence: None, ..entry });
                 bare.for_each(|entry| remember(&mut state.recalled, entry));
             }
@@ -223,6 +230,38 @@ impl Reader {
                 return Ok(proof);
             }
             self.request(Input::Prove(slot))?;
+            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
+        }
+    }
+
+    /// Waits for what proves `entry` to a reader (rule O7). For an unclean batch whose chunks are not
+    /// kept here, that is a checkpoint or the chunks of its voters, whichever comes first. A checkpoint
+    /// takes f + 1 validators that download, and with fewer than those no voter has been released.
+    pub async fn body(&self, entry: &Entry) -> Result<Body, Stopped> {
+        if let Some(body) = entry.body() {
+            return Ok(body);
+        }
+        let batch = entry.batch.clone().unwrap_or_default().bytes().clone();
+        tokio::select! {
+            log = self.prove(entry.slot()) => Ok(Body::Checkpoint { log: log?, batch }),
+            body = self.recall_evidence(entry.slot()) => body,
+        }
+    }
+
+    async fn recall_evidence(&self, slot: Slot) -> Result<Body, Stopped> {
+        let mut news = self.0.news.subscribe();
+        loop {
+            let (body, is_certified) = {
+                let state = self.0.state.lock();
+                let certified = state.certified.as_ref().map(|it| it.checkpoint.slots);
+                (state.with_evidence.peek(&slot).and_then(Entry::body), certified > Some(slot))
+            };
+            if let Some(body) = body {
+                return Ok(body);
+            }
+            if !is_certified {
+                self.request(Input::RecallEvidence(slot))?;
+            }
             let _ = tokio::time::timeout(REPEAT, news.changed()).await;
         }
     }

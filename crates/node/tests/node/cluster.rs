@@ -113,6 +113,15 @@ impl Cluster {
         self.run(id);
     }
 
+    /// Restarts a validator that has had no budget for its whole log.
+    pub fn restart_with_log_budget(&mut self, id: usize, megabytes: u64) {
+        self.stop(id);
+        let text = std::fs::read_to_string(&self.configs[id]).unwrap();
+        let text = text.replace("[limits]", &format!("[limits]\nwhole_log_mb = {megabytes}"));
+        std::fs::write(&self.configs[id], text).unwrap();
+        self.run(id);
+    }
+
     pub async fn wait_until_ready(&self) {
         let client = self.roaming();
         for id in (0..4).map(ValidatorId) {

@@ -6,7 +6,7 @@ use tidelog_protocol::wire::retrieval::{Answer, Holding};
 use tidelog_store::Disk;
 
 use crate::cluster::{Cluster, seconds};
-use crate::validator::Manner;
+use crate::validator::{Manner, call_all_invalid};
 
 /// Seven validators whose chunk stores hold some sixty batches of 12 KB.
 fn small_stores(log_budget: Option<u64>) -> Cluster {
@@ -60,6 +60,32 @@ fn a_laggard_learns_that_a_batch_is_invalid_after_its_chunks_were_released() {
     assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
 
     cluster.bring_back(0).run_for(seconds(5)).assert_has_log(0);
+}
+
+#[test]
+fn a_search_for_evidence_ends_though_the_chunks_were_released() {
+    let mut cluster = small_stores(None);
+    let invalid = cluster.disperse_garbage(1);
+    cluster.grow(40, 12_000).run_for(seconds(5));
+    assert!((0..7).all(|index| !holds_chunk(&cluster, index, invalid)));
+
+    cluster.tell(0, Input::RecallEvidence(invalid)).run_for(seconds(15));
+    assert_eq!(cluster[0].recalled[&invalid].batch, None);
+}
+
+#[test]
+fn liars_that_give_a_verdict_and_no_chunk_do_not_end_a_search_for_evidence() {
+    let mut cluster = small_stores(None);
+    // It needs its own chunk too.
+    cluster.voters = vec![0, 5, 6];
+    (1..7).for_each(|index| cluster[index].reads = false);
+    let invalid = cluster.disperse_garbage(1);
+    cluster.order();
+    cluster.run_for(seconds(5));
+    (1..3).for_each(|index| cluster[index].manner = Manner::Lying(call_all_invalid));
+
+    cluster.tell(0, Input::RecallEvidence(invalid)).run_for(seconds(15));
+    assert!(cluster[0].recalled[&invalid].evidence.is_some());
 }
 
 #[test]

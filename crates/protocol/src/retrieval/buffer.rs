@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot};
+use tidelog_core::{FullBlock, Header, Slot, Thresholds};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
@@ -118,6 +118,20 @@ impl DownloadBuffer {
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
+    }
+
+    /// Takes in the unclean batch at `slot` again, for its chunks, unless that is under way or there
+    /// is no room.
+    pub fn recall_evidence(
+        &mut self,
+        slot: Slot,
+        thresholds: Thresholds,
+        storage: &dyn Storage,
+    ) -> Option<Header> {
+        self.recall(slot..slot.next(), storage).pop()?;
+        let (header, chunks) = self.chunks(slot)?;
+        *chunks = Chunks::for_evidence(thresholds);
+        Some(*header)
     }
 
     /// The slots that came in, and what they are charged.

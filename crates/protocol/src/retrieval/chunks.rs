@@ -21,6 +21,10 @@ use tidelog_core::{
 
 use super::judge::Material;
 
+/// A search for evidence passes over as many verdicts as everybody would give in so many rounds. It
+/// must then take them, since the chunks may be gone for good (rule C4).
+const ROUNDS_FOR_EVIDENCE: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Chunks {
     is_unclean: bool,
@@ -31,12 +35,24 @@ pub(super) struct Chunks {
     say_invalid: ValidatorSet,
     /// Each validator's own chunk of the mended bytes, with the root that it gave.
     recoded: BTreeMap<ValidatorId, (Digest, VerifiedChunk)>,
+    /// For how many more verdicts only the batch's own chunks will do.
+    verdicts_to_pass_over: usize,
 }
 
 impl Chunks {
     /// The start of the second pass.
     pub fn unclean() -> Self {
         Self { is_unclean: true, ..Self::default() }
+    }
+
+    /// A second pass for a reader, who needs the chunks themselves and not a verdict (rule R8).
+    pub fn for_evidence(thresholds: Thresholds) -> Self {
+        Self { verdicts_to_pass_over: ROUNDS_FOR_EVIDENCE * thresholds.n, ..Self::unclean() }
+    }
+
+    /// Whether a verdict can end the gathering.
+    fn takes_verdicts(&self) -> bool {
+        self.verdicts_to_pass_over == 0
     }
 
     pub fn is_unclean(&self) -> bool {
@@ -69,6 +85,7 @@ impl Chunks {
         trusted: bool,
     ) -> bool {
         self.say_unclean.insert(from);
+        self.verdicts_to_pass_over = self.verdicts_to_pass_over.saturating_sub(1);
         let begins = !self.is_unclean && (trusted || self.say_unclean.len() > thresholds.f);
         if begins {
             self.is_unclean = true;
@@ -85,7 +102,8 @@ impl Chunks {
         trusted: bool,
     ) -> Option<Material> {
         self.say_invalid.insert(from);
-        (trusted || self.say_invalid.len() > thresholds.f).then_some(Material::Invalid)
+        let is_settled = trusted || self.say_invalid.len() > thresholds.f;
+        (is_settled && self.takes_verdicts()).then_some(Material::Invalid)
     }
 
     /// Keeps a chunk under a new `root`, which must have come from its own holder: only then do k
@@ -98,7 +116,7 @@ impl Chunks {
     ) -> Option<Material> {
         self.recoded.insert(chunk.holder(), (root, chunk));
         let alike = || self.recoded.values().filter(|(other, _)| *other == root);
-        (alike().count() >= thresholds.k)
+        (alike().count() >= thresholds.k && self.takes_verdicts())
             .then(|| Material::Recoded(root, alike().map(|(_, chunk)| chunk.clone()).collect()))
     }
 }

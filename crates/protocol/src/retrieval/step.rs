@@ -33,6 +33,9 @@ pub enum Input {
     Prove(Slot),
     /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.
     Recall(Slot),
+    /// Somebody wants the chunks that prove the verdict on the unclean batch at this retrieved slot.
+    /// An [`Event::Recalled`] brings them, unless too few validators still have theirs.
+    RecallEvidence(Slot),
     /// The task with this ticket is finished. [`Job::run`] makes this input.
     Done(Ticket, Outcome),
 }

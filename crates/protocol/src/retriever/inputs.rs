@@ -9,7 +9,7 @@ use crate::policy::retrieval::Reply;
 use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Ticket};
 use crate::wire::retrieval::Message;
 
-/// How many [`Input::Recall`]s one poll takes. Readers repeat theirs.
+/// How many recalls of each kind one poll takes. Readers repeat theirs.
 const RECALLS: usize = 16;
 
 impl Retriever {
@@ -37,7 +37,10 @@ impl Retriever {
             }
             Input::Prove(slot) => self.proofs.want(slot),
             Input::Recall(slot) if self.recalls.len() < RECALLS => self.recalls.push(slot),
-            Input::Recall(_) => {}
+            Input::RecallEvidence(slot) if self.evidence_recalls.len() < RECALLS => {
+                self.evidence_recalls.push(slot)
+            }
+            Input::Recall(_) | Input::RecallEvidence(_) => {}
             Input::Done(ticket, outcome) => self.handle_outcome(now, &ticket, outcome),
         }
     }

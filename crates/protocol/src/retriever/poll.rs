@@ -90,6 +90,11 @@ impl Retriever {
         for slot in mem::take(&mut self.recalls) {
             self.recall(now, slot..self.buffer.retrieved(), storage);
         }
+        for slot in mem::take(&mut self.evidence_recalls) {
+            if let Some(header) = self.buffer.recall_evidence(slot, self.thresholds, storage) {
+                self.policy.want_unclean(now, slot, header);
+            }
+        }
     }
 
     /// Peers that have not asked it for anything learn in this way that it has batches whole.

@@ -30,6 +30,8 @@ pub struct Retriever {
     pub(super) proofs: Proofs,
     /// The slots from which readers want to read on, until the next poll.
     pub(super) recalls: Vec<Slot>,
+    /// The unclean slots whose chunks readers want, until the next poll.
+    pub(super) evidence_recalls: Vec<Slot>,
     pub(super) inspect_at: Duration,
     /// How far all peers have been told that it has retrieved.
     pub(super) announced: Slot,
@@ -67,6 +69,7 @@ impl Retriever {
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
             recalls: Vec::new(),
+            evidence_recalls: Vec::new(),
             inspect_at: Duration::ZERO,
             announced: Slot(0),
             step: Step::default(),

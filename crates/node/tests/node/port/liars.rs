@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_client::{Error, Read};
+use tidelog_client::{Error, Read, Status};
 use tidelog_core::{
     Batch, BlockNumber, Chunk, Commitment, Digest, Encoding, Fingerprinter, Generation, Header,
     Layout, OrderProof, Position, Proof, Slot, Thresholds, ValidatorId, Verifier, Vote, chunk_tree,
@@ -18,7 +18,7 @@ use tidelog_protocol::wire::{
 use tidelog_protocol::{Event, Input, Ordering, Outgoing, Setup, Step, Summary};
 
 use super::raw::soon;
-use crate::cluster::{Cluster, read};
+use crate::cluster::{Cluster, eventually, read, save};
 
 const LIAR: ValidatorId = ValidatorId(3);
 const PAYMENT: Bytes = Bytes::from_static(b"pay alice 10");
@@ -106,6 +106,14 @@ impl Ordering for Owner {
 
 /// A cluster whose log has the liar's batch, with the slot and the validity that a verified read shows.
 async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bool) {
+    add_miscoded(Cluster::start(), false_chunk, false_row).await
+}
+
+async fn add_miscoded(
+    mut cluster: Cluster,
+    false_chunk: bool,
+    false_row: bool,
+) -> (Cluster, Slot, bool) {
     let (header, chunks) = miscoded(false_chunk, false_row);
     let owner = move |honest, setup: &Setup| -> Box<dyn Ordering> {
         Box::new(Owner {
@@ -117,7 +125,6 @@ async fn with_miscoded(false_chunk: bool, false_row: bool) -> (Cluster, Slot, bo
             deadline: Duration::ZERO,
         })
     };
-    let mut cluster = Cluster::start();
     cluster.stop(LIAR.index());
     cluster.run_with(LIAR.index(), Hooks { ordering: Some(Box::new(owner)), ..Hooks::default() });
     let mut follower = cluster.pinned(0).read(Read { follow: true, ..Read::default() });
@@ -150,6 +157,33 @@ async fn an_invalid_batch_is_read_as_that_and_has_no_receipt() {
     let (cluster, slot, is_valid) = with_miscoded(true, true).await;
     let receipt = cluster.pinned(0).receipt(Position { slot, index: 2 }).await;
     assert!(!is_valid && matches!(receipt, Err(Error::NotFound { .. })));
+}
+
+/// No checkpoint can be had, so the chunks that the archive did not take must come from the voters.
+#[tokio::test]
+async fn an_archived_unclean_batch_is_proven_to_a_reader_though_nobody_else_downloads() {
+    for false_row in [true, false] {
+        let mut cluster = Cluster::start();
+        (1..4).for_each(|id| cluster.restart_as(id, true));
+        cluster.restart_with_log_budget(0, 16);
+        let (mut cluster, slot, is_valid) = add_miscoded(cluster, true, false_row).await;
+        assert_eq!(is_valid, !false_row);
+
+        let load = Vec::from_iter((0..40).map(|byte| Bytes::from(vec![byte; 500_000])));
+        let client = cluster.pinned(0);
+        let end = save(&client, &load).await.iter().map(|it| it.position.slot).max().unwrap();
+        let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 16_000_000;
+        eventually(async || client.status(ValidatorId(0)).await.ok().filter(is_thinned)).await;
+        // That empties its memory.
+        cluster.stop(0);
+        cluster.run(0);
+        cluster.wait_until_ready().await;
+
+        let from = Position { slot, index: 0 };
+        let mut reader = cluster.pinned(0).read(Read { from, limit: Some(1), ..Read::default() });
+        let page = soon(reader.next()).await.unwrap().unwrap();
+        assert_eq!((page.slots[0].slot, page.slots[0].valid), (slot, is_valid));
+    }
 }
 
 /// Otherwise a liar could make a current read end early, as if the log did.
