@@ -15,6 +15,8 @@ tests:
 
       - { series: 'up{job="tidelog-gateway", instance="down"}', values: 0x30 }
       - { series: 'tidelog_gateway_halted{instance="halted"}', values: 1x30 }
+      - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
+      - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
       - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="stuck", outcome="saved"}', values: 100x30 }
       - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x30 }
@@ -32,6 +34,8 @@ tests:
           - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
           - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="GatewayCannotRead", instance="blind"}', value: 1 }
+          - { labels: '{alertname="GatewaySearchStuck", instance="searching"}', value: 1 }
           - { labels: '{alertname="GatewayRefuses", instance="busy"}', value: 1 }
           - { labels: '{alertname="GatewayDiskTooSmall", instance="small"}', value: 1 }
           - { labels: '{alertname="GatewayPaymentsExpired", instance="late"}', value: 1 }

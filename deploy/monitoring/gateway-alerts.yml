@@ -27,6 +27,22 @@ groups:
           summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
           description: No validator serves it, or the log has stopped. Its own log and `tidelog status` say which.
 
+      - alert: GatewayCannotRead
+        expr: tidelog_gateway_cannot_read == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No validator lets {{ $labels.instance }} read, so it refuses new payments"
+          description: Its validator only votes or denies it, and it has no other. Give it access to one that downloads the log.
+
+      - alert: GatewaySearchStuck
+        expr: tidelog_gateway_searching > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot find out what became of {{ $value }} payments that it sent again"
+          description: They stay pending until a validator that it may use has downloaded them. Its own log says what fails.
+
       - alert: GatewayRefuses
         expr: rate(tidelog_gateway_payments_total{outcome="refused"}[1m]) > 0
         for: 5m

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use tidelog_api::{Overview, ReceiptRequest, Status, StatusRequest};
+use tidelog_api::{Overview, ReadRequest, ReceiptRequest, Status, StatusRequest};
 use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Verifier};
 use tokio::time::{Instant, timeout};
 
@@ -193,6 +193,23 @@ impl Client {
             tokio::try_join!(self.receipt_from(first, position), content)?;
         Saved::of_slot(self.validators.committee.thresholds(), receipt.proof, content, validator)
             .ok_or_else(|| Error::unavailable(first, "its receipt proves only part of the batch"))
+    }
+
+    /// Whether a validator would serve this client a read: false if home only votes or denies that, and
+    /// all others that it may use deny it. It is an error if home gives no answer.
+    pub async fn may_read(&self) -> Result<bool, Error> {
+        for validator in self.validators.candidates() {
+            let request = ReadRequest { from: u64::MAX, ..ReadRequest::default() };
+            let mut stub = self.validators.stub(validator);
+            let is_home = validator == self.validators.options.home;
+            match answered(validator, ATTEMPT_TIMEOUT, stub.read(request)).await {
+                Err(Error::Denied { .. }) => {}
+                Err(Error::VoteOnly { .. }) if is_home => {}
+                Err(error) if is_home => return Err(error),
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.

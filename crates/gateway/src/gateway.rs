@@ -16,6 +16,7 @@ use crate::metrics::Metrics;
 use crate::outbox::{Handle, Limits, Outbox};
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
+use crate::read_access::ReadAccess;
 
 /// A gateway that was just killed holds its folder until the kernel has finished its last write.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -69,8 +70,14 @@ impl Gateway {
 
         let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
         let (outbox, thresholds) = (Handle::start(outbox, open)?, committee.thresholds());
-        let payments =
-            Payments { outbox: outbox.clone(), identity, thresholds, metrics: metrics.clone() };
+        let read_access = ReadAccess::new(client.clone(), &metrics);
+        let payments = Payments {
+            outbox: outbox.clone(),
+            identity,
+            thresholds,
+            metrics: metrics.clone(),
+            read_access,
+        };
         let shared = Shared::new(payments, client.clone());
         let courier = Courier { searcher: client.separate(), client, outbox, settings, metrics };
         Ok(Self { listener, shared, courier })
@@ -83,7 +90,10 @@ impl Gateway {
 
     /// Serves until it is dropped. To end it at any moment, in any way, is safe.
     pub async fn serve(self) -> Infallible {
+        let read_access = self.shared.payments.read_access.clone();
+        read_access.look_first().await;
         tokio::select! {
+            never = read_access.watch() => never,
             never = self.listener.serve(port::routes(self.shared)) => never,
             never = self.courier.run() => never,
         }

@@ -19,6 +19,7 @@ mod metrics;
 pub mod outbox;
 mod payments;
 mod port;
+mod read_access;
 mod reads;
 mod refusal;
 mod searches;

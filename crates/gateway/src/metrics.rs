@@ -24,6 +24,8 @@ pub struct Metrics {
     pub searched: Counter,
     pub entries_read: Counter,
     pub answer_seconds: Histogram,
+    pub searching: Gauge,
+    pub cannot_read: Gauge,
     halted: Gauge,
     pending: Gauge,
     pending_bytes: Gauge,
@@ -58,6 +60,8 @@ impl Metrics {
             gauge
         };
         let halted = gauge("halted", "1 while the outbox's disk fails");
+        let cannot_read = gauge("cannot_read", "1 while no validator lets the gateway read");
+        let searching = gauge("searching", "Pending payments that wait for a search of the log");
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
         gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
@@ -82,6 +86,8 @@ impl Metrics {
             searched,
             entries_read,
             answer_seconds,
+            searching,
+            cannot_read,
             halted,
             pending,
             pending_bytes,

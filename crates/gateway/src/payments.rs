@@ -9,6 +9,7 @@ use tidelog_core::{Receipt, Thresholds};
 use crate::Refusal;
 use crate::metrics::Metrics;
 use crate::outbox::{Answer, Draft, Handle, Identity, Known, Outcome};
+use crate::read_access::ReadAccess;
 
 /// How often a stream that waits for room asks again.
 const ASK_AGAIN: Duration = Duration::from_millis(20);
@@ -19,6 +20,7 @@ pub struct Payments {
     pub identity: Identity,
     pub thresholds: Thresholds,
     pub metrics: Metrics,
+    pub read_access: ReadAccess,
 }
 
 /// What has become of a payment.
@@ -51,8 +53,14 @@ impl Payments {
     pub async fn accept(&self, drafts: Vec<Draft>, may_wait: bool) -> Result<Accepted, Refusal> {
         let (since, drafts) = (Instant::now(), Arc::new(drafts));
         let answers = loop {
-            let group = drafts.clone();
-            match self.outbox.call(move |outbox, now| outbox.accept(&group, now)).await {
+            let (group, read_access) = (drafts.clone(), self.read_access.check());
+            let accepted = self.outbox.call(move |outbox, now| {
+                if read_access.is_err() && outbox.has_new_key(&group)? {
+                    read_access?;
+                }
+                outbox.accept(&group, now)
+            });
+            match accepted.await {
                 Ok(answers) => break answers,
                 Err(Refusal::Busy) if may_wait => tokio::time::sleep(ASK_AGAIN).await,
                 Err(refusal) => {

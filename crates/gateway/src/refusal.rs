@@ -41,6 +41,11 @@ pub enum Refusal {
     Full,
     #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
     Halted(String),
+    #[error(
+        "no validator serves this gateway a read, so it could not finish a payment that it must send \
+         twice, and takes no new one; give it access to a validator that downloads the log"
+    )]
+    CannotRead,
     #[error("this key is taken, but its record cannot be read: {0}")]
     Unreadable(String),
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
@@ -64,7 +69,7 @@ impl Refusal {
             Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
-            Self::Halted(_) | Self::Cluster(_) => {
+            Self::Halted(_) | Self::CannotRead | Self::Cluster(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable)
             }
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),

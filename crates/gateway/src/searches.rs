@@ -36,6 +36,7 @@ struct Unproven {
 impl Courier {
     /// Settles all that comes from `doubtful`.
     pub async fn search(&self, doubtful: UnboundedReceiver<Copies>) -> Result<Infallible, Refusal> {
+        self.metrics.searching.set(0);
         // All that is in it is pending, and so within the outbox's limit.
         let (unproven, mut to_prove) = unbounded_channel();
         let fetches = stream::poll_fn(|context| to_prove.poll_recv(context));
@@ -62,6 +63,7 @@ impl Courier {
                 }
             }
             for copies in arrived.drain(..) {
+                self.metrics.searching.inc_by(copies.envelopes().len() as i64);
                 let Validity { expiry, lifetime } = copies.validity;
                 waiting.entry((expiry, lifetime)).or_default().push(copies);
             }
@@ -93,7 +95,7 @@ impl Courier {
         let mut has_failed = false;
         loop {
             match search.next().await {
-                Ok(Some(found)) => self.settle(sort(found, &all, unproven)).await?,
+                Ok(Some(found)) => self.settle_searched(sort(found, &all, unproven)).await?,
                 Ok(None) => break,
                 Err(error) => pause("look for earlier copies", &error, &mut has_failed).await,
             }
@@ -104,7 +106,7 @@ impl Courier {
             Some(Vec::from_iter(missing.cloned())).filter(|it| !it.is_empty())
         };
         let late = all.iter().filter(|copies| matches!(copies.timing(), Timing::Late));
-        self.settle(late.filter_map(expired).map(Settlement::expired).collect()).await
+        self.settle_searched(late.filter_map(expired).map(Settlement::expired).collect()).await
     }
 
     /// After a failure the slot goes to the back of `unproven`, so that it holds up no other.
@@ -114,7 +116,7 @@ impl Courier {
         unproven: &UnboundedSender<Unproven>,
     ) -> Result<(), Refusal> {
         match self.fetch(slot.witness, &slot.positions).await {
-            Ok(settlements) => self.settle(settlements).await?,
+            Ok(settlements) => self.settle_searched(settlements).await?,
             Err(error) => {
                 pause("get a receipt", &error, &mut slot.has_failed).await;
                 slot.witness = self.searcher.another(slot.witness);
@@ -122,6 +124,11 @@ impl Courier {
             }
         }
         Ok(())
+    }
+
+    async fn settle_searched(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
+        self.metrics.searching.dec_by(settlements.iter().map(|it| it.count() as i64).sum());
+        self.settle(settlements).await
     }
 
     async fn fetch(

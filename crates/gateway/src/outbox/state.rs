@@ -178,6 +178,16 @@ impl Outbox {
         Ok(())
     }
 
+    /// Whether [`accept`](Self::accept) would add any of `drafts`.
+    pub fn has_new_key(&mut self, drafts: &[Draft]) -> Result<bool, Refusal> {
+        for draft in drafts {
+            if self.find(KeyHash::of(draft.0.key()))?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What has become of the payment with `key`, if there is one.
     pub fn status(&mut self, key: &str) -> Result<Option<Known>, Refusal> {
         self.find(KeyHash::of(key.as_bytes()))

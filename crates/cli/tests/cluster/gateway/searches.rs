@@ -67,6 +67,34 @@ async fn a_payment_whose_slots_cannot_be_read_holds_up_no_other() {
     let (_gateway, app) = start(&cluster, &["--via", "0"]);
     assert_eq!(proven(&committee(&cluster), &app.pay("new", "", "new").await), new);
     assert_eq!(app.state("old").await["state"], "pending");
+    app.until_metric("searching", 1).await;
     withheld.store(0, Relaxed);
     app.pay("old", "", "old").await;
+    assert_eq!(app.metric("searching").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_could_not_search_says_so_and_takes_no_new_payment() {
+    let mut cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    let paid = app.pay("known", "", "10").await;
+    let config = ".tidelog/node-0/node.toml";
+    cluster.kill(0);
+    cluster.edit(config, "\ndata = ", "\nvote_only = true\ndata = ");
+    cluster.edit(config, "[limits]", "[limits]\nwhole_log_mb = 1024");
+    cluster.start(0);
+
+    app.until_metric("cannot_read", 1).await;
+    for request in [app.get("/readyz"), app.post("new", "", "10")] {
+        let (status, why) = send(request).await;
+        assert_eq!(status, 503);
+        assert!(why["detail"].as_str().unwrap().contains("a validator that downloads"), "{why}");
+    }
+    assert_eq!(send(app.get("/v1/transactions/new")).await.0, 404);
+    assert_eq!(send(app.post("known", "", "10")).await, (200, paid));
+
+    cluster.kill(0);
+    cluster.edit(config, "vote_only = true", "vote_only = false");
+    cluster.start(0);
+    app.pay("new", "", "10").await;
 }
