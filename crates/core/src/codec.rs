@@ -1,9 +1,12 @@
 //! How values are written down when they are neither hashed nor signed: postcard on the wire and
 //! on disk, and hex or base64 inside JSON and TOML.
 
+use std::fmt;
+use std::marker::PhantomData;
+
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
@@ -21,12 +24,48 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("our types have sequences of known length").into()
 }
 
-/// The value that `bytes` encode, all of them. Memory use is proportional to their length.
+/// The most memory that decoding `length` bytes from a peer may take. Tests and fuzzing hold every
+/// message to it. One byte can be a number of eight, and the rest is for lists of
+/// [`at_most`] so many items, and for room that is made for items which then do not come.
+pub const fn most_memory(length: usize) -> usize {
+    8 * length + (2 << 20)
+}
+
+/// The value that `bytes` encode, all of them.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),
         (_, rest) => Err(DecodeError::LeftOver(rest.len())),
     }
+}
+
+/// For `#[serde(deserialize_with)]` on a list whose items take far more memory than bytes on the wire.
+/// It refuses a list of over `N` items before it has made room for them.
+pub fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct Bounded<const N: usize, T>(PhantomData<T>);
+
+    impl<'de, const N: usize, T: Deserialize<'de>> Visitor<'de> for Bounded<N, T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(f, "at most {N} items")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Vec<T>, A::Error> {
+            let mut items = Vec::with_capacity(seq.size_hint().unwrap_or(0).min(N));
+            while let Some(item) = seq.next_element()? {
+                if items.len() == N {
+                    return Err(Error::invalid_length(N + 1, &self));
+                }
+                items.push(item);
+            }
+            Ok(items)
+        }
+    }
+
+    deserializer.deserialize_seq(Bounded::<N, T>(PhantomData))
 }
 
 /// For `#[serde(with)]` on a byte array: hex in text, and bare bytes otherwise.

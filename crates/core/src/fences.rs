@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockNumber, Generation, Thresholds, Tip, ValidatorId};
+use crate::{BlockNumber, Generation, Thresholds, Tip, ValidatorId, codec};
+
+const MOST_FENCES: usize = *Thresholds::SIZES.end();
 
 /// For each validator, the last block in which its lane moved from one generation to another.
 ///
@@ -10,7 +12,9 @@ use crate::{BlockNumber, Generation, Thresholds, Tip, ValidatorId};
 /// lane votes at once, by opening a new generation. Every lane vote is given *as of* a block that
 /// the voter has, and counts until a later block fences the voter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fences(Vec<BlockNumber>);
+pub struct Fences(
+    #[serde(deserialize_with = "codec::at_most::<MOST_FENCES, _, _>")] Vec<BlockNumber>,
+);
 
 impl Fences {
     /// Those of block 0, which let every vote count.

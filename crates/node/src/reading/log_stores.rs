@@ -15,7 +15,7 @@ use tidelog_core::{
 };
 use tidelog_protocol::Summary;
 use tidelog_protocol::retrieval::{Certified, Entry, Event, Evidence, Outcome, Storage, Task};
-use tidelog_protocol::wire::retrieval::{ANSWER_BYTES, Answer, Form, Holding, Question};
+use tidelog_protocol::wire::retrieval::{Answer, FULL_BLOCKS_BYTES, Form, Holding, Question};
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
 use super::vote_only::VoteOnly;
@@ -148,7 +148,7 @@ impl LogStores {
                     let full = FullBlock { decision: Default::default(), ..(*full).clone() };
                     bytes += codec::encode(&full).len();
                     blocks.push(full);
-                    if bytes >= ANSWER_BYTES / 2 {
+                    if bytes >= FULL_BLOCKS_BYTES {
                         break;
                     }
                 }

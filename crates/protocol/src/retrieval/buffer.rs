@@ -21,25 +21,19 @@ use super::judge::{Entry, Failure, Gathered, Judgement, Material};
 use super::step::{Event, Step, Storage, Task};
 use super::ticket::Ticket;
 use crate::timer::Timer;
+use crate::wire::retrieval::path_bytes;
 
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
 /// then for its replacement.
 pub const BUFFER_BYTES: usize = 256 << 20;
 /// The budget for recalled slots. One recall takes at most half.
 const RECALL_BYTES: usize = 32 << 20;
-/// What a slot is charged beyond its bytes, which bounds their number too.
+/// The least that a slot is charged beyond its bytes, which bounds their number too.
 const SLOT_BYTES: usize = 16 << 10;
-/// The budget for the paths in evidence that waits to be appended. Those of a liar's tiny batch take
-/// 200 KB at n = 1,000, which no slot is charged for. Beyond it, a verdict is kept without its evidence.
-pub(super) const PATH_BYTES: usize = 64 << 20;
 /// About the most that one task judges, so that several threads can share a range.
 const JUDGE_BYTES: usize = 2 << 20;
 /// About the most that one task appends.
 const APPEND_BYTES: usize = 16 << 20;
-
-fn charge(header: &Header) -> usize {
-    header.length as usize + SLOT_BYTES
-}
 
 struct Buffered {
     header: Header,
@@ -74,7 +68,8 @@ pub struct DownloadBuffer {
     admitted: Slot,
     new_bytes: usize,
     recalled_bytes: usize,
-    path_bytes: usize,
+    /// What a slot is charged beyond its bytes.
+    slot_bytes: usize,
     /// The slots in [`Stage::Gathered`], with their material.
     gathered: Vec<Gathered>,
     /// The [`Task::Append`] that is under way, and its entries.
@@ -86,8 +81,16 @@ pub struct DownloadBuffer {
 }
 
 impl DownloadBuffer {
-    pub fn new(retrieved: Slot, append_retry: Duration) -> Self {
-        Self { retrieved, admitted: retrieved, append_retry, ..Self::default() }
+    pub fn new(thresholds: Thresholds, retrieved: Slot, append_retry: Duration) -> Self {
+        // The paths of a tiny batch far outweigh it. If it is unclean, its slot may hold k chunks with
+        // two paths each, and k + f chunks of recodings with one.
+        let paths = 3 * thresholds.k + thresholds.f;
+        let slot_bytes = SLOT_BYTES.max(paths * path_bytes(thresholds));
+        Self { retrieved, admitted: retrieved, slot_bytes, append_retry, ..Self::default() }
+    }
+
+    fn charge(&self, header: &Header) -> usize {
+        header.length as usize + self.slot_bytes
     }
 
     pub fn retrieved(&self) -> Slot {
@@ -147,14 +150,16 @@ impl DownloadBuffer {
                 self.block = storage.block_of(slot);
             }
             let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
-            let Some(header) = header.filter(|header| used + charge(header) <= room) else { break };
+            let Some(header) = header.filter(|header| used + self.charge(header) <= room) else {
+                break;
+            };
             let stage = Stage::Gathering(Box::default());
             self.slots.insert(slot, Buffered { header, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
             new.push((slot, header));
-            used += charge(&header);
+            used += self.charge(&header);
             slot = slot.next();
         }
         (new, used)
@@ -208,13 +213,7 @@ impl DownloadBuffer {
             );
             match entry {
                 Ok(entry) if slot < self.retrieved => recalled.push(entry),
-                Ok(mut entry) => {
-                    if self.path_bytes + entry.path_bytes() > PATH_BYTES {
-                        entry.evidence = None;
-                    }
-                    self.path_bytes += entry.path_bytes();
-                    buffered.stage = Stage::Judged(Box::new(entry));
-                }
+                Ok(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
                 Err(failure) => {
                     buffered.stage = Stage::Gathering(Box::new(match failure {
                         Failure::Unclean => Chunks::unclean(),
@@ -244,7 +243,7 @@ impl DownloadBuffer {
             if let Some(Buffered { header, stage: Stage::Repairing(of) }) = self.slots.get(slot)
                 && of == ticket
             {
-                self.recalled_bytes -= charge(header);
+                self.recalled_bytes -= self.charge(header);
                 self.slots.remove(slot);
             }
         }
@@ -252,7 +251,14 @@ impl DownloadBuffer {
 
     /// The whole log found its own end damaged, and was cut back to `durable` slots.
     pub fn start_afresh(&mut self, durable: Slot) {
-        *self = Self::new(durable, self.append_retry);
+        let Self { slot_bytes, append_retry, .. } = *self;
+        *self = Self {
+            retrieved: durable,
+            admitted: durable,
+            slot_bytes,
+            append_retry,
+            ..Self::default()
+        };
     }
 
     /// After the task with this `ticket`, the whole log has `durable` slots. Only now do they count
@@ -268,8 +274,7 @@ impl DownloadBuffer {
         for entry in &entries {
             assert_eq!(entry.slot(), self.retrieved, "the retrieved prefix has no gaps (rule R3)");
             self.slots.remove(&entry.slot());
-            self.new_bytes -= charge(&entry.header);
-            self.path_bytes -= entry.path_bytes();
+            self.new_bytes -= self.charge(&entry.header);
             self.retrieved = entry.slot().next();
         }
         if !entries.is_empty() {

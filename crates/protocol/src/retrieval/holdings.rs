@@ -95,6 +95,8 @@ impl Holdings {
             // It answers a request of the first pass, and so has one path only.
             return true;
         }
+        // The first pass does not check the second path, which could be of any length.
+        let chunk = if chunks.is_unclean() { chunk } else { chunk.without_row_path() };
         let owner = form.owner(peer);
         let Some(chunk) = chunk.verify(self.thresholds, header, owner) else { return false };
         let material = if chunks.is_unclean() {
@@ -146,6 +148,7 @@ impl Holdings {
         let second_pass = buffer.chunks(slot).filter(|(_, chunks)| chunks.is_unclean());
         let Some((header, chunks)) = second_pass else { return true };
         let root = recoding.root;
+        let recoding = Recoding { root, chunk: recoding.chunk.without_row_path() };
         let Some(chunk) = recoding.verify(self.thresholds, header, peer) else { return false };
         if let Some(material) = chunks.add_recoded(self.thresholds, root, chunk) {
             buffer.gather(slot, material);

@@ -45,17 +45,11 @@ impl Entry {
 
     /// The bytes of its batch and its evidence, whose paths can far outweigh a small batch.
     pub fn bytes(&self) -> usize {
-        let chunks: usize = self.chunks().map(|chunk| chunk.data.len()).sum();
-        self.header.length as usize + chunks + self.path_bytes()
-    }
-
-    /// The bytes of those paths.
-    pub(super) fn path_bytes(&self) -> usize {
-        self.chunks().map(|it| size_of::<Digest>() * (it.path.len() + it.row_path.len())).sum()
-    }
-
-    fn chunks(&self) -> impl Iterator<Item = &Chunk> {
-        self.evidence.iter().flat_map(|evidence| &evidence.chunks).map(|(_, chunk)| chunk)
+        let chunks = self.evidence.iter().flat_map(|evidence| &evidence.chunks);
+        let bytes = |(_, it): &(_, Chunk)| {
+            it.data.len() + size_of::<Digest>() * (it.path.len() + it.row_path.len())
+        };
+        self.header.length as usize + chunks.map(bytes).sum::<usize>()
     }
 }
 

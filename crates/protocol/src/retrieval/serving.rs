@@ -12,8 +12,8 @@ use super::step::{Step, Task, Transfer};
 use super::ticket::Ticket;
 use crate::timer::Timer;
 use crate::wire::retrieval::{
-    ANSWER_BYTES, Answer, Form, Message, OPEN_REQUESTS, PART_BYTES, Part, Question, REQUEST_SLOTS,
-    Request, RequestId,
+    ANSWER_BYTES, Answer, Form, Message, OPEN_REQUESTS, PART_BYTES, Part, Question, Request,
+    RequestId,
 };
 
 /// How many answers may wait to be sent to a peer.
@@ -77,7 +77,7 @@ impl Serving {
         if let Question::Batches { form, slots, bytes } = &request.question {
             let is_one_chunk = *form != Form::Whole && slots.len() == 1;
             let limit = if is_one_chunk { self.largest_chunk } else { 0 }.max(ANSWER_BYTES);
-            if slots.len() > REQUEST_SLOTS || *bytes as usize > limit {
+            if *bytes as usize > limit {
                 return;
             }
         }

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, Chunk, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
+    BlockNumber, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
 };
 
-use super::buffer::{DownloadBuffer, PATH_BYTES};
+use super::buffer::{BUFFER_BYTES, DownloadBuffer};
 use super::intervals::Intervals;
-use super::judge::{Evidence, Failure, Judgement, Material};
+use super::judge::{Failure, Judgement, Material};
 use super::step::{Input, Job, Outcome, Step, Storage, Task};
 use super::ticket::Ticket;
 use crate::timer::Timer;
@@ -40,15 +40,22 @@ fn thresholds() -> Thresholds {
     Thresholds::of(4)
 }
 
-/// One block, of three slots.
+/// One block, of batches of one byte. It usually has three.
 struct OneBlock(Arc<FullBlock>);
 
 impl OneBlock {
     fn new() -> Self {
-        let genesis = FullBlock::genesis(thresholds());
+        Self::of(3)
+    }
+
+    fn of(slots: u16) -> Self {
         let header =
             |lane| Header { length: 1, ..Header::opening(ValidatorId(lane), Generation(1)) };
-        let headers = (0..3).map(header).collect();
+        Self::with((0..slots).map(header).collect())
+    }
+
+    fn with(headers: Vec<Header>) -> Self {
+        let genesis = FullBlock::genesis(thresholds());
         Self(Arc::new(genesis.child(Digest::ZERO, headers, genesis.tips.clone(), Bytes::new())))
     }
 }
@@ -117,7 +124,7 @@ fn retrieve(buffer: &mut DownloadBuffer, slot: Slot) {
 }
 
 fn buffer(retrieved: Slot) -> DownloadBuffer {
-    DownloadBuffer::new(retrieved, Duration::ZERO)
+    DownloadBuffer::new(thresholds(), retrieved, Duration::ZERO)
 }
 
 #[test]
@@ -170,23 +177,11 @@ fn a_repair_from_before_the_log_was_cut_back_does_not_end_a_new_recall() {
 }
 
 #[test]
-fn the_paths_in_evidence_that_waits_for_the_disk_have_a_budget() {
-    let (storage, step, mut buffer) = (OneBlock::new(), &mut Step::default(), buffer(Slot(0)));
-    buffer.admit(Slot(3), usize::MAX, &storage);
-    let path = vec![Digest::ZERO; PATH_BYTES * 2 / 3 / size_of::<Digest>()];
-    let chunks = vec![(ME, Chunk { path, ..Chunk::default() })];
-    let mut keep_evidence = |slots: Range<u64>| {
-        slots.clone().for_each(|slot| buffer.gather(Slot(slot), Material::Invalid));
-        let (ticket, mut found) = judge(&mut buffer);
-        for entry in found.iter_mut().flat_map(|it| &mut it.entry) {
-            let (slot, header, chunks) = (entry.slot(), entry.header, chunks.clone());
-            entry.evidence = Some(Evidence { slot, header, chunks });
-        }
-        buffer.judged(&ticket, found, step);
-        let (ticket, Task::Append(entries)) = only(poll(&mut buffer)) else { panic!("no append") };
-        buffer.appended(Duration::ZERO, &ticket, Slot(slots.end), step);
-        Vec::from_iter(entries.iter().map(|entry| entry.evidence.is_some()))
-    };
-    assert_eq!(keep_evidence(0..2), [true, false]);
-    assert_eq!(keep_evidence(2..3), [true]);
+fn the_paths_of_tiny_batches_fit_the_buffer_even_if_all_are_unclean() {
+    let thresholds = Thresholds::of(1000);
+    let mut buffer = DownloadBuffer::new(thresholds, Slot(0), Duration::ZERO);
+    let slots = buffer.admit(Slot(20_000), usize::MAX, &OneBlock::of(20_000)).len();
+    let (with_both_paths, recoded) = (thresholds.k, thresholds.k + thresholds.f);
+    let paths = slots * (2 * with_both_paths + recoded) * 10 * size_of::<Digest>();
+    assert!((BUFFER_BYTES / 2..=BUFFER_BYTES).contains(&paths), "{slots} slots");
 }

@@ -62,7 +62,7 @@ impl Retriever {
             backlog: Backlog::default(),
             requests: Requests::new(largest_block),
             holdings: Holdings::new(me, thresholds),
-            buffer: DownloadBuffer::new(retrieved, schedule::APPEND_RETRY),
+            buffer: DownloadBuffer::new(thresholds, retrieved, schedule::APPEND_RETRY),
             backfill: Backfill::new(thresholds, intervals),
             serving: Serving::new(thresholds, schedule::BLOCK_LAG),
             signer: CheckpointSigner::new(signer),

@@ -1,9 +1,11 @@
 //! What is agreed on (rule A1).
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BatchId, Digest, Hasher, Rules, Thresholds, Tip, ValidatorId};
+use tidelog_core::{BatchId, Digest, Hasher, Rules, Thresholds, Tip, ValidatorId, codec};
 
 use super::fits::Fits;
+
+const MOST_LANES: usize = *Thresholds::SIZES.end();
 
 /// The proposers of an instance's leader views.
 pub type Leaders = [ValidatorId; Rules::LEADER_VIEWS];
@@ -22,6 +24,7 @@ pub struct Cut {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactCut {
     /// Where each tip is, by rising lane.
+    #[serde(deserialize_with = "codec::at_most::<MOST_LANES, _, _>")]
     pub tips: Vec<(ValidatorId, BatchId)>,
     /// As in the cut.
     pub leader: ValidatorId,

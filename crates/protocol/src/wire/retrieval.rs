@@ -13,6 +13,10 @@ use tidelog_core::{
 pub const ANSWER_BYTES: usize = 512 << 10;
 /// The most slots that one request may name.
 pub const REQUEST_SLOTS: usize = 1024;
+/// An answer about blocks ends with the one that takes it to this many bytes.
+pub const FULL_BLOCKS_BYTES: usize = ANSWER_BYTES / 2;
+/// So it has no more blocks than this, since each has over 128 bytes of hashes.
+const ANSWER_BLOCKS: usize = FULL_BLOCKS_BYTES / 128;
 /// The most bytes of an answer that travel in one message. Even a slow link is soon free again.
 pub const PART_BYTES: usize = 8 << 10;
 /// How many requests a validator may have in flight to one peer.
@@ -76,6 +80,7 @@ pub enum Question {
         /// Which of the two.
         form: Form,
         /// The slots, rising.
+        #[serde(deserialize_with = "codec::at_most::<REQUEST_SLOTS, _, _>")]
         slots: Vec<Slot>,
         /// Their [`Form::weight`] together. The answer is no heavier.
         bytes: u32,
@@ -140,9 +145,9 @@ pub struct Part {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// One holding for each slot that was named.
-    Holdings(Vec<Holding>),
+    Holdings(#[serde(deserialize_with = "codec::at_most::<REQUEST_SLOTS, _, _>")] Vec<Holding>),
     /// Consecutive blocks, newest first.
-    Blocks(Vec<FullBlock>),
+    Blocks(#[serde(deserialize_with = "codec::at_most::<ANSWER_BLOCKS, _, _>")] Vec<FullBlock>),
     /// The hash of the block.
     BlockHash(Digest),
     /// The leaf and its path.
@@ -189,7 +194,7 @@ impl Form {
 
     /// An upper bound on the encoded size of a [`Holding`] of this batch.
     pub fn weight(self, thresholds: Thresholds, header: &Header) -> usize {
-        let path = thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>();
+        let path = path_bytes(thresholds);
         let chunk = chunk_size(thresholds, header.length) + path;
         9 + match self {
             Self::Chunk | Self::ChunkOf(_) => chunk,
@@ -197,4 +202,9 @@ impl Form {
             Self::Whole => header.length as usize,
         }
     }
+}
+
+/// The most bytes of either path of a chunk.
+pub(crate) fn path_bytes(thresholds: Thresholds) -> usize {
+    thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>()
 }

@@ -1,13 +1,13 @@
 //! Rule R2: an answer must be of the shape that was asked for, and false bytes name their sender.
 
-use tidelog_core::{Slot, ValidatorId};
+use tidelog_core::{Batch, Chunk, Digest, Encoding, Generation, Header, Slot, ValidatorId};
 
-use super::{ME, OneBlock, buffer, judge, thresholds};
+use super::{ME, OneBlock, buffer, judge, only, poll, thresholds};
 use crate::retrieval::buffer::DownloadBuffer;
 use crate::retrieval::holdings::Holdings;
-use crate::retrieval::judge::Failure;
+use crate::retrieval::judge::{Failure, Material};
 use crate::retrieval::requests::Check;
-use crate::retrieval::step::Step;
+use crate::retrieval::step::{Step, Task};
 use crate::wire::retrieval::{Answer, Form, Holding};
 
 const PEER: ValidatorId = ValidatorId(2);
@@ -40,4 +40,22 @@ fn whole_bytes_that_fail_the_check_are_held_against_the_peer_that_sent_them() {
         Vec::from_iter(failed.iter().map(|it| it.failure)),
         [Failure::FalseBytes(Some(PEER))]
     );
+}
+
+#[test]
+fn a_second_path_that_is_not_checked_is_not_kept() {
+    let batch = Batch::of([b"x"]).unwrap();
+    let encoding = Encoding::of(thresholds(), batch.bytes());
+    let parent = Header::opening(PEER, Generation(1)).tip();
+    let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
+    let (mut buffer, mut checker) = (buffer(Slot(0)), Holdings::new(ME, thresholds()));
+    buffer.admit(Slot(1), usize::MAX, &OneBlock::with(vec![header]));
+    for peer in [1, 2].map(ValidatorId) {
+        let padded = Chunk { row_path: vec![Digest::ZERO; 10_000], ..encoding.chunk(peer) };
+        let answer = Answer::Holdings(vec![Holding::Chunk(padded)]);
+        checker.take_answer(&mut buffer, (peer, Form::Chunk), &[Slot(0)], answer);
+    }
+    let Task::Judge(gathered) = only(poll(&mut buffer)).1 else { panic!("nothing to judge") };
+    let Material::Chunks(chunks) = &gathered[0].material else { panic!("no chunks") };
+    assert!(chunks.iter().all(|it| it.chunk().row_path.is_empty()));
 }
