@@ -56,10 +56,11 @@ impl Retriever {
                 self.tell_progress(now, &slots);
                 check
             }
-            Question::Blocks { last, .. } => {
+            Question::Blocks { first, last } => {
+                let is_full = answer.has_all_blocks_that_fit(first);
                 let check = self.backfill.handle_blocks(last, answer, &mut self.step);
                 if matches!(check, Check::Passed) {
-                    self.policy.handle_blocks();
+                    self.policy.handle_blocks(peer, is_full);
                 }
                 check
             }

@@ -156,6 +156,17 @@ pub enum Answer {
     Nothing,
 }
 
+impl Answer {
+    /// Whether it is what a peer gives that has all the blocks back to `first`: as many as fit, and
+    /// without their decisions, which no hash covers and which could be padding.
+    pub(crate) fn has_all_blocks_that_fit(&self, first: BlockNumber) -> bool {
+        let Self::Blocks(blocks) = self else { return false };
+        blocks.iter().all(|full| full.decision.is_empty())
+            && (blocks.last().is_some_and(|oldest| oldest.block.number == first)
+                || codec::encode(blocks).len() >= FULL_BLOCKS_BYTES)
+    }
+}
+
 /// What a validator has of one batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holding {

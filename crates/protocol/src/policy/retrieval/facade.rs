@@ -189,8 +189,8 @@ impl RetrievalPolicy {
         self.sources.lied(now, from);
     }
 
-    /// An answer had blocks that were wanted, so the search for the next begins afresh.
-    pub fn handle_blocks(&mut self) {
-        self.blocks = BlockFetch::default();
+    /// An answer had blocks that were wanted. It `is_full` if they were all that fit.
+    pub fn handle_blocks(&mut self, from: ValidatorId, is_full: bool) {
+        self.blocks.got_blocks(from, is_full);
     }
 }

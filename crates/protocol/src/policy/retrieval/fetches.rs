@@ -34,6 +34,7 @@ impl Patience {
 /// The search for the next blocks of a gap.
 #[derive(Default)]
 pub(super) struct BlockFetch {
+    /// Who is not to be asked again until all others have been.
     tried: ValidatorSet,
     /// The peer that is being asked, and the newest block that it is asked for.
     awaited: Option<(ValidatorId, BlockNumber)>,
@@ -59,6 +60,15 @@ impl BlockFetch {
         self.awaited = Some((peer, last));
         sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
         true
+    }
+
+    /// Only a peer whose answer `is_full` is asked again in this round. Otherwise a liar could set the
+    /// pace, by giving one true block at a time, each just before it is late.
+    pub fn got_blocks(&mut self, peer: ValidatorId, is_full: bool) {
+        self.patience = Patience::default();
+        if is_full {
+            self.tried.remove(peer);
+        }
     }
 
     /// The request to `peer` for the blocks up to `last` has ended.

@@ -1,0 +1,62 @@
+//! Rules R4 and R7: liars whose answers are true, and come just before they would be late.
+
+use std::mem;
+use std::time::Duration;
+
+use tidelog_protocol::wire::retrieval::{Answer, Envelope, FULL_BLOCKS_BYTES, Message, Part};
+
+use crate::cluster::{Cluster, seconds};
+use crate::validator::Manner;
+
+const LIAR: usize = 4;
+
+/// Validator 0 fetches 1,500 blocks that it skipped, which are five minutes of the log, within 20 s.
+fn backfill_beside(lie: fn(&mut Answer)) {
+    let mut cluster = Cluster::new(16);
+    // The liar is its nearest peer.
+    [8, 12].into_iter().for_each(|index| cluster.network.detour[index] = Duration::from_millis(5));
+    cluster.grow(2, 1000);
+    cluster[0].manner = Manner::Away;
+    for block in 0..1500 {
+        cluster.disperse(block % 16, 0);
+        cluster.order();
+    }
+    cluster.grow(2, 1000).run_for(seconds(2));
+    cluster[LIAR].held_parts = Some(Vec::new());
+    cluster[LIAR].manner = Manner::Lying(lie);
+    let began = cluster.bring_back(0).now;
+    let mut rests: Vec<(Duration, usize, Envelope)> = Vec::new();
+    while cluster[0].store().blocks().first_gap().is_some() {
+        let now = cluster.run_for(Duration::from_millis(1)).now;
+        assert!(now - began < seconds(20), "the liar sets the pace");
+        // It begins each answer at once, and ends it just in time.
+        for (to, envelope) in cluster[LIAR].held_parts.iter_mut().flat_map(mem::take) {
+            let (Message::Part(part), to) = (&envelope.message, to.index()) else { continue };
+            let start = Part { bytes: Default::default(), last: false, ..part.clone() };
+            rests.push((now, to, Envelope { message: Message::Part(start), ..envelope.clone() }));
+            rests.push((now + Duration::from_millis(950), to, envelope));
+        }
+        for (_, to, envelope) in rests.extract_if(.., |(at, ..)| *at <= now) {
+            cluster.network.send(now, LIAR, to, envelope);
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_gives_one_block_at_a_time_does_not_set_the_pace_of_backfilling() {
+    backfill_beside(|answer| {
+        if let Answer::Blocks(blocks) = answer {
+            blocks.truncate(1);
+        }
+    });
+}
+
+#[test]
+fn nor_does_one_that_pads_its_block_to_a_full_answer() {
+    backfill_beside(|answer| {
+        if let Answer::Blocks(blocks) = answer {
+            blocks.truncate(1);
+            blocks[0].decision = vec![0; FULL_BLOCKS_BYTES].into();
+        }
+    });
+}
