@@ -1,8 +1,10 @@
 //! Rules R4 and R7: liars whose answers are true, and come just before they would be late.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
+use tidelog_core::ValidatorId;
 use tidelog_protocol::wire::retrieval::{Answer, Envelope, FULL_BLOCKS_BYTES, Message, Part};
 
 use crate::cluster::{Cluster, seconds};
@@ -59,4 +61,29 @@ fn nor_does_one_that_pads_its_block_to_a_full_answer() {
             blocks[0].decision = vec![0; FULL_BLOCKS_BYTES].into();
         }
     });
+}
+
+/// Each of a reader's 16 requests used to get its second only once the one before it was answered.
+#[test]
+fn a_liar_that_answers_one_request_a_second_does_not_hold_up_the_reader() {
+    let (mut cluster, reader) = (Cluster::new(16), ValidatorId(0));
+    cluster.grow(10, 20_000).run_for(seconds(2));
+    cluster[LIAR].held_parts = Some(Vec::new());
+    let (mut held, mut next_answer, mut longest_lag) = (VecDeque::new(), cluster.now, 0);
+    for _ in 0..200 {
+        // Small batches come whole from their owner.
+        cluster.disperse(LIAR, 100);
+        cluster.order();
+        let now = cluster.run_for(seconds(1) / 20).now;
+        let parts = cluster[LIAR].held_parts.iter_mut().flat_map(mem::take);
+        held.extend(parts.filter(|(to, _)| *to == reader).map(|(_, part)| part));
+        if now >= next_answer
+            && let Some(answer) = held.pop_front()
+        {
+            cluster.network.send(now, LIAR, reader.index(), answer);
+            next_answer = now + Duration::from_millis(900);
+        }
+        longest_lag = longest_lag.max(cluster.end().0 - cluster[0].retrieved().0);
+    }
+    assert!(longest_lag < 40, "it lagged by {longest_lag} slots, of 20 a second");
 }

@@ -41,14 +41,17 @@ struct Open {
     question: Question,
     received: usize,
     asked_at: Duration,
+    /// The bytes that have come since then, for this request and those before it.
+    progress: usize,
     /// How often its timeout is doubled.
     patience: u32,
 }
 
 #[derive(Default)]
 struct Source {
-    /// A source answers in order, so the time for each runs from when the first became the first.
+    /// In the order in which they are answered.
     open: VecDeque<Open>,
+    /// When the first of those became the first.
     first_since: Duration,
     /// When it was asked, if nothing else was open then and nothing has come since.
     asked_idle: Option<Duration>,
@@ -207,6 +210,7 @@ impl Sources {
             question: question.clone(),
             received: 0,
             asked_at: now,
+            progress: 0,
             patience,
         });
         self.actions.push(Action::Request(peer, Request { id, question }));
@@ -230,6 +234,7 @@ impl Sources {
             return self.end(now, peer, id, End::Lost);
         };
         open.received += bytes;
+        source.open.iter_mut().filter(|it| it.id >= id).for_each(|it| it.progress += bytes);
         source.sent += bytes as f64;
         self.rate += bytes as f64;
         if let Some(asked) = source.asked_idle.take() {
@@ -288,10 +293,11 @@ impl Sources {
         let asked = self.sources.iter().filter(|source| !source.open.is_empty()).count();
         let slowest = self.pace() / (2 * asked) as f64;
         self.thresholds.validators().zip(&self.sources).filter_map(move |(peer, source)| {
-            let progress = source.open.front()?.received + PART_BYTES;
-            let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
+            // Only bytes buy time, so that no source can draw a download out with many small answers.
             let deadline = |it: &Open| {
-                it.asked_at.max(source.first_since) + timeout * (1 << it.patience.min(20))
+                let progress = it.progress + PART_BYTES;
+                let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
+                it.asked_at + timeout * (1 << it.patience.min(20))
             };
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
         })
