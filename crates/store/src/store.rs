@@ -1,6 +1,6 @@
 //! The stores of one validator, together.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,8 +34,9 @@ pub struct Store {
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
     restored: Mutex<Slot>,
-    /// The validators against whom evidence is kept. The lock is held while such a file is written.
-    accused: Mutex<BTreeSet<ValidatorId>>,
+    /// The validators against whom evidence is kept, and whether it has been found sound since the
+    /// start. The lock is held while such a file is written.
+    accused: Mutex<BTreeMap<ValidatorId, bool>>,
 }
 
 /// The two kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
@@ -69,7 +70,10 @@ impl Store {
         let losses = Arc::new(Losses::open(&files)?);
         let packs = Arc::new(Packs::open(archive, &files, settings.owner(), losses.clone())?);
         let names = files.list(EVIDENCE_FOLDER)?;
-        let accused = names.iter().filter_map(|name| name.parse().ok().map(ValidatorId)).collect();
+        let accused = names
+            .iter()
+            .filter_map(|name| Some((ValidatorId(name.parse().ok()?), false)))
+            .collect();
         let store = Self {
             safety: Safety::new(&files, settings, losses.clone()),
             chunks: Chunks::new(&files, &settings, losses.clone()),
@@ -261,22 +265,33 @@ impl Store {
     /// Keeps proof that the owner of `lane` has lied, unless there is one already.
     pub fn keep_evidence(&self, lane: ValidatorId, evidence: &[u8]) -> Result<()> {
         let mut accused = self.accused.lock();
-        // A proof that cannot be read now is not overwritten.
-        if !accused.contains(&lane) || matches!(self.evidence(lane), Ok(None)) {
+        // The liar chooses how large its proof is, and how often this is called. So it is read once.
+        let is_kept = match accused.get(&lane) {
+            None => false,
+            Some(true) => true,
+            Some(false) => match note::read::<Bytes>(&self.files, &evidence_path(lane)) {
+                Ok(kept) => kept.is_some(),
+                // A proof that cannot be read now is not overwritten.
+                Err(_) => return Ok(()),
+            },
+        };
+        if !is_kept {
             note::write(&self.files, &evidence_path(lane), &evidence)?;
-            accused.insert(lane);
         }
+        accused.insert(lane, true);
         Ok(())
     }
 
-    /// The proof that was kept against the owner of `lane`.
+    /// The proof that was kept against the owner of `lane`. If that is lost, the next takes its place.
     pub fn evidence(&self, lane: ValidatorId) -> Result<Option<Bytes>> {
-        note::read(&self.files, &evidence_path(lane))
+        let kept = note::read(&self.files, &evidence_path(lane))?;
+        self.accused.lock().entry(lane).and_modify(|is_sound| *is_sound = kept.is_some());
+        Ok(kept)
     }
 
     /// The validators against whom proof was kept.
     pub fn accused(&self) -> Vec<ValidatorId> {
-        self.accused.lock().iter().copied().collect()
+        self.accused.lock().keys().copied().collect()
     }
 
     /// The figures for `status` and the metrics. Waits for no disk.

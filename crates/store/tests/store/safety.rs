@@ -213,3 +213,28 @@ fn the_first_evidence_against_a_validator_is_kept() {
     assert_eq!(store.accused(), [ValidatorId(3)]);
     assert_eq!(store.evidence(ValidatorId(3)).unwrap().unwrap(), "two headers");
 }
+
+/// A liar makes its first proof as large as it likes, and then adds hundreds of bad batches a second.
+#[test]
+fn kept_evidence_is_read_once_after_a_start_and_not_for_every_later_lie() {
+    let machine = Machine::new(settings());
+    machine.open().keep_evidence(ValidatorId(3), b"a large batch").unwrap();
+    let store = machine.open();
+    store.keep_evidence(ValidatorId(3), b"a small one").unwrap();
+    let reads = machine.disk.reads();
+    (0..500).for_each(|_| store.keep_evidence(ValidatorId(3), b"another").unwrap());
+    assert_eq!(machine.disk.reads(), reads);
+}
+
+#[test]
+fn evidence_that_is_found_lost_is_replaced_by_the_next() {
+    let machine = Machine::new(settings());
+    let store = machine.open();
+    store.keep_evidence(ValidatorId(3), b"two headers").unwrap();
+    for path in machine.files_in("evidence") {
+        tidelog_store::Disk::remove(&*machine.disk, &path).unwrap();
+    }
+    assert_eq!(store.evidence(ValidatorId(3)).unwrap(), None);
+    store.keep_evidence(ValidatorId(3), b"and two more").unwrap();
+    assert_eq!(store.evidence(ValidatorId(3)).unwrap().unwrap(), "and two more");
+}
