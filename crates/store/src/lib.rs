@@ -41,7 +41,7 @@ mod store;
 mod upgrade;
 mod writer;
 
-pub use archive::{Archive, BucketArchive, FolderArchive};
+pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
 pub use blocks::Blocks;
 pub use commit::Commit;
 pub use disk::{Disk, FolderDisk, durable};

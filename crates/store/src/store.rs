@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
-    Archive, Blocks, Commit, Disk, Error, Found, Health, Judged, OwnBatch, Result, Settings,
-    WholeLog,
+    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, Judged, OwnBatch, Result,
+    Settings, WholeLog,
     archive::packs::Packs,
     chunks::Chunks,
     disk::Files,
@@ -205,6 +205,11 @@ impl Store {
             }
         }
         outcome
+    }
+
+    /// What a read of `slot` would fetch from the archive, if the disk does not have it.
+    pub fn archive_place(&self, slot: Slot) -> Result<ArchivePlace> {
+        self.packs.locate(slot)
     }
 
     /// Notes that a checkpoint with q signers covers the first `slots`, which releases this

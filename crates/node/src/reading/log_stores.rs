@@ -18,6 +18,7 @@ use tidelog_protocol::retrieval::{Certified, Entry, Event, Evidence, Outcome, St
 use tidelog_protocol::wire::retrieval::{Answer, FULL_BLOCKS_BYTES, Form, Holding, Question};
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
+use super::archive_cost::{ArchiveCost, waits_for_archive};
 use super::vote_only::VoteOnly;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
@@ -72,6 +73,15 @@ impl LogStores {
     /// The stores themselves.
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Whether `task` is a peer's request that is likely to wait for the archive.
+    pub(super) fn waits_for_archive(&self, task: &Task) -> bool {
+        let Task::Serve(_, Question::Batches { form, slots, .. }) = task else { return false };
+        slots.iter().any(|slot| {
+            let header = self.block_of(*slot).and_then(|block| block.header(*slot).copied());
+            header.is_some_and(|header| waits_for_archive(&self.store, *form, *slot, &header))
+        })
     }
 
     /// Does `task`.
@@ -130,11 +140,12 @@ impl LogStores {
         let log = self.store.log();
         Some(match question {
             Question::Batches { form, slots, bytes } => {
-                let mut room = bytes as usize;
+                let (mut room, mut cost) = (bytes as usize, ArchiveCost::default());
                 let holding = |slot| {
                     let header = *self.block_of(slot)?.header(slot)?;
                     room = room.checked_sub(form.weight(self.thresholds, &header))?;
                     match form {
+                        _ if !cost.allows(&self.store, form, slot, &header) => None,
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
                         _ => Some(self.chunk(form, slot, &header)),
                     }

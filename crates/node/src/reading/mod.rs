@@ -13,6 +13,7 @@
 //!
 //! The client port sees only the [`Reader`].
 
+mod archive_cost;
 mod driver;
 mod log_stores;
 mod reader;

@@ -13,8 +13,10 @@ use super::log_stores::LogStores;
 
 /// One may wait for a sync while two judge.
 const KEEPING_THREADS: usize = 3;
-/// A peer occupies one at most, so a few laggards that reach into a slow archive stop nobody else.
+/// They answer peers from the disk. A peer occupies one at most.
 const SERVING_THREADS: usize = 4;
+/// They take over the requests that wait for the archive, so that those stop nobody else.
+const ARCHIVE_THREADS: usize = 4;
 /// The pause after maintenance found nothing to do.
 const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -31,16 +33,18 @@ pub(super) struct Workers {
 impl Workers {
     pub fn start(stores: &LogStores, done: &UnboundedSender<Input>) -> io::Result<Self> {
         let mut threads = Threads(Vec::new());
-        let mut pool = |name: &str, size: usize| {
+        let mut pool = |name: &str, size: usize, archive: Option<Sender<Job>>| {
             let (queue, jobs) = crossbeam_channel::unbounded();
             for _ in 0..size {
                 let (jobs, stores, done) = (jobs.clone(), stores.clone(), done.clone());
-                threads.spawn(name, move || work(&jobs, &stores, &done))?;
+                let archive = archive.clone();
+                threads.spawn(name, move || work(&jobs, archive.as_ref(), &stores, &done))?;
             }
             io::Result::Ok(queue)
         };
-        let (keeping, serving) =
-            (pool("keeping", KEEPING_THREADS)?, pool("serving", SERVING_THREADS)?);
+        let keeping = pool("keeping", KEEPING_THREADS, None)?;
+        let archive = pool("serving-archive", ARCHIVE_THREADS, None)?;
+        let serving = pool("serving", SERVING_THREADS, Some(archive))?;
         let (maintenance, ended) = crossbeam_channel::bounded(0);
         for job in [Maintenance::Chunks, Maintenance::Archive] {
             let (stores, ended) = (stores.clone(), ended.clone());
@@ -59,9 +63,19 @@ impl Workers {
     }
 }
 
-fn work(jobs: &Receiver<Job>, stores: &LogStores, done: &UnboundedSender<Input>) {
+/// Does `jobs`, but passes those that would wait for the archive on to its queue, if it is given one.
+fn work(
+    jobs: &Receiver<Job>,
+    archive: Option<&Sender<Job>>,
+    stores: &LogStores,
+    done: &UnboundedSender<Input>,
+) {
     for job in jobs {
-        if done.send(job.run(|task| stores.perform(task))).is_err() {
+        let is_stopped = match archive {
+            Some(archive) if stores.waits_for_archive(job.task()) => archive.send(job).is_err(),
+            _ => done.send(job.run(|task| stores.perform(task))).is_err(),
+        };
+        if is_stopped {
             break;
         }
     }

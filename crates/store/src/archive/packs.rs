@@ -59,6 +59,15 @@ impl Section {
     }
 }
 
+/// Where in the archive a slot would be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ArchivePlace {
+    /// The number of its folders, which are listed to find it.
+    pub folder: u64,
+    /// The packs that may hold it. Each is fetched whole.
+    pub packs: Vec<String>,
+}
+
 type Listing = Vec<(PackName, String)>;
 
 struct Pack {
@@ -176,6 +185,17 @@ impl Packs {
     /// Whether a read would be tried, and not fail at once.
     pub fn is_readable(&self) -> bool {
         self.seen.lock().read_fault.is_none()
+    }
+
+    /// What [`Self::find`] may have to fetch for `slot`. This lists its folders, and reads no pack.
+    pub fn locate(&self, slot: Slot) -> Result<ArchivePlace> {
+        let mut packs = Vec::new();
+        for section in [Section::Spilled, Section::Log] {
+            let listing = self.listing(section.folder(slot))?;
+            let covering = listing.iter().filter(|(name, _)| name.slots().contains(&slot.0));
+            packs.extend(covering.map(|(_, name)| name.clone()));
+        }
+        Ok(ArchivePlace { folder: slot.0 / FOLDER_SLOTS, packs })
     }
 
     /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.

@@ -1,0 +1,67 @@
+//! What a peer's request may cost in reads of the archive (rule R9).
+//!
+//! The size of an answer says nothing of that: a request can name a thousand empty batches, each in
+//! another pack of megabytes. So each request has an allowance of fetches, and one that needs any
+//! waits for threads of its own, where it holds up only others of its kind.
+
+use tidelog_core::{Header, Slot};
+use tidelog_protocol::wire::retrieval::Form;
+use tidelog_store::{ArchivePlace, Store};
+
+/// The packs and folders that one request may have fetched. A reader that goes on in slot order needs
+/// about as many for a full answer.
+const FETCHES: usize = 16;
+/// The folders of this many of the newest slots are listed all the time, and so are in the cache.
+const RECENT_SLOTS: u64 = 10_000;
+
+/// What one request has used of its allowance.
+#[derive(Default)]
+pub(super) struct ArchiveCost {
+    fetches: usize,
+    /// Only the place of the slot before is sure to be still in the cache.
+    last: Option<ArchivePlace>,
+}
+
+impl ArchiveCost {
+    /// Charges for reading `slot` in `form`. `false` if it must be left out. The first never is.
+    pub fn allows(&mut self, store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
+        if is_on_disk(store, form, slot, header) {
+            return true;
+        }
+        if self.fetches >= FETCHES {
+            return false;
+        }
+        // An archive that has failed is not asked again for a while, so the read will cost nothing.
+        let Ok(place) = store.archive_place(slot) else { return true };
+        let last = self.last.as_ref().filter(|last| last.folder == place.folder);
+        self.fetches += match last {
+            Some(last) => place.packs.iter().filter(|pack| !last.packs.contains(pack)).count(),
+            None => 1 + place.packs.len(),
+        };
+        self.last = Some(place);
+        true
+    }
+}
+
+/// Whether reading `slot` in `form` is likely to wait for the archive.
+pub(super) fn waits_for_archive(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
+    let is_old = || {
+        let newest = store.blocks().newest().ok().flatten();
+        newest.is_some_and(|it| slot.plus(RECENT_SLOTS) < it.block.end_slot())
+    };
+    // Chunks that it never voted for are asked for all the time, and are in no pack.
+    !is_on_disk(store, form, slot, header)
+        && (slot < store.log().thinned_below()
+            || is_old()
+            || store.archive_place(slot).is_ok_and(|place| !place.packs.is_empty()))
+}
+
+fn is_on_disk(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
+    let is_in_log = slot >= store.log().thinned_below();
+    match form {
+        Form::Whole => is_in_log,
+        Form::Chunk => store.has_chunk(header),
+        Form::ChunkOf(owner) if owner != store.validator() => is_in_log,
+        Form::ChunkOf(_) | Form::Unclean => is_in_log && store.has_chunk(header),
+    }
+}
