@@ -38,6 +38,7 @@ mod tamper;
 mod timing;
 mod topic_indexes;
 mod topic_read;
+mod unproven;
 
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;

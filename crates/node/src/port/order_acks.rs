@@ -1,4 +1,4 @@
-//! f + 1 order acks on any block, for reads and for the receipts of old positions (rule O3).
+//! f + 1 order acks on any block, for reads, retries and the receipts of old positions (rule O3).
 //!
 //! Acks on the newest blocks keep coming once asked for. Those on an older one are asked of every
 //! peer, and each peer has one budget for all this validator's requests (rule M5). Clients must not use
@@ -10,10 +10,9 @@ use std::time::Duration;
 use clru::CLruCache;
 use parking_lot::Mutex;
 use tidelog_core::{Ack, Block, BlockNumber, OrderProof};
-use tidelog_net::RateLimiter;
 use tidelog_protocol::Input;
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
 use super::listener::Permit;
 use super::rejection::Rejection;
@@ -36,16 +35,19 @@ pub struct OrderAcks {
     orderer: mpsc::Sender<Input>,
     known: Mutex<CLruCache<BlockNumber, Known>>,
     learned: watch::Sender<()>,
-    old_blocks: RateLimiter,
+    /// A request that is given up while it waits here uses up nothing.
+    old_blocks: tokio::sync::Mutex<Interval>,
 }
 
 impl OrderAcks {
     pub fn new(orderer: mpsc::Sender<Input>) -> Self {
+        let mut old_blocks = interval(OLD_BLOCK_INTERVAL);
+        old_blocks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             orderer,
             known: Mutex::new(CLruCache::new(REMEMBERED)),
             learned: watch::Sender::new(()),
-            old_blocks: RateLimiter::new(OLD_BLOCK_INTERVAL),
+            old_blocks: old_blocks.into(),
         }
     }
 
@@ -70,7 +72,7 @@ impl OrderAcks {
             if self.must_ask(block.number) && block.number.plus(RECENT_BLOCKS) < newest {
                 let _turn = permit.turn().await;
                 if self.must_ask(block.number) {
-                    self.old_blocks.spend(OLD_BLOCK_INTERVAL).await;
+                    self.old_blocks.lock().await.tick().await;
                 }
             }
             let input = self.orderer.reserve().await.map_err(|_| Rejection::away())?;

@@ -25,7 +25,8 @@ use super::messages::{Messages, decode};
 use super::receipts::ReadyReceipts;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
-use super::submissions::{Mailbox, Notice, Place};
+use super::submissions::{Mailbox, Notice, Place, Settled};
+use super::unproven::Unproven;
 
 /// The orderer takes or refuses a group as a whole, so larger ones are cut up.
 const GROUP_BYTES: u64 = 64 << 10;
@@ -49,6 +50,7 @@ impl Session {
         let (mailbox, mut notices) = Mailbox::new();
         let mut mailbox = Some(mailbox);
         let mut pending = FuturesUnordered::new();
+        let mut unproven = Unproven::new(self.services.clone(), self.permit.clone());
         let mut wish = ReceiptWish::default();
         let mut windows = self.services.submissions.windows();
         loop {
@@ -70,7 +72,14 @@ impl Session {
                         let wait = self.services.receipts.prepare(settled, wish.kind(), &self.permit).await?;
                         pending.push(wait);
                     }
+                    Notice::Ordered(slot, places) => unproven.add(slot, places),
                 },
+                Some(proven) = unproven.next() => {
+                    let (order, places) = proven?;
+                    let settled = Settled::new(order.into(), places, &self.shared.metrics.save_seconds);
+                    let wait = self.services.receipts.prepare(settled, wish.kind(), &self.permit).await?;
+                    pending.push(wait);
+                }
                 Some(due) = pending.next() => self.deliver(due?).await?,
                 else => return Ok(()),
             }

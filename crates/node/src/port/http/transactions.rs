@@ -94,7 +94,7 @@ async fn save(
     kind: ReceiptKind,
 ) -> Result<Receipt, Rejection> {
     let services = shared.services()?;
-    let settled = settle(&services, permit, transaction.clone()).await?;
+    let settled = settle(shared, &services, permit, transaction.clone()).await?;
     let (slot, index) = (settled.order.slot, settled.places[0].index);
     let prove = async {
         let due = services.receipts.prepare(settled, kind, permit).await?.await?;
@@ -121,6 +121,7 @@ async fn save(
 }
 
 async fn settle(
+    shared: &Shared,
     services: &Services,
     permit: &Permit,
     transaction: Bytes,
@@ -134,6 +135,12 @@ async fn settle(
             Notice::Refused(_, why) => return Err(why),
             Notice::Accepted { .. } => {}
             Notice::Settled(settled) => return Ok(settled),
+            Notice::Ordered(slot, places) => {
+                // It is in the log, so a failure must not say that nothing was done.
+                let order =
+                    services.order.slot(slot, permit).await.map_err(|_| Rejection::Timeout)?;
+                return Ok(Settled::new(order.into(), places, &shared.metrics.save_seconds));
+            }
         }
     }
 }

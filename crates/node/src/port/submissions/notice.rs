@@ -1,11 +1,12 @@
 //! How a session learns what becomes of its transactions.
 
 use crate::port::rejection::Rejection;
-use crate::port::timing::Timing;
+use crate::port::timing::{Timing, WeightedHistogram};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use tidelog_core::OrderProof;
+use std::time::Instant;
+use tidelog_core::{OrderProof, Slot};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 /// Transactions with consecutive numbers in a session, at consecutive indices of a batch.
@@ -32,11 +33,28 @@ pub struct Settled {
     pub places: Vec<Place>,
 }
 
+impl Settled {
+    /// Notes that the transactions at `places` are saved as of now, and adds them to `waits`.
+    pub fn new(order: Arc<OrderProof>, mut places: Vec<Place>, waits: &WeightedHistogram) -> Self {
+        let now = Instant::now();
+        for timing in places.iter_mut().flat_map(|place| &mut place.timings) {
+            waits.observe(now - timing.arrived, timing.transactions);
+            timing.saved = Some(now);
+        }
+        Self { order, places: join(places) }
+    }
+}
+
 /// What a session is told.
 pub enum Notice {
     Refused(Place, Rejection),
-    Accepted { first: u64, count: u32 },
+    Accepted {
+        first: u64,
+        count: u32,
+    },
     Settled(Settled),
+    /// They have this slot, but its acks will not come by themselves. The session must ask for them.
+    Ordered(Slot, Vec<Place>),
 }
 
 /// Where one session gets its notices.
@@ -54,8 +72,31 @@ impl Mailbox {
         (Self { id: NEXT.fetch_add(1, Ordering::Relaxed), notices }, receiver)
     }
 
+    pub(super) fn is_closed(&self) -> bool {
+        self.notices.is_closed()
+    }
+
     pub(super) fn post(&self, notice: Notice) {
         // A client that has left can ask again.
         let _ = self.notices.send(notice);
     }
+}
+
+/// Sorts places by number, and makes one of any that continue each other.
+fn join(mut places: Vec<Place>) -> Vec<Place> {
+    places.sort_by_key(|place| place.first);
+    places.dedup_by(|next, place| {
+        let continues = place.first.checked_add(place.count.into()) == Some(next.first)
+            && place.index + place.count == next.index;
+        if continues {
+            place.count += next.count;
+            place.bytes += next.bytes;
+            place.timings.append(&mut next.timings);
+            if let (Some(room), Some(more)) = (&mut place.room, next.room.take()) {
+                room.merge(more);
+            }
+        }
+        continues
+    });
+    places
 }

@@ -68,10 +68,6 @@ impl RetryCache {
         Some((&self.batches[serial.wrapping_sub(self.oldest) as usize], *index))
     }
 
-    pub fn slot_of(&self, root: &Digest) -> Option<Slot> {
-        self.batches[self.serials.get(root)?.wrapping_sub(self.oldest) as usize].slot
-    }
-
     /// Notes transactions of `bytes` in all, from `first_index` on in the batch with `root`.
     pub fn add(&mut self, root: Digest, first_index: u32, ids: Vec<Id>, bytes: usize) {
         let serial = *self.serials.entry(root).or_insert_with(|| {

@@ -3,7 +3,7 @@
 use super::barriers::{Barrier, Barriers};
 use super::notice::Mailbox;
 use super::retry_cache::{Id, RetryCache};
-use super::tracker::{Group, Tracker};
+use super::tracker::{ACKS_OVERDUE, Group, Tracker};
 use super::window::WINDOW_EVERY;
 use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::order_acks::OrderAcks;
@@ -22,8 +22,8 @@ use tokio::time::MissedTickBehavior;
 
 /// Requests that may wait for the task. Beyond that, sessions stop reading from their clients.
 const INBOX: usize = 64;
-/// How often missing order proofs are asked for again.
-const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// How soon a retry cache that could not be read is tried again.
+const READ_AGAIN: Duration = Duration::from_secs(1);
 
 enum Request {
     Submit(Group),
@@ -56,7 +56,7 @@ impl Submissions {
                 match off_runtime(move || RetryCache::load(&store)).await.ok()? {
                     Ok(retry_cache) => break retry_cache,
                     Err(_) if events.is_closed() => return None,
-                    Err(_) => tokio::time::sleep(ASK_AGAIN).await,
+                    Err(_) => tokio::time::sleep(READ_AGAIN).await,
                 }
             };
             let tracker = Tracker::new(retry_cache, metrics, status.clone());
@@ -135,8 +135,8 @@ impl Task {
         mut requests: mpsc::Receiver<Request>,
         mut events: mpsc::UnboundedReceiver<Event>,
     ) -> Option<()> {
-        let mut reminder = tokio::time::interval(ASK_AGAIN);
-        reminder.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut sweeps = tokio::time::interval(ACKS_OVERDUE / 2);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut windows = tokio::time::interval(WINDOW_EVERY);
         windows.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -144,7 +144,7 @@ impl Task {
                 // Events first: they free memory, and nothing else bounds their queue.
                 biased;
                 event = events.recv() => self.handle_event(event?),
-                _ = reminder.tick() => self.tracker.ask_again(),
+                _ = sweeps.tick() => self.tracker.sweep(),
                 _ = windows.tick() => {
                     self.window.send_replace(self.tracker.demand.window(&(self.status)()));
                 }
@@ -161,15 +161,6 @@ impl Task {
             if self.barriers.is_due() {
                 let ticket = self.ticket();
                 self.inputs.send(self.barriers.issue(ticket)).await.ok()?;
-            }
-            for slot in self.tracker.take_to_prove() {
-                let store = self.store.clone();
-                // After a failed read, `ask_again` brings the slot back.
-                if let Ok(Some(full)) =
-                    off_runtime(move || store.blocks().containing(slot)).await.ok()?
-                {
-                    self.inputs.send(Input::Prove { slot, block: full.block.number }).await.ok()?;
-                }
             }
         }
     }

@@ -5,11 +5,14 @@
 //!
 //! Only a payment that was ordered before it became valid is taken as new, once it has become so. Otherwise
 //! anybody who foresees a payment could send it early, and its payer would get no copy that counts (rule E4).
+//!
+//! Acks on a new batch come by themselves. The tracker never asks for any: it hands what is older to
+//! its session, which asks in its client's turn and stops when that client has gone.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidelog_core::{Batch, Digest, OrderProof, Payment, Slot};
@@ -26,6 +29,8 @@ use crate::port::timing::Timing;
 /// Each run of transactions at consecutive positions counts as this many more against its client's
 /// limit, because it has notices and a Merkle path of its own. Scattered retries are one run each.
 const RUN_COST: u32 = 8;
+/// Acks that have not come this long after their batch was ordered may have been lost.
+pub const ACKS_OVERDUE: Duration = Duration::from_secs(1);
 
 /// Transactions of one session, numbered from `first`.
 pub struct Group {
@@ -48,10 +53,26 @@ struct Claim {
     timing: Timing,
 }
 
+impl Claim {
+    /// Tells its session that it is accepted.
+    fn announce(&self) {
+        let Place { first, count, .. } = self.place;
+        self.mailbox.post(Notice::Accepted { first, count });
+    }
+}
+
 #[derive(Default)]
 struct Queued {
     ids: Vec<Id>,
     bytes: usize,
+    claims: Vec<Claim>,
+}
+
+/// A batch whose order proof is waited for.
+#[derive(Default)]
+struct Awaited {
+    /// Its slot, and since when it has that.
+    ordered: Option<(Slot, Instant)>,
     claims: Vec<Claim>,
 }
 
@@ -61,24 +82,22 @@ pub struct Tracker {
     queued_bytes: usize,
     pub demand: Demand,
     retry_cache: RetryCache,
-    /// By the root of the batch whose order proof they wait for.
-    claims: HashMap<Digest, Vec<Claim>>,
-    to_prove: Vec<Slot>,
+    /// By their roots.
+    awaited: HashMap<Digest, Awaited>,
     metrics: Arc<Metrics>,
     status: StatusSource,
 }
 
 impl Tracker {
     pub fn new(retry_cache: RetryCache, metrics: Arc<Metrics>, status: StatusSource) -> Self {
-        let (queued_ids, queued, claims, to_prove) = Default::default();
+        let (queued_ids, queued, awaited) = Default::default();
         Self {
             queued_ids,
             queued,
             queued_bytes: 0,
             demand: Demand::new(),
             retry_cache,
-            claims,
-            to_prove,
+            awaited,
             metrics,
             status,
         }
@@ -144,12 +163,11 @@ impl Tracker {
                 Location::Queued(ticket) => {
                     self.queued.entry(ticket).or_default().claims.push(claim);
                 }
-                Location::Batch(root, slot) => {
-                    // If others are waiting already, the proof is on its way.
-                    let unasked = slot.filter(|_| !self.claims.contains_key(&root));
-                    self.to_prove.extend(unasked);
-                    self.await_proof(root, claim);
+                Location::Batch(root, Some(slot)) if !self.awaited.contains_key(&root) => {
+                    claim.announce();
+                    hand_over(slot, vec![claim]);
                 }
+                Location::Batch(root, _) => self.await_proof(root, claim),
             }
         }
         (!transactions.is_empty()).then_some(Input::Submit {
@@ -159,14 +177,15 @@ impl Tracker {
         })
     }
 
-    /// The slots whose order proofs should be asked for now.
-    pub fn take_to_prove(&mut self) -> Vec<Slot> {
-        std::mem::take(&mut self.to_prove)
-    }
-
-    /// Asks again for the order proof of every ordered batch that a session still waits for.
-    pub fn ask_again(&mut self) {
-        self.to_prove.extend(self.claims.keys().filter_map(|root| self.retry_cache.slot_of(root)));
+    /// Hands over the claims whose acks are overdue, and drops those of sessions that have ended.
+    pub fn sweep(&mut self) {
+        self.awaited.retain(|_, Awaited { ordered, claims }| {
+            claims.retain(|claim| !claim.mailbox.is_closed());
+            if let Some((slot, _)) = ordered.filter(|(_, since)| since.elapsed() >= ACKS_OVERDUE) {
+                hand_over(slot, std::mem::take(claims));
+            }
+            !claims.is_empty()
+        });
     }
 
     pub fn refused(&mut self, ticket: Ticket, why: &Rejection) {
@@ -196,26 +215,22 @@ impl Tracker {
 
     pub fn ordered(&mut self, root: Digest, slot: Slot) {
         self.end_stage(root, |timing| &mut timing.ordered);
+        self.awaited.entry(root).and_modify(|it| it.ordered = Some((slot, Instant::now())));
         self.retry_cache.ordered(root, slot);
     }
 
     /// Sends each session one notice for all that it has in the batch.
     pub fn saved(&mut self, order: Arc<OrderProof>) {
-        let (mut sessions, now) = (BTreeMap::new(), Instant::now());
-        for claim in self.claims.remove(&order.header.root).unwrap_or_default() {
-            let Claim { mailbox, mut place, timing } = claim;
-            self.metrics.save_seconds.observe(now - timing.arrived, timing.transactions);
-            place.timings.push(Timing { saved: Some(now), ..timing });
-            sessions.entry(mailbox.id).or_insert((mailbox, Vec::new())).1.push(place);
-        }
-        for (mailbox, places) in sessions.into_values() {
-            mailbox.post(Notice::Settled(Settled { order: order.clone(), places: join(places) }));
+        let Some(awaited) = self.awaited.remove(&order.header.root) else { return };
+        for (mailbox, places) in by_session(awaited.claims) {
+            let settled = Settled::new(order.clone(), places, &self.metrics.save_seconds);
+            mailbox.post(Notice::Settled(settled));
         }
     }
 
     fn end_stage(&mut self, root: Digest, end: fn(&mut Timing) -> &mut Option<Instant>) {
         let now = Instant::now();
-        for claim in self.claims.get_mut(&root).into_iter().flatten() {
+        for claim in self.awaited.get_mut(&root).into_iter().flat_map(|it| &mut it.claims) {
             end(&mut claim.timing).get_or_insert(now);
         }
     }
@@ -238,9 +253,8 @@ impl Tracker {
     }
 
     fn await_proof(&mut self, root: Digest, claim: Claim) {
-        let Place { first, count, .. } = claim.place;
-        claim.mailbox.post(Notice::Accepted { first, count });
-        self.claims.entry(root).or_default().push(claim);
+        claim.announce();
+        self.awaited.entry(root).or_default().claims.push(claim);
     }
 }
 
@@ -250,23 +264,19 @@ fn valid_only_from(transaction: &Bytes, at: Location) -> Option<Slot> {
     Some(Payment::parse(transaction.clone())?.validity().first()).filter(|first| slot < *first)
 }
 
-/// Sorts places by number, and makes one of any that continue each other.
-fn join(mut places: Vec<Place>) -> Vec<Place> {
-    places.sort_by_key(|place| place.first);
-    places.dedup_by(|next, place| {
-        let continues = place.first.checked_add(place.count.into()) == Some(next.first)
-            && place.index + place.count == next.index;
-        if continues {
-            place.count += next.count;
-            place.bytes += next.bytes;
-            place.timings.append(&mut next.timings);
-            if let (Some(room), Some(more)) = (&mut place.room, next.room.take()) {
-                room.merge(more);
-            }
-        }
-        continues
-    });
-    places
+/// The places of `claims`, for each session that has any.
+fn by_session(claims: Vec<Claim>) -> impl Iterator<Item = (Mailbox, Vec<Place>)> {
+    let mut sessions = BTreeMap::new();
+    for Claim { mailbox, mut place, timing } in claims {
+        place.timings.push(timing);
+        sessions.entry(mailbox.id).or_insert((mailbox, Vec::new())).1.push(place);
+    }
+    sessions.into_values()
+}
+
+/// Leaves it to the sessions of `claims` to get the acks on `slot`.
+fn hand_over(slot: Slot, claims: Vec<Claim>) {
+    by_session(claims).for_each(|(mailbox, places)| mailbox.post(Notice::Ordered(slot, places)));
 }
 
 /// What a transaction takes up in a batch.

@@ -9,6 +9,7 @@ mod cut_off;
 mod http;
 mod liars;
 mod metrics;
+mod old_retries;
 mod page_receipts;
 mod payments;
 mod rates;
