@@ -13,7 +13,7 @@ A gateway without a token checked only `Host`, and a validator's open port check
 
 Both ports use `crates/listener/src/browsers.rs`. A request without a token gets 403 if its `Origin` or `Sec-Fetch-Site` shows
 another origin. That includes a client certificate, which a browser presents for any page. In plain HTTP/1, `Host` must also be
-`localhost` or an IP address. Probes and the files of the status page are public, as before.
+`localhost` or an IP address. A gateway's gRPC methods also need their content type. Probes and the files of the status page are public, as before.
 
 ## Test
 

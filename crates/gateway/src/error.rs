@@ -29,6 +29,9 @@ pub enum Error {
     #[error("cannot listen on {0}: {1}\nremedy: choose another --listen, or stop what uses it")]
     Listen(SocketAddr, io::Error),
 
+    #[error("{0}\nremedy: raise the hard limit on open files (`ulimit -n`, or `LimitNOFILE`)")]
+    Descriptors(tidelog_listener::Error),
+
     #[error("a lifetime must be 1 to {} slots", Validity::LONGEST)]
     Lifetime,
 
@@ -70,6 +73,17 @@ pub enum Error {
 impl From<tidelog_store::Error> for Error {
     fn from(error: tidelog_store::Error) -> Self {
         Self::Store(error)
+    }
+}
+
+impl From<tidelog_listener::Error> for Error {
+    fn from(error: tidelog_listener::Error) -> Self {
+        use tidelog_listener::Error::*;
+        match error {
+            Listen(address, error) => Self::Listen(address, error),
+            Certificate(problem) => Self::Tls(problem.into()),
+            Crowded { .. } | Descriptors { .. } => Self::Descriptors(error),
+        }
     }
 }
 

@@ -66,7 +66,7 @@ impl Gateway {
         }
         let open = move || Outbox::open(disk.clone(), &folder, cluster, limits);
         let outbox = open()?;
-        let listener = Listener::bind(&listen).await?;
+        let listener = Listener::bind(&listen)?;
 
         let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
         let (outbox, thresholds) = (Handle::start(outbox, open)?, committee.thresholds());
@@ -85,7 +85,7 @@ impl Gateway {
 
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
-        self.listener.address
+        self.listener.address()
     }
 
     /// Serves until it is dropped. To end it at any moment, in any way, is safe.

@@ -22,6 +22,7 @@ mod port;
 mod read_access;
 mod reads;
 mod refusal;
+pub mod request;
 mod searches;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.

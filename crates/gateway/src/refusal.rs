@@ -5,6 +5,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
 use tidelog_core::MAX_TRANSACTION_BYTES;
+use tidelog_listener::Denial;
 use tonic::Code;
 
 /// Why a request gets no answer. Each message says what to do.
@@ -32,6 +33,8 @@ pub enum Refusal {
          IP address"
     )]
     Foreign,
+    #[error("{0}; send it again")]
+    Interrupted(String),
     #[error("the gateway has as much in progress as it can hold; try again shortly")]
     Busy,
     #[error(
@@ -69,7 +72,7 @@ impl Refusal {
             Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
-            Self::Halted(_) | Self::CannotRead | Self::Cluster(_) => {
+            Self::Halted(_) | Self::Interrupted(_) | Self::CannotRead | Self::Cluster(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable)
             }
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
@@ -80,6 +83,18 @@ impl Refusal {
 impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         Self::Cluster(error.to_string())
+    }
+}
+
+impl From<Denial> for Refusal {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unknown => Self::NoToken,
+            Denial::Foreign => Self::Foreign,
+            Denial::Busy(_) => Self::Busy,
+            Denial::Invalid(why) => Self::Invalid(why),
+            Denial::Unavailable(why) => Self::Interrupted(why),
+        }
     }
 }
 

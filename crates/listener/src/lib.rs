@@ -1,3 +1,46 @@
-//! The front of a validator's client port, and of a gateway's port.
+//! The front of a validator's client port, and of a gateway's port. It accepts connections, finds out
+//! who is behind them, and bounds what each can tie up, so that no caller can delay another.
+//!
+//! A server gives it an axum router and a list of clients. What a client may do is the server's own
+//! matter, which it keeps in the client's [`Role`]. Each handler starts by asking for its [`Permit`].
+//!
+//! | what | is bounded in |
+//! | --- | --- |
+//! | web pages | `browsers`: they get no permit |
+//! | descriptors | `descriptors`: what the rest of the process leaves over |
+//! | connections | `access_list`: a share for the strangers, and one for each client |
+//! | input that no handler has taken | `input`, which `socket` and `frames` enforce |
+//! | input that a handler has taken | `messages` |
+//! | open requests, and answers until they are written | `exchange` |
+//! | a client's requests and bytes | `client` |
+//! | time without progress | `connection` |
+//!
+//! Its tests are those of the two ports, in `node/tests` and `cli/tests`.
 
-pub mod browsers;
+mod accept;
+mod access_list;
+mod browsers;
+mod budget;
+mod client;
+mod connection;
+mod descriptors;
+mod error;
+mod exchange;
+mod frames;
+pub mod grpc;
+mod input;
+mod messages;
+mod serve;
+mod socket;
+mod strangers;
+mod tls;
+
+pub use self::accept::Listener;
+pub use self::access_list::{Access, AccessList};
+pub use self::budget::{Budget, Charge};
+pub use self::client::{Credential, Entry, OPEN_SHARES, Permit, Role};
+pub use self::descriptors::connection_limit;
+pub use self::error::{Denial, Error, UnusablePem};
+pub use self::messages::Messages;
+pub use self::socket::Socket;
+pub use self::tls::Tls;

@@ -9,7 +9,8 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-const WITHOUT_CIRCLES: [&str; 5] = ["protocol", "node", "client", "ceremony", "gateway"];
+const WITHOUT_CIRCLES: [&str; 6] =
+    ["protocol", "listener", "node", "client", "ceremony", "gateway"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 5] = ["dispersal", "agreement", "ledger", "recovery", "retrieval"];
 /// What would let the policy sign something, or change the disk.

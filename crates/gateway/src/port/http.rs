@@ -4,21 +4,22 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
-use axum::body::{Body, HttpBody};
+use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
+use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use futures::TryStreamExt;
 use serde::Serialize;
 use tidelog_client::Select;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Receipt, Slot};
+use tidelog_core::{Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::listener::Permit;
+use super::room::{check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::payments::Status;
@@ -83,17 +84,15 @@ struct Entries {
 
 async fn submit(
     State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
     RawQuery(query): RawQuery,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Saved>, Refusal> {
     let payments = &shared.payments;
-    let declared = body.size_hint().upper().map_or(usize::MAX, |size| size as usize);
-    let room = declared.min(MAX_TRANSACTION_BYTES) as u32;
-    let room =
-        timeout(TIMEOUT, shared.bodies.acquire_many(room)).await.map_err(|_| Refusal::Busy)?;
     let too_slow = |_| Refusal::Invalid("the body did not arrive in time".into());
-    let data = timeout(TIMEOUT, receive(body)).await.map_err(too_slow)??;
+    let (data, room) =
+        timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
     let key = idempotency_key(&headers)?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
     let draft = payments.draft(&key, &topics, &data).await?;
@@ -105,23 +104,16 @@ async fn submit(
         payments.outcomes(accepted).await?[0].ok_or(Refusal::Conflict)?;
         // The first answer too is made from the disk, so that all later ones are the same.
         match payments.status(key).await? {
-            Status::Saved(receipt) => Ok(Json(receipt.into())),
+            Status::Saved(receipt) => {
+                // It is paid, so the refusal must not say that nothing was done.
+                check_room_for_receipt(&permit, &receipt).map_err(|_| Refusal::Timeout)?;
+                Ok(Json(receipt.into()))
+            }
             Status::Expired => Err(Refusal::Expired),
             Status::Pending => Err(Refusal::Timeout),
         }
     };
     timeout(TIMEOUT, pay).await.map_err(|_| Refusal::Timeout)?
-}
-
-/// A body that is too large is read to its end all the same, or its sender would not see the answer.
-async fn receive(body: Body) -> Result<Vec<u8>, Refusal> {
-    let gather = async |mut data: Vec<u8>, part: bytes::Bytes| {
-        let room = (MAX_TRANSACTION_BYTES + 1).saturating_sub(data.len());
-        data.extend_from_slice(&part[..part.len().min(room)]);
-        Ok(data)
-    };
-    let data = body.into_data_stream().try_fold(Vec::new(), gather).await;
-    data.map_err(|error| Refusal::Invalid(format!("the body is incomplete: {error}")))
 }
 
 fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
@@ -134,12 +126,16 @@ fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
 
 async fn transaction(
     State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
     key: Result<Path<String>, PathRejection>,
 ) -> Result<Json<Transaction>, Refusal> {
     let Path(key) = key.map_err(|error| Refusal::Invalid(error.body_text()))?;
     Ok(Json(match shared.payments.status(key).await? {
         Status::Pending => Transaction::Pending,
-        Status::Saved(receipt) => Transaction::Saved(receipt.into()),
+        Status::Saved(receipt) => {
+            check_room_for_receipt(&permit, &receipt)?;
+            Transaction::Saved(receipt.into())
+        }
         Status::Expired => Transaction::Expired,
     }))
 }
@@ -152,6 +148,7 @@ async fn lost_key() -> Refusal {
 
 async fn read(
     State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<Entries>, Refusal> {
     let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
@@ -163,7 +160,8 @@ async fn read(
         current: must_be_current,
         ..Select::default()
     };
-    let _permit = shared.reads.permit()?;
+    wait_for_room(&permit).await?;
+    let _place = shared.reads.permit()?;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
     let mut cursor =
         scopeguard::guard(shared.reads.resume(select, limit)?, |it| shared.reads.keep(it));
@@ -180,6 +178,7 @@ async fn read(
             break;
         }
     }
+    wait_for_room(&permit).await?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
     shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = entries.iter().map(|entry| Entry {

@@ -3,7 +3,9 @@
 mod grpc;
 mod health;
 mod http;
+mod intake;
 mod listener;
+mod room;
 mod shared;
 
 use std::sync::Arc;

@@ -1,8 +1,10 @@
 //! What all requests use.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_client::Client;
+use tidelog_listener::Budget;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -10,7 +12,7 @@ use crate::Refusal;
 use crate::payments::Payments;
 use crate::reads::Reads;
 
-/// The bytes of HTTP bodies that are on their way to the outbox.
+/// The bytes of large HTTP bodies that are on their way to the outbox.
 const BODY_BYTES: usize = 32 << 20;
 /// Open streams of submissions. Each can hold a request that waits for room.
 const STREAMS: usize = 64;
@@ -20,8 +22,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Shared {
     pub payments: Payments,
     pub reads: Reads,
-    pub bodies: Semaphore,
-    pub streams: std::sync::Arc<Semaphore>,
+    pub bodies: Arc<Budget>,
+    pub streams: Arc<Semaphore>,
     /// The one that pays, so that it and the probes share what they know of the head.
     client: Client,
 }
@@ -31,7 +33,7 @@ impl Shared {
         Self {
             payments,
             reads: Reads::new(client.separate()),
-            bodies: Semaphore::new(BODY_BYTES),
+            bodies: Budget::new(BODY_BYTES),
             streams: Semaphore::new(STREAMS).into(),
             client,
         }

@@ -1,26 +1,18 @@
 //! The gRPC service of `proto/tidelog/v1/tidelog.proto`, with standard health and reflection.
-//!
-//! Its methods frame their own messages. Tonic's codec keeps a buffer each way, as large as the
-//! largest message so far, for as long as the stream lasts, and nothing could be charged for those.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use bytes::{BufMut, Bytes};
-use futures::future::ready;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use http_body_util::StreamBody;
-use hyper::body::Frame;
+use futures::{TryStreamExt, stream};
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
 use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
+use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES, respond, respond_with};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::service::Routes;
@@ -28,8 +20,7 @@ use tonic_health::ServingStatus;
 
 use super::Right;
 use super::head::head;
-use super::listener::Permit;
-use super::messages::{Messages, PREFIX_BYTES, decode};
+use super::permit::Permit;
 use super::position_receipt;
 use super::read_stream::ReadStream;
 use super::rejection::Rejection;
@@ -38,8 +29,6 @@ use super::shared::Shared;
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
-/// For every request but a submission.
-const SMALL_REQUEST_BYTES: usize = 1024;
 const HEALTH_EVERY: Duration = Duration::from_millis(500);
 
 pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
@@ -93,7 +82,7 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
     if services.submissions.is_closed() {
         return Err(Rejection::away().into());
     }
-    let requests = Messages::new(request.into_body(), permit.clone());
+    let requests = permit.messages(request.into_body());
     let (answers, mut receiver) = mpsc::channel(ANSWERS);
     let session = Session { shared, services, permit, answers };
     tokio::spawn(async move {
@@ -115,7 +104,7 @@ async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result
     let permit = Permit::of(request.extensions())?;
     let HeadRequest { challenge } = only_message(request, &permit).await?;
     let barrier = head(&*shared.services()?, &permit, &challenge).await?;
-    Ok(respond(stream::once(ready(Ok(barrier)))))
+    Ok(respond_with(barrier))
 }
 
 async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
@@ -127,7 +116,7 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
     }
     let read_stream = ReadStream::open(&shared, permit, &served).await?;
     let pages = stream::try_unfold(read_stream, async |mut read_stream| {
-        Ok(read_stream.next().await?.map(|page| (page, read_stream)))
+        Ok::<_, Rejection>(read_stream.next().await?.map(|page| (page, read_stream)))
     });
     Ok(respond(pages.map_ok(move |(mut page, _charge)| {
         if let Some(tamper) = &tamper {
@@ -145,7 +134,7 @@ async fn get_receipt(
     let ReceiptRequest { slot, index } = only_message(request, &permit).await?;
     let position = Position { slot: Slot(slot), index };
     let receipt = position_receipt::receipt(&shared, &permit, position).await?;
-    Ok(respond(stream::once(ready(Ok(Receipt::from(receipt))))))
+    Ok(respond_with(Receipt::from(receipt)))
 }
 
 async fn get_status(
@@ -154,7 +143,7 @@ async fn get_status(
 ) -> Result<Response, Failed> {
     let permit = Permit::of(request.extensions())?;
     let StatusRequest {} = only_message(request, &permit).await?;
-    Ok(respond(stream::once(ready(Ok((shared.status)())))))
+    Ok(respond_with((shared.status)()))
 }
 
 async fn get_overview(
@@ -165,46 +154,14 @@ async fn get_overview(
     let StatusRequest {} = only_message(request, &permit).await?;
     // In a large cluster this is a large answer.
     drop(permit.answers().charge(0).await);
-    Ok(respond(stream::once(ready(Ok((shared.overview)())))))
+    Ok(respond_with((shared.overview)()))
 }
 
 async fn only_message<T: Message + Default>(
     request: Request,
     permit: &Permit,
 ) -> Result<T, Rejection> {
-    let mut messages = Messages::new(request.into_body(), permit.clone());
-    match (messages.next(SMALL_REQUEST_BYTES).await?, messages.next(0).await?) {
-        (Some(message), None) => decode(message),
-        _ => Err(Rejection::Invalid("this method takes exactly one message".into())),
-    }
-}
-
-/// Sends `messages` up to the first error, and then the status.
-fn respond<T: Message>(
-    messages: impl Stream<Item = Result<T, Rejection>> + Send + 'static,
-) -> Response {
-    let frames = stream::unfold(Some(Box::pin(messages)), async |messages| {
-        let mut messages = messages?;
-        let status = match messages.next().await {
-            Some(Ok(message)) => return Some((Frame::data(encode(&message)), Some(messages))),
-            Some(Err(why)) => why.into(),
-            None => tonic::Status::ok(""),
-        };
-        let mut trailers = HeaderMap::new();
-        status.add_header(&mut trailers).expect("its message is percent-encoded");
-        Some((Frame::trailers(trailers), None))
-    });
-    let body = Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)));
-    ([(header::CONTENT_TYPE, "application/grpc")], body).into_response()
-}
-
-fn encode(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
-    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
-    bytes.put_u8(0);
-    bytes.put_u32(length as u32);
-    message.encode(&mut bytes).expect("a vector has room");
-    bytes.into()
+    Ok(grpc::only_message(permit.messages(request.into_body())).await?)
 }
 
 /// A rejection before the first message.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidelog_api::BarrierProof;
 use tokio::time::timeout;
 
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::submissions::Barrier;

@@ -7,24 +7,23 @@
 //!                                   └─────▶ order_proofs ─▶ order_acks ─▶ the orderer
 //! ```
 //!
-//! `listener` also bounds what a caller can tie up, with the charges of `budget`.
+//! The listener is a crate of its own. It bounds what a caller can tie up, and `permit` adds rights and rates.
 //!
 //! The port outlives the validator's state: when that is reopened from disk, a new [`Backend`] is
 //! attached, and in between clients are told to come back.
 
+mod access;
 mod batch_cache;
-mod budget;
 mod config;
 mod error;
 mod grpc;
 mod head;
 mod http;
-mod listener;
 mod member_metrics;
-mod messages;
 mod metrics;
 mod order_acks;
 mod order_proofs;
+mod permit;
 mod position_receipt;
 mod read_stream;
 mod receipts;
@@ -40,9 +39,9 @@ mod topic_indexes;
 mod topic_read;
 mod unproven;
 
+pub use self::access::connection_limit;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;
-pub use self::listener::connection_limit;
 pub use self::member_metrics::OverviewSource;
 pub use self::metrics::StatusSource;
 pub use self::server::{Backend, Port};

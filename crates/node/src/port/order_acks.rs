@@ -14,7 +14,7 @@ use tidelog_protocol::Input;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 
 /// How many blocks' acks are remembered.

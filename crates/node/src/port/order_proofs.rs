@@ -9,8 +9,8 @@ use std::time::Duration;
 use tidelog_core::{Ack, Block, BlockNumber, ChainLink, ChainProof, FullBlock, OrderProof, Slot};
 use tidelog_store::Store;
 
-use super::listener::Permit;
 use super::order_acks::OrderAcks;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 

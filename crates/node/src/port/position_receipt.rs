@@ -13,7 +13,7 @@ use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
 use super::Right;
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{entry, off_runtime, wait_until_retrieved};

@@ -17,13 +17,13 @@ use bytes::Bytes;
 use prost::Message;
 use tidelog_api::{BarrierProof, Page, ReadRequest, SlotContent};
 use tidelog_core::{Batch, MAX_BATCH_BYTES, Slot, SlotProof};
+use tidelog_listener::Charge;
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::budget::Charge;
 use super::head;
-use super::listener::Permit;
 use super::order_proofs::{Span, Wanted};
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{require_log, retrieved, wait_until_retrieved};

@@ -12,7 +12,7 @@ use tidelog_core::{Batch, CheckpointProof, Digest, PageProof, Pages};
 use tidelog_store::Store;
 
 use super::batch_cache::BatchCache;
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 use super::submissions::{Place, Settled};

@@ -5,6 +5,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use tidelog_api::RETRY_ADVICE;
 use tidelog_core::MAX_TRANSACTION_BYTES;
+use tidelog_listener::Denial;
 use tonic::Code;
 use utoipa::ToSchema;
 
@@ -60,6 +61,22 @@ impl Rejection {
             Self::Busy(_) => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
+        }
+    }
+}
+
+impl From<Denial> for Rejection {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Unknown => Self::Unknown,
+            Denial::Foreign => Self::Forbidden(
+                "without a token, this port serves no web page of another origin, and must be \
+                 addressed as localhost or by its IP address"
+                    .into(),
+            ),
+            Denial::Busy(why) => Self::Busy(why),
+            Denial::Invalid(why) => Self::Invalid(why),
+            Denial::Unavailable(why) => Self::Unavailable(why),
         }
     }
 }

@@ -2,22 +2,23 @@
 
 use super::config::PortConfig;
 use super::error::PortError;
-use super::listener::{AccessList, Listener};
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_acks::OrderAcks;
 use super::order_proofs::OrderProofs;
+use super::permit::Client;
 use super::receipts::Receipts;
 use super::shared::{Services, Shared};
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use super::{grpc, http};
+use super::{access, grpc, http};
 use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use tidelog_core::Quota;
+use tidelog_listener::{AccessList, Listener};
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
 use tokio::sync::mpsc;
@@ -38,7 +39,7 @@ pub struct Backend {
 /// The open port. Dropping it closes every connection.
 pub struct Port {
     shared: Arc<Shared>,
-    access: Arc<AccessList>,
+    access: Arc<AccessList<Client>>,
     address: SocketAddr,
     _tasks: JoinSet<()>,
 }
@@ -55,7 +56,8 @@ impl Port {
         overview: OverviewSource,
         tamper: Option<Arc<dyn Tamper>>,
     ) -> Result<Self, PortError> {
-        let listener = Listener::open(address, config, connections, quota).await?;
+        let access = AccessList::new(access::load(config, quota)?, connections)?;
+        let listener = Listener::open(address, access.clone())?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
             metrics: Arc::new(Metrics::new(status.clone(), overview.clone())),
@@ -64,10 +66,13 @@ impl Port {
             quota,
             tamper,
         });
-        let (address, access, mut tasks) =
-            (listener.address, listener.access.clone(), JoinSet::new());
+        let (address, metrics, mut tasks) =
+            (listener.address, shared.metrics.clone(), JoinSet::new());
         let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
-        tasks.spawn(listener.serve(routes.fallback(http::no_such_route), shared.metrics.clone()));
+        let routes = routes.fallback(http::no_such_route);
+        tasks.spawn(
+            async move { match listener.serve(routes, |it| metrics.count_bytes(it)).await {} },
+        );
         Ok(Self { shared, access, address, _tasks: tasks })
     }
 
@@ -79,7 +84,7 @@ impl Port {
     pub fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let checked = config.check(self.address);
         checked.map_err(|(problem, remedy)| PortError::Setting { problem, remedy })?;
-        self.access.replace(config)
+        Ok(self.access.replace(access::load(config, self.shared.quota)?)?)
     }
 
     /// Fails if clients would reject the port's certificate at this moment.

@@ -16,12 +16,11 @@ use tidelog_api::{
     SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::{Digest, Quota};
+use tidelog_listener::{Charge, Messages, grpc};
 use tokio::sync::mpsc;
 
 use super::Right;
-use super::budget::Charge;
-use super::listener::Permit;
-use super::messages::{Messages, decode};
+use super::permit::Permit;
 use super::receipts::ReadyReceipts;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
@@ -32,6 +31,8 @@ use super::unproven::Unproven;
 const GROUP_BYTES: u64 = 64 << 10;
 /// A lane stands still until a group is paid for, so this many of them fit a second of its quota.
 const GROUPS_PER_S: u64 = 8;
+/// The number of `SubmitRequest.transactions` in the schema.
+const TRANSACTIONS_FIELD: u32 = 2;
 
 pub struct Session {
     pub shared: Arc<Shared>,
@@ -92,9 +93,12 @@ impl Session {
         message: Bytes,
         wish: &mut ReceiptWish,
     ) -> Result<(), Rejection> {
-        let mut request: SubmitRequest = decode(message)?;
         // The list of many tiny transactions is larger than their message.
-        let _list = self.permit.message(request.transactions.capacity() * size_of::<Bytes>())?;
+        let count = grpc::count(&message, TRANSACTIONS_FIELD)?;
+        let _list = self.permit.message(count * size_of::<Bytes>())?;
+        let transactions = Vec::with_capacity(count);
+        let mut request = SubmitRequest { transactions, ..SubmitRequest::default() };
+        request.merge(message).map_err(|error| Rejection::Invalid(error.to_string()))?;
         *wish = request.wish.unwrap_or(*wish);
         if let Some(tamper) = &self.shared.tamper {
             tamper.submission(&mut request);

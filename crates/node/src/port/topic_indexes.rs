@@ -17,8 +17,8 @@ use tidelog_protocol::retrieval::Entry;
 use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
 use tokio::time::{Instant, sleep_until};
 
-use super::listener::Permit;
 use super::metrics::Metrics;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 use crate::reading::Reader;

@@ -11,7 +11,7 @@ use tidelog_api::Match;
 use tidelog_core::{CheckpointProof, Position, Slot, TopicPage, TopicSlot, merkle};
 use tokio::time::Instant;
 
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::storage::off_runtime;

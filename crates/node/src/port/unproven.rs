@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidelog_core::{OrderProof, Slot};
 use tokio::task::JoinSet;
 
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::submissions::Place;

@@ -21,5 +21,7 @@ async fn a_web_page_neither_pays_nor_reads_through_a_gateway_without_a_token() {
             assert_eq!(send(request.header(name, value)).await.0, 403);
         }
     }
+    let old_form = app.http.post(&submit).header("content-type", "text/plain").body(framed);
+    assert_eq!(send(old_form).await.0, 400);
     assert_eq!(send(app.get("/v1/transactions/web")).await.0, 404);
 }

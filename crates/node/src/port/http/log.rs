@@ -19,7 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
 use crate::port::Right;
-use crate::port::listener::Permit;
+use crate::port::permit::Permit;
 use crate::port::position_receipt;
 use crate::port::read_stream::ReadStream;
 use crate::port::rejection::Rejection;

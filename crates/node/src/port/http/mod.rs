@@ -19,7 +19,7 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
 use self::failure::Failure;
-use super::listener::Permit;
+use super::permit::Permit;
 use super::rejection::{Problem, Rejection};
 use super::shared::Shared;
 

@@ -17,8 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::failure::Failure;
 use crate::port::Right;
-use crate::port::listener::Permit;
-use crate::port::messages::Messages;
+use crate::port::permit::Permit;
 use crate::port::receipts::ReadyReceipts;
 use crate::port::rejection::Rejection;
 use crate::port::shared::{Services, Shared};
@@ -80,7 +79,8 @@ pub async fn submit(
         Some(Kind::Compact) => ReceiptKind::Compact,
         Some(Kind::Pages) | None => ReceiptKind::Pages,
     };
-    let transaction = Messages::new(body, permit.clone()).transaction().await?;
+    let transaction = permit.messages(body).transaction().await?;
+    Rejection::check_size(&transaction)?;
     let id = Digest::of(&transaction);
     let receipt = timeout(RECEIPT_TIMEOUT, save(&shared, &permit, transaction, kind)).await;
     let receipt = receipt.map_err(|_| Rejection::Timeout)??;

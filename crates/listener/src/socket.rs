@@ -10,13 +10,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::input::Input;
+use crate::input::Input;
 
 /// What the kernel takes beyond what is in flight. By default a reader that has stopped could park
 /// megabytes there, out of the memory that the mesh's sockets need too.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 << 10;
 
+/// A connection's TCP stream, below TLS.
 pub struct Socket {
     stream: TcpStream,
     input: Arc<Input>,
@@ -25,7 +26,11 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream, input: Arc<Input>, descriptor: OwnedSemaphorePermit) -> Self {
+    pub(crate) fn new(
+        stream: TcpStream,
+        input: Arc<Input>,
+        descriptor: OwnedSemaphorePermit,
+    ) -> Self {
         // These fail only if the other end has gone, which the first read reports.
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]

@@ -15,42 +15,37 @@ use std::sync::Arc;
 
 use axum::http::{HeaderMap, Request, header};
 use parking_lot::Mutex;
-use tidelog_core::{Digest, Quota};
-use tidelog_listener::browsers::{is_from_another_origin, may_be_rebound};
+use tidelog_core::Digest;
 
-use super::client::Client;
-use super::connection::Connection;
-use super::descriptors::Shares;
-use super::tls::{self, Tls};
-use crate::port::PortConfig;
-use crate::port::PortError;
-use crate::port::rejection::Rejection;
+use crate::browsers::{is_from_another_origin, may_be_rebound};
+use crate::client::{Client, Credential, Entry, Role};
+use crate::connection::Connection;
+use crate::descriptors::Shares;
+use crate::error::{Denial, Error};
+use crate::strangers::Strangers;
+use crate::tls::Tls;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Credential {
-    /// Looked up by its hash, so the time that takes tells nothing about the token.
-    Token(Digest),
-    Certificate(Digest),
-    /// Matches every caller. It is on the list only if the port is open to all.
-    None,
+/// What an operator has configured. The credentials must differ from each other.
+pub struct Access<R> {
+    /// Without it, the port speaks plain text.
+    pub tls: Option<Tls>,
+    /// Nobody else gets a permit.
+    pub clients: Vec<Entry<R>>,
 }
 
-pub struct AccessList {
-    connections: usize,
-    /// That of this validator's lane.
-    quota: Quota,
-    state: Mutex<State>,
+/// The [`Access`] that is in force, and the connections under it.
+pub struct AccessList<R> {
+    pub(crate) connections: usize,
+    state: Mutex<State<R>>,
 }
 
-#[derive(Default)]
-struct State {
+struct State<R> {
     tls: Option<Tls>,
     shares: Shares,
-    clients: HashMap<Credential, Arc<Client>>,
-    /// Oldest first.
-    strangers: Vec<Arc<Connection>>,
-    /// By the address of the connection in memory.
-    recognised: HashMap<usize, Recognised>,
+    clients: HashMap<Credential, Arc<Client<R>>>,
+    strangers: Strangers,
+    /// By their numbers.
+    recognised: HashMap<u64, Recognised>,
 }
 
 struct Recognised {
@@ -60,41 +55,36 @@ struct Recognised {
     users: Vec<Credential>,
 }
 
-impl AccessList {
-    /// It takes a certificate that clients will reject, since a validator must be able to restart
-    /// and vote after its certificate has expired.
-    pub fn new(config: &PortConfig, connections: usize, quota: Quota) -> Result<Self, PortError> {
-        let access = Self { connections, quota, state: Mutex::default() };
-        access.apply(config, tls::load(config)?).map(|()| access)
+impl<R: Role> AccessList<R> {
+    /// Shares out `connections`. It takes a certificate that clients will reject, since a validator must
+    /// be able to restart and vote after its certificate has expired.
+    pub fn new(access: Access<R>, connections: usize) -> Result<Arc<Self>, Error> {
+        let (clients, strangers, recognised) = Default::default();
+        let state = State { tls: None, shares: Shares::default(), clients, strangers, recognised };
+        let list = Self { connections, state: Mutex::new(state) };
+        list.apply(access).map(|()| Arc::new(list))
     }
 
     /// Changes everything at once, or nothing if it fails.
     ///
     /// A new certificate that clients would reject is refused. The one in use is not, so that its
     /// expiry does not stand in the way of revoking a client.
-    pub fn replace(&self, config: &PortConfig) -> Result<(), PortError> {
-        let (in_use, tls) = (self.tls().map(|old| old.certificate), tls::load(config)?);
-        let new = tls.as_ref().filter(|new| Some(&new.certificate) != in_use.as_ref());
+    pub fn replace(&self, access: Access<R>) -> Result<(), Error> {
+        let in_use = self.tls().map(|old| old.certificate);
+        let new = access.tls.as_ref().filter(|new| Some(&new.certificate) != in_use.as_ref());
         match new.and_then(Tls::certificate_problem) {
-            Some(problem) => Err(PortError::Certificate(problem)),
-            None => self.apply(config, tls),
+            Some(problem) => Err(Error::Certificate(problem)),
+            None => self.apply(access),
         }
     }
 
-    fn apply(&self, config: &PortConfig, tls: Option<Tls>) -> Result<(), PortError> {
-        let shares = Shares::new(self.connections, config.clients.len())?;
-        let entries: Vec<_> =
-            config.clients.iter().map(|it| it.with_default_rates(self.quota)).collect();
-        let listed = entries.iter().filter_map(|entry| {
-            let token = entry.token_sha256.map(Credential::Token);
-            Some((token.or(entry.certificate_sha256.map(Credential::Certificate))?, Some(entry)))
-        });
-        let anybody = config.clients.is_empty().then_some((Credential::None, None));
-
+    fn apply(&self, Access { tls, clients }: Access<R>) -> Result<(), Error> {
+        let shares = Shares::new(self.connections, clients.len())?;
         let mut state = self.state.lock();
         let mut leaving = std::mem::take(&mut state.clients);
-        for (credential, entry) in listed.chain(anybody) {
-            let stays = leaving.get(&credential).is_some_and(|client| client.update(entry));
+        for entry in clients {
+            let credential = entry.credential;
+            let stays = leaving.get(&credential).is_some_and(|client| client.update(&entry));
             let kept = if stays { leaving.remove(&credential) } else { None };
             state.clients.insert(credential, kept.unwrap_or_else(|| Client::new(entry)));
         }
@@ -107,76 +97,75 @@ impl AccessList {
         Ok(())
     }
 
+    /// The certificate that is being served.
     pub fn tls(&self) -> Option<Tls> {
         self.state.lock().tls.clone()
     }
 
-    pub fn add_stranger(&self, connection: Arc<Connection>) {
+    pub(crate) fn add_stranger(&self, connection: Arc<Connection>) {
         let mut state = self.state.lock();
-        state.strangers.push(connection);
-        if state.strangers.len() <= state.shares.strangers {
-            return;
+        state.strangers.add(connection);
+        if state.strangers.count() > state.shares.strangers {
+            state.strangers.first_to_go().inspect(|connection| state.close(connection));
         }
-        let mut counts = HashMap::<_, usize>::new();
-        state.strangers.iter().for_each(|it| *counts.entry(it.source).or_default() += 1);
-        let most = counts.values().max();
-        let oldest = state.strangers.iter().find(|it| counts.get(&it.source) == most).cloned();
-        oldest.inspect(|connection| state.close(connection));
     }
 
-    pub fn forget(&self, connection: &Arc<Connection>) {
+    pub(crate) fn forget(&self, connection: &Arc<Connection>) {
         self.state.lock().close(connection);
     }
 
     /// Finds the client that sent `request`, and counts the connection as its own.
-    pub fn recognise(
+    pub(crate) fn recognise(
         &self,
         connection: &Arc<Connection>,
         certificate: Option<Digest>,
         request: &Request<impl Sized>,
-    ) -> Result<Arc<Client>, Rejection> {
+    ) -> Result<Arc<Client<R>>, Denial> {
         let token =
             bearer(request.headers()).map(|token| Credential::Token(Digest::of(token.as_bytes())));
         let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
         let mut state = self.state.lock();
         let listed = |credential| Some((credential, state.clients.get(&credential)?.clone()));
         let (credential, client) =
-            shown.into_iter().flatten().find_map(listed).ok_or(Rejection::Unknown)?;
+            shown.into_iter().flatten().find_map(listed).ok_or(Denial::Unknown)?;
         let is_foreign =
             || is_from_another_origin(request) || (state.tls.is_none() && may_be_rebound(request));
         if !matches!(credential, Credential::Token(_)) && is_foreign() {
-            let why = "without a token, this port serves no web page of another origin, and must be \
-                       addressed as localhost or by its IP address";
-            return Err(Rejection::Forbidden(why.into()));
+            return Err(Denial::Foreign);
         }
 
-        if let Some(Recognised { users, .. }) = state.recognised.get_mut(&key(connection)) {
+        if let Some(Recognised { users, .. }) = state.recognised.get_mut(&connection.number) {
             if !users.contains(&credential) {
                 users.push(credential);
             }
             return Ok(client);
         }
-        let place = state.strangers.iter().position(|it| Arc::ptr_eq(it, connection));
-        let place = place.ok_or(Rejection::Unavailable("this connection is closing".into()))?;
+        if !state.strangers.contains(connection) {
+            return Err(Denial::Unavailable("this connection is closing".into()));
+        }
         for surplus in state.surplus(credential, 1) {
             if surplus.usage().0 {
                 return Err(client.busy("has too many connections"));
             }
             state.close(&surplus);
         }
-        let connection = state.strangers.remove(place);
+        state.strangers.remove(connection);
         connection.input.charge_to(&client.input, &client.frames);
-        state
-            .recognised
-            .insert(key(&connection), Recognised { connection, users: vec![credential] });
+        state.recognised.insert(
+            connection.number,
+            Recognised { connection: connection.clone(), users: vec![credential] },
+        );
         Ok(client)
     }
 }
 
-impl State {
+impl<R> State<R> {
     /// The connections that a client must give up to have room for `more`: idle ones first.
     fn surplus(&self, credential: Credential, more: usize) -> Vec<Arc<Connection>> {
-        let share = self.shares.client(self.clients[&credential].request_limit());
+        let share = self.shares.client(self.clients[&credential].requests.limit());
+        if self.recognised.len() + more <= share {
+            return Vec::new();
+        }
         let own = self.recognised.values().filter(|it| it.users[0] == credential);
         let mut own: Vec<_> = own.map(|it| &it.connection).collect();
         let surplus = (own.len() + more).saturating_sub(share);
@@ -188,14 +177,10 @@ impl State {
 
     fn close(&mut self, connection: &Arc<Connection>) {
         connection.close();
-        if self.recognised.remove(&key(connection)).is_none() {
-            self.strangers.retain(|it| !Arc::ptr_eq(it, connection));
+        if self.recognised.remove(&connection.number).is_none() {
+            self.strangers.remove(connection);
         }
     }
-}
-
-fn key(connection: &Arc<Connection>) -> usize {
-    Arc::as_ptr(connection).addr()
 }
 
 fn bearer(headers: &HeaderMap) -> Option<&str> {

@@ -1,8 +1,7 @@
 //! The port's TLS. Clients are known by the hash of their certificate, so no authority is involved:
-//! the handshake proves only that a client holds its certificate's key, and `client` does the rest.
+//! the handshake proves only that a client holds its certificate's key, and `access_list` does the rest.
 
 use std::fmt::Display;
-use std::path::Path;
 use std::sync::Arc;
 
 use tokio_rustls::TlsAcceptor;
@@ -18,15 +17,42 @@ use tokio_rustls::rustls::{
     SignatureScheme,
 };
 
-use crate::port::{PortConfig, PortError};
+use crate::client::{Credential, Entry};
+use crate::error::UnusablePem;
 
+/// A certificate with its key, ready to be served.
 #[derive(Clone)]
 pub struct Tls {
-    pub acceptor: TlsAcceptor,
-    pub certificate: CertificateDer<'static>,
+    pub(crate) acceptor: TlsAcceptor,
+    pub(crate) certificate: CertificateDer<'static>,
 }
 
 impl Tls {
+    /// Takes a chain and its key in PEM, for a port with these `clients`. One text may hold both.
+    pub fn new<R>(chain: &[u8], key: &[u8], clients: &[Entry<R>]) -> Result<Self, UnusablePem> {
+        let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(chain).collect();
+        let chain = chain.map_err(|error| unusable("certificate", error))?;
+        let Some(certificate) = chain.first().cloned() else {
+            return Err(unusable("certificate", "it holds no certificate"));
+        };
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(|error| unusable("key", error))?;
+
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+        let verifier = Arc::new(KeyHolder {
+            algorithms: provider.signature_verification_algorithms,
+            // Browsers prompt their users when asked, so ask only if some client has a certificate.
+            ask: clients.iter().any(|it| matches!(it.credential, Credential::Certificate(_))),
+        });
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| {
+                builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
+            })
+            .map_err(|error| unusable("key", error))?;
+        server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        Ok(Self { acceptor: Arc::new(server).into(), certificate })
+    }
+
     /// Why clients would reject the port's certificate now, even if they trust its issuer.
     pub fn certificate_problem(&self) -> Option<&'static str> {
         // The library checks all else before it looks for an issuer, of which it is given none.
@@ -51,38 +77,8 @@ impl Tls {
     }
 }
 
-/// Reads the certificate and the key, if the port has them.
-pub fn load(config: &PortConfig) -> Result<Option<Tls>, PortError> {
-    let (Some(chain_path), Some(key_path)) = (&config.certificate, &config.key) else {
-        return Ok(None);
-    };
-    let chain: Vec<_> = CertificateDer::pem_file_iter(chain_path)
-        .and_then(Iterator::collect)
-        .map_err(|error| unusable("certificate", chain_path, error))?;
-    let Some(certificate) = chain.first().cloned() else {
-        return Err(unusable("certificate", chain_path, "it holds no certificate"));
-    };
-    let key =
-        PrivateKeyDer::from_pem_file(key_path).map_err(|error| unusable("key", key_path, error))?;
-
-    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
-    let verifier = Arc::new(KeyHolder {
-        algorithms: provider.signature_verification_algorithms,
-        // Browsers prompt their users when asked, so ask only if some client has a certificate.
-        ask: config.clients.iter().any(|client| client.certificate_sha256.is_some()),
-    });
-    let mut server = ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| {
-            builder.with_client_cert_verifier(verifier).with_single_cert(chain, key)
-        })
-        .map_err(|error| unusable("key", key_path, error))?;
-    server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    Ok(Some(Tls { acceptor: Arc::new(server).into(), certificate }))
-}
-
-fn unusable(key: &'static str, path: &Path, problem: impl Display) -> PortError {
-    PortError::Tls { key, path: path.to_owned(), problem: problem.to_string() }
+fn unusable(part: &'static str, problem: impl Display) -> UnusablePem {
+    UnusablePem { part, problem: problem.to_string() }
 }
 
 /// Lets through a client with no certificate, or with any whose key it holds.

@@ -26,20 +26,20 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::PollSemaphore;
 use tower::ServiceExt;
 
-use super::client::{Client, Permit};
-use super::connection::{Connection, OpenRequest};
-use super::input::WatchedBody;
-use crate::port::budget::{Budget, Charge, guarded};
-use crate::port::rejection::Rejection;
+use crate::budget::{Budget, Charge, guarded};
+use crate::client::{Client, Permit, Role};
+use crate::connection::{Connection, OpenRequest};
+use crate::error::Denial;
+use crate::input::WatchedBody;
 
 const PIECE_BYTES: usize = 32 << 10;
 
 type Outcome = Result<Response<Answer>, h2::Error>;
 
-/// Starts on a request. Handlers find a `Result<Permit, Rejection>` among its extensions.
-pub fn start(
+/// Starts on a request. Handlers find a `Result<Permit, Denial>` among its extensions.
+pub fn start<R: Role>(
     connection: &Arc<Connection>,
-    client: Result<Arc<Client>, Rejection>,
+    client: Result<Arc<Client<R>>, Denial>,
     mut request: Request<Incoming>,
     routes: &Router,
 ) -> Either<BoxFuture<'static, Outcome>, Ready<Outcome>> {
@@ -52,7 +52,7 @@ pub fn start(
             None => return Either::Right(err(h2::Reason::REFUSED_STREAM.into())),
         },
     };
-    request.extensions_mut().insert::<Result<Permit, Rejection>>(permit);
+    request.extensions_mut().insert::<Result<Permit<R>, Denial>>(permit);
     let exchange = Arc::new(Exchange { request: connection.begin_request(), _charge: charge });
     let request = request.map(|body| WatchedBody::new(body, connection.input.clone()));
     let shared_pieces = connection.shared_pieces.clone();

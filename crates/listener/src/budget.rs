@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+/// How much of something is in use, and how much may be.
 pub struct Budget {
     usage: Mutex<Usage>,
     /// Held by the first waiter, so that waiters are served in the order of their arrival.
@@ -25,9 +26,14 @@ struct Usage {
 }
 
 impl Budget {
+    /// A budget of which nothing is used.
     pub fn new(limit: usize) -> Arc<Self> {
         let usage = Mutex::new(Usage { used: 0, limit });
         Arc::new(Self { usage, queue: Default::default(), freed: Notify::new() })
+    }
+
+    pub(crate) fn limit(&self) -> usize {
+        self.usage.lock().limit
     }
 
     /// What is charged already stays charged.
@@ -36,6 +42,7 @@ impl Budget {
         self.freed.notify_one();
     }
 
+    /// Charges `amount` if there is room now.
     pub fn try_charge(self: &Arc<Self>, amount: usize) -> Option<Charge> {
         let mut usage = self.usage.lock();
         (usage.used < usage.limit).then(|| {
@@ -62,6 +69,7 @@ impl Budget {
     }
 }
 
+/// A part of a budget, which is given back when this is dropped.
 #[must_use]
 pub struct Charge {
     budget: Arc<Budget>,

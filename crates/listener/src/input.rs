@@ -22,7 +22,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::port::budget::{Budget, Charge};
+use crate::budget::{Budget, Charge};
 
 /// Room for a handshake with a chain of certificates, and a TLS record of the largest size.
 const FREE_BYTES: usize = 32 << 10;

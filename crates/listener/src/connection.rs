@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use super::input::Input;
-use crate::port::budget::Budget;
+use crate::budget::Budget;
+use crate::input::Input;
 
 /// How long a client may leave an answer untaken, or a message unfinished.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,6 +23,8 @@ const SPARE_REQUESTS: usize = 8;
 const SPARE_BYTES: usize = 64 << 10;
 
 pub struct Connection {
+    /// It counts up as connections are accepted.
+    pub number: u64,
     pub source: IpAddr,
     /// For the requests of strangers, and those of a client that is over its limit. They get only
     /// probes, public files and refusals.
@@ -47,9 +49,10 @@ struct Progress {
 }
 
 impl Connection {
-    pub fn new(source: IpAddr) -> Arc<Self> {
+    pub fn new(number: u64, source: IpAddr) -> Arc<Self> {
         let activity = Activity { requests: HashMap::new(), next_id: 0, last_used: Instant::now() };
         Arc::new(Self {
+            number,
             source,
             spare_requests: Budget::new(SPARE_REQUESTS),
             spare_bytes: Budget::new(SPARE_BYTES),

@@ -1,9 +1,10 @@
 //! The task of one connection: its TLS handshake, and then HTTP/1 or HTTP/2 until it is closed.
 
-use super::access_list::AccessList;
-use super::connection::Connection;
-use super::exchange;
-use super::frames::FrameReader;
+use crate::access_list::AccessList;
+use crate::client::Role;
+use crate::connection::Connection;
+use crate::exchange;
+use crate::frames::FrameReader;
 use axum::Router;
 use futures::FutureExt;
 use hyper::service::service_fn;
@@ -28,10 +29,10 @@ const HEADER_LIST_BYTES: u32 = 8 << 10;
 const BUFFER_BYTES: usize = 64 << 10;
 
 /// Serves until the connection ends or is closed.
-pub async fn run(
+pub async fn run<R: Role>(
     connection: Arc<Connection>,
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    access: Arc<AccessList>,
+    access: Arc<AccessList<R>>,
     routes: Router,
 ) {
     let serve = async {
@@ -59,11 +60,11 @@ pub async fn run(
 }
 
 /// `certificate` is the hash of the one whose key the other end holds.
-async fn serve_http(
+async fn serve_http<R: Role>(
     connection: &Arc<Connection>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     certificate: Option<Digest>,
-    access: &AccessList,
+    access: &AccessList<R>,
     routes: &Router,
 ) {
     let mut builder = Builder::new(TokioExecutor::new());

@@ -1,0 +1,136 @@
+//! Callers that try to delay a gateway's applications, or to use up its memory.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+
+use futures::{StreamExt, stream};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tidelog_gateway::api::{Payment, State, SubmitRequest};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
+
+use super::harness::*;
+use crate::harness::{Cluster, Process, TIMEOUT};
+
+fn connect(app: &App) -> TcpStream {
+    let socket = TcpStream::connect(app.address.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket
+}
+
+/// Announces a payment of 1 MB. Once the gateway has begun to read it, it sends `sent` bytes of that.
+fn stall(app: &App, sent: usize) -> TcpStream {
+    let mut socket = connect(app);
+    let head = "POST /v1/transactions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: slow\r\n\
+                Expect: 100-continue\r\nContent-Length: 1000000\r\n\r\n";
+    socket.write_all(head.as_bytes()).unwrap();
+    let mut answer = *b"HTTP/1.1 100 Continue\r\n\r\n";
+    socket.read_exact(&mut answer).unwrap();
+    socket.write_all(&vec![0; sent]).unwrap();
+    socket
+}
+
+fn is_waiting(mut socket: &TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+fn peak_mb(gateway: &Process) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.0.id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1000
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_sockets_make_way_for_an_application() {
+    let mut descriptors = getrlimit(Resource::Nofile);
+    descriptors.current = descriptors.maximum;
+    setrlimit(Resource::Nofile, descriptors).unwrap();
+    let cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let idle = Vec::from_iter((0..4200).map(|_| connect(&app)));
+    assert_eq!(send(app.get("/v1/transactions/1")).await.0, 404);
+    assert!(!is_waiting(&idle[0]), "the oldest is closed");
+    assert!(is_waiting(&idle[4199]), "the request waited for a time-out");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_passes_stalled_uploads() {
+    let cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let stalled = Vec::from_iter([0, 999_999].repeat(40).into_iter().map(|sent| stall(&app, sent)));
+    // A refusal that needs the whole body, and neither the disk nor the cluster.
+    assert_eq!(send(app.post("1", "?topic=", "10")).await.0, 400);
+    assert!(stalled.iter().all(is_waiting), "the payment waited for some to time out");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_cannot_leave_a_large_health_check() {
+    let cluster = Cluster::created(4);
+    std::fs::write(cluster.path("token"), "secret").unwrap();
+    let (_gateway, app) = start(&cluster, &["--listen-token-file", "token"]);
+    let check = HealthCheckRequest { service: "x".repeat(2000) };
+    let refusal = HealthClient::new(app.channel()).check(check).await.unwrap_err();
+    assert_eq!(refusal.code(), tonic::Code::OutOfRange, "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pages_that_nobody_takes_are_not_piled_up_and_hold_up_no_payment() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    for key in 0..9 {
+        app.pay(&key.to_string(), "", &"x".repeat(990_000)).await;
+    }
+    assert_eq!(app.log(0, "").await.len(), 9);
+    let at_rest = peak_mb(&gateway);
+    let ask = |_| {
+        let (mut socket, mut status) = (connect(&app), [0; 12]);
+        socket.write_all(b"GET /v1/log HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        socket.read_exact(&mut status).unwrap();
+        (&status != b"HTTP/1.1 429").then_some(socket)
+    };
+    let _unread = Vec::from_iter((0..60).map_while(ask));
+    let grown = peak_mb(&gateway) - at_rest;
+    assert!(grown < 500, "pages of 12 MB took {grown} MB");
+    assert_eq!(send(app.post("small", "", "10")).await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_payments_and_topics_take_no_more_memory_than_is_stated() {
+    let cluster = Cluster::created(4);
+    std::fs::write(cluster.path("token"), "secret").unwrap();
+    let (gateway, app) = start(&cluster, &["--listen-token-file", "token"]);
+    let at_rest = peak_mb(&gateway);
+    let submit = async |requests: Vec<Vec<Payment>>| {
+        let requests = stream::iter(requests).map(|payments| SubmitRequest { payments });
+        let mut request = tonic::Request::new(requests);
+        request.metadata_mut().insert("authorization", "Bearer secret".parse().unwrap());
+        let mut client = app.grpc().max_decoding_message_size(usize::MAX);
+        client.submit(request).await.unwrap().into_inner()
+    };
+
+    let topics = vec![String::new(); 2_000_000];
+    let mut responses =
+        submit(vec![vec![Payment { key: "1".into(), data: "1".into(), topics }]]).await;
+    assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Invalid);
+    let too_many = submit(vec![vec![Payment::default(); 2_000_000]]).await.message().await;
+    let grown = peak_mb(&gateway) - at_rest;
+    assert!(grown < 40, "two requests of 4 MB took {grown} MB");
+    assert_eq!(too_many.map(drop).unwrap_err().code(), tonic::Code::InvalidArgument);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_that_is_half_closed_keeps_its_place_until_it_is_answered() {
+    let cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let submit = async |key: usize| {
+        let payment = Payment { key: key.to_string(), data: "1".into(), topics: vec![] };
+        app.grpc().submit(stream::iter([SubmitRequest { payments: vec![payment] }])).await
+    };
+    let mut waiting = Vec::new();
+    for key in 0..64 {
+        waiting.push(submit(key).await.unwrap());
+        app.state(&key.to_string()).await;
+    }
+    assert_eq!(submit(64).await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+}

@@ -1,0 +1,47 @@
+//! Room in memory for HTTP bodies, and for answers until they are written.
+//!
+//! All applications are one client of the port. So small bodies and receipts need no room: the limit
+//! on open requests bounds them, and no stalled upload or unread page can hold up a usual payment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use futures::TryStreamExt;
+use tidelog_core::{MAX_TRANSACTION_BYTES, Receipt};
+use tidelog_listener::{Budget, Charge};
+use tokio::time::timeout;
+
+use super::listener::Permit;
+use crate::Refusal;
+
+/// A payment of up to this size is small. That is about what its connection takes anyway.
+const SMALL_BYTES: usize = 16 << 10;
+/// How long a read waits for the pages before it to be taken.
+const PAGE_WAIT: Duration = Duration::from_secs(5);
+
+/// Reads a payment's body, and charges `bodies` for what has arrived, not for what is announced. One that
+/// is too large is cut off one byte too long.
+pub async fn receive(body: Body, bodies: &Arc<Budget>) -> Result<(Vec<u8>, Charge), Refusal> {
+    let incomplete = |error| Refusal::Invalid(format!("the body is incomplete: {error}"));
+    let (mut parts, mut kept) = (body.into_data_stream(), Some((Vec::new(), bodies.overdraw(0))));
+    // It is read to its end in any case, or its sender would not see the refusal.
+    while let Some(part) = parts.try_next().await.map_err(incomplete)? {
+        kept = kept.and_then(|(mut data, mut charge)| {
+            data.extend_from_slice(&part[..part.len().min(MAX_TRANSACTION_BYTES + 1 - data.len())]);
+            (data.len() <= SMALL_BYTES || charge.try_resize(data.capacity()))
+                .then_some((data, charge))
+        });
+    }
+    kept.ok_or(Refusal::Busy)
+}
+
+/// Waits a little for room for a page, which is charged as it is handed to the connection.
+pub async fn wait_for_room(permit: &Permit) -> Result<(), Refusal> {
+    timeout(PAGE_WAIT, permit.answers().charge(0)).await.map(drop).map_err(|_| Refusal::Busy)
+}
+
+pub fn check_room_for_receipt(permit: &Permit, receipt: &Receipt) -> Result<(), Refusal> {
+    let fits = receipt.transaction.len() <= SMALL_BYTES || permit.answers().try_charge(0).is_some();
+    fits.then_some(()).ok_or(Refusal::Busy)
+}

@@ -1,0 +1,52 @@
+//! How many connections the port may hold, and how they are shared out.
+//!
+//! A process has one limit on open files. Its stores and its own connections come first, since a
+//! validator that cannot open a file stops voting, and a gateway stops paying. Clients get what is left.
+
+use rustix::process::{Resource, getrlimit};
+
+use crate::error::Error;
+
+const LEAST_CONNECTIONS: usize = 64;
+/// Strangers get one connection in this many.
+const STRANGERS_PART: usize = 8;
+/// What a client needs for submitting, following and asking, and one to replace a broken one.
+const LEAST_PER_CLIENT: usize = 4;
+/// How many more connections than requests a client may have.
+const IDLE_PER_CLIENT: usize = 16;
+
+/// The connections that this process can afford for clients, up to `most`, if the rest of it needs
+/// `reserved` descriptors.
+pub fn connection_limit(reserved: usize, most: usize) -> Result<usize, Error> {
+    let limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let (least, ample) = (reserved + LEAST_CONNECTIONS, reserved + most);
+    if limit < least {
+        return Err(Error::Descriptors { limit, least, ample });
+    }
+    Ok(limit.min(ample) - reserved)
+}
+
+#[derive(Default)]
+pub struct Shares {
+    pub strangers: usize,
+    per_client: usize,
+}
+
+impl Shares {
+    pub fn new(connections: usize, clients: usize) -> Result<Self, Error> {
+        let strangers = connections / STRANGERS_PART;
+        // One is kept free, so that a new connection can be accepted before another is evicted.
+        let known = connections.saturating_sub(strangers + 1);
+        let per_client = known / clients.max(1);
+        if per_client < LEAST_PER_CLIENT {
+            let most = known / LEAST_PER_CLIENT;
+            return Err(Error::Crowded { listed: clients, connections, most });
+        }
+        Ok(Self { strangers, per_client })
+    }
+
+    /// The share of a client that may have `requests` open.
+    pub fn client(&self, requests: usize) -> usize {
+        self.per_client.min(requests + IDLE_PER_CLIENT)
+    }
+}

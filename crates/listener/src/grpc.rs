@@ -1,0 +1,83 @@
+//! gRPC methods as plain handlers, which frame their own messages.
+//!
+//! Tonic's codec keeps a buffer each way, as large as the largest message so far, for as long as the
+//! stream lasts, and nothing could be charged for those.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Response};
+use bytes::{BufMut, Bytes};
+use futures::{Stream, StreamExt, stream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use tonic::Status;
+
+use crate::error::Denial;
+use crate::messages::{Messages, PREFIX_BYTES};
+
+/// The limit for every request that carries no transactions.
+pub const SMALL_REQUEST_BYTES: usize = 1024;
+
+/// The request of a method that takes one small message.
+pub async fn only_message<T: Message + Default>(mut messages: Messages) -> Result<T, Denial> {
+    match (messages.next(SMALL_REQUEST_BYTES).await?, messages.next(0).await?) {
+        (Some(message), None) => decode(message),
+        _ => Err(Denial::Invalid("this method takes exactly one message".into())),
+    }
+}
+
+/// Fields of bytes in the result are slices of `message`, and keep its charge.
+pub fn decode<T: Message + Default>(message: Bytes) -> Result<T, Denial> {
+    T::decode(message).map_err(|error| Denial::Invalid(error.to_string()))
+}
+
+/// How often the field with number `field` occurs in `message`. This takes no memory.
+///
+/// An empty item of a list has two bytes on the wire, and dozens once it is decoded. So a list is
+/// counted, and charged for or refused, before its message is decoded.
+pub fn count(mut message: &[u8], field: u32) -> Result<usize, Denial> {
+    let (mut count, invalid) = (0, |error: prost::DecodeError| Denial::Invalid(error.to_string()));
+    while !message.is_empty() {
+        let (number, kind) = decode_key(&mut message).map_err(invalid)?;
+        skip_field(kind, number, &mut message, DecodeContext::default()).map_err(invalid)?;
+        count += usize::from(number == field);
+    }
+    Ok(count)
+}
+
+/// Sends `messages` up to the first error, and then the status.
+pub fn respond<T: Message, E: Into<Status>>(
+    messages: impl Stream<Item = Result<T, E>> + Send + 'static,
+) -> Response {
+    let frames = stream::unfold(Some(Box::pin(messages)), async |messages| {
+        let mut messages = messages?;
+        let status = match messages.next().await {
+            Some(Ok(message)) => return Some((Frame::data(encode(&message)), Some(messages))),
+            Some(Err(why)) => why.into(),
+            None => Status::ok(""),
+        };
+        let mut trailers = HeaderMap::new();
+        status.add_header(&mut trailers).expect("its message is percent-encoded");
+        Some((Frame::trailers(trailers), None))
+    });
+    let body = Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>)));
+    ([(header::CONTENT_TYPE, "application/grpc")], body).into_response()
+}
+
+/// Sends the one message of a call that has succeeded.
+pub fn respond_with(message: impl Message + 'static) -> Response {
+    respond(stream::iter([Ok::<_, Status>(message)]))
+}
+
+fn encode(message: &impl Message) -> Bytes {
+    let length = message.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+    bytes.put_u8(0);
+    bytes.put_u32(length as u32);
+    message.encode(&mut bytes).expect("a vector has room");
+    bytes.into()
+}
