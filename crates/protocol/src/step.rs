@@ -80,6 +80,8 @@ pub enum Input {
     Submit {
         /// Comes back in [`Event::Accepted`] or [`Event::Refused`].
         ticket: Ticket,
+        /// Names who sent them. Clients have equal shares of a pending queue that is full (rule D5).
+        client: u64,
         /// Names the stream that they came on. All that one stream has in a batch is put side by side,
         /// so that its proof opens few pages (rule P8).
         session: u64,

@@ -3,6 +3,7 @@
 //! The listener bounds a client's connections, requests and bytes. This adds its rights and its rates.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -24,6 +25,7 @@ const BURST: Duration = Duration::from_secs(1);
 
 /// What the port keeps for each client.
 pub struct Client {
+    id: u64,
     entry: Mutex<Arc<ClientEntry>>,
     unanswered: Arc<Semaphore>,
     submit_rate: RateLimiter,
@@ -34,7 +36,9 @@ pub struct Client {
 impl Client {
     /// A client with room for as many transactions as `shares` usual ones.
     pub fn new(entry: ClientEntry, shares: usize) -> Self {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
         Self {
+            id: NEXT.fetch_add(1, Ordering::Relaxed),
             entry: Mutex::new(Arc::new(entry)),
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             submit_rate: RateLimiter::new(BURST),
@@ -77,6 +81,11 @@ impl Permit {
         }
         let verb = if right == Right::Submit { "submit" } else { "read" };
         Err(Rejection::Forbidden(format!("client \"{name}\" has no right to {verb}")))
+    }
+
+    /// Names its client to the orderer, which gives each a share of the pending queue.
+    pub fn client_id(&self) -> u64 {
+        self.0.role().id
     }
 
     /// Reads the request's `body` at its client's expense.

@@ -48,7 +48,7 @@ impl Session {
         let mut requests = pin!(stream::try_unfold(requests, async |mut requests| {
             Ok::<_, Rejection>(requests.next(MAX_REQUEST_BYTES).await?.map(|it| (it, requests)))
         }));
-        let (mailbox, mut notices) = Mailbox::new();
+        let (mailbox, mut notices) = Mailbox::new(self.permit.client_id());
         let mut mailbox = Some(mailbox);
         let mut pending = FuturesUnordered::new();
         let mut unproven = Unproven::new(self.services.clone(), self.permit.clone());

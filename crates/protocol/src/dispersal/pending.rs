@@ -1,4 +1,7 @@
 //! The pending queue: submissions that wait for the next batch. They are in memory only, and so not yet accepted.
+//!
+//! When it is full, each client that has something waiting is due an equal share of it (rule D5). So a
+//! client that sends too much gets only its own submissions refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,11 +20,14 @@ const MOST_BARRIERS: usize = 16;
 pub(crate) struct PendingQueue {
     submissions: VecDeque<Submission>,
     bytes: usize,
+    /// The part of `bytes` of each client that has any.
+    by_client: BTreeMap<u64, usize>,
     barriers: VecDeque<Barrier>,
 }
 
 struct Submission {
     ticket: Ticket,
+    client: u64,
     session: u64,
     transactions: Vec<Bytes>,
     bytes: usize,
@@ -44,11 +50,12 @@ pub(super) struct Contents {
 }
 
 impl PendingQueue {
-    /// Queues a submission unless `room` bytes are waiting already.
+    /// Queues a submission unless `room` bytes are waiting already, and its `client` has its share of those.
     pub fn submit(
         &mut self,
         now: Duration,
         ticket: Ticket,
+        client: u64,
         session: u64,
         transactions: Vec<Bytes>,
         room: usize,
@@ -59,22 +66,48 @@ impl PendingQueue {
         if !each_fits || !(1..=LARGEST_SUBMISSION).contains(&bytes) {
             return Err(Refusal::Malformed);
         }
-        if self.bytes >= room {
+        let has_its_share = |own: &usize| own * self.by_client.len() >= room;
+        if self.bytes >= room && self.by_client.get(&client).is_some_and(has_its_share) {
             return Err(Refusal::Overloaded);
         }
         self.bytes += bytes;
-        self.submissions.push_back(Submission { ticket, session, transactions, bytes, at: now });
+        *self.by_client.entry(client).or_default() += bytes;
+        self.submissions.push_back(Submission {
+            ticket,
+            client,
+            session,
+            transactions,
+            bytes,
+            at: now,
+        });
         Ok(())
     }
 
-    /// Takes back the submissions that have waited since before `stale`, and the newest of those
-    /// beyond `room` bytes. They are better off at another validator (rule D5).
+    /// Takes back the submissions that have waited since before `stale`, and beyond `room` bytes the newest
+    /// of the client that has most. They are better off at another validator (rule D5).
     pub fn shed(&mut self, stale: Duration, room: usize) -> Option<Ticket> {
-        let shed = self.submissions.pop_front_if(|oldest| oldest.at < stale);
-        let shed =
-            shed.or_else(|| self.submissions.pop_back_if(|it| self.bytes - it.bytes > room))?;
-        self.bytes -= shed.bytes;
-        Some(shed.ticket)
+        let index = if self.oldest()? < stale { 0 } else { self.surplus(room)? };
+        self.remove(index).map(|shed| shed.ticket)
+    }
+
+    /// The newest submission of the client that has most, if more than `room` bytes wait without it.
+    fn surplus(&self, room: usize) -> Option<usize> {
+        if self.bytes <= room {
+            return None;
+        }
+        let (heaviest, _) = self.by_client.iter().max_by_key(|(_, bytes)| **bytes)?;
+        let newest = self.submissions.iter().rposition(|it| it.client == *heaviest)?;
+        (self.bytes - self.submissions[newest].bytes > room).then_some(newest)
+    }
+
+    fn remove(&mut self, index: usize) -> Option<Submission> {
+        let removed = self.submissions.remove(index)?;
+        self.bytes -= removed.bytes;
+        match self.by_client[&removed.client] - removed.bytes {
+            0 => self.by_client.remove(&removed.client),
+            left => self.by_client.insert(removed.client, left),
+        };
+        Some(removed)
     }
 
     pub fn oldest(&self) -> Option<Duration> {
@@ -107,9 +140,10 @@ impl PendingQueue {
     pub(super) fn take(&mut self, limit: usize) -> Contents {
         let mut room = limit.max(self.least_bytes());
         let (mut taken, mut firsts) = (Vec::new(), BTreeMap::new());
-        while let Some(next) = self.submissions.pop_front_if(|next| next.bytes <= room) {
+        while self.least_bytes() <= room
+            && let Some(next) = self.remove(0)
+        {
             room -= next.bytes;
-            self.bytes -= next.bytes;
             firsts.entry(next.session).or_insert(taken.len());
             taken.push(next);
         }

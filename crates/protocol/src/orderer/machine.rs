@@ -295,10 +295,10 @@ impl Ordering for Orderer {
             Input::Bandwidth { uplink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, uplink, &downlinks)
             }
-            Input::Submit { ticket, session, transactions } => self.admit(ticket, |it| {
+            Input::Submit { ticket, client, session, transactions } => self.admit(ticket, |it| {
                 it.policy.on_submitted(&transactions);
                 let room = it.policy.queue_bytes(&it.cx.env);
-                it.owner.pending.submit(now, ticket, session, transactions, room)
+                it.owner.pending.submit(now, ticket, client, session, transactions, room)
             }),
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))

@@ -88,7 +88,7 @@ fn an_owner_seals_within_its_quota_and_refuses_what_has_waited_too_long() {
     solo.submit(0, &[&[7; 497]]);
     for (ticket, bytes) in [(1, 497), (2, 497), (3, 496), (4, 1)] {
         let transactions = vec![vec![ticket as u8; bytes].into()];
-        solo.input(Input::Submit { ticket: Ticket(ticket), session: 0, transactions });
+        solo.input(Input::Submit { ticket: Ticket(ticket), client: 0, session: 0, transactions });
     }
     let mut lengths = Vec::new();
     for _ in 0..5 {

@@ -152,7 +152,7 @@ fn story(n: usize, liars: [SecretKey; 2], patience: Duration) {
         ViewMessage::ViewChange(Box::new(ViewChange { coin: None, lock: Some(lock.clone()), vote }))
     });
     let transactions = vec!["pay alice 10".into()];
-    let payment = Input::Submit { ticket: Ticket(1), session: 0, transactions };
+    let payment = Input::Submit { ticket: Ticket(1), client: 0, session: 0, transactions };
     cluster.nodes[3].as_mut().unwrap().2.handle(cluster.now, payment);
 
     // The leader withdraws before q − 3 validators. When those resend their view changes, the others

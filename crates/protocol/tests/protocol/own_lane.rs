@@ -29,6 +29,7 @@ fn submissions_share_a_batch_in_their_order() {
     let mut solo = Solo::new();
     solo.input(Input::Submit {
         ticket: Ticket(1),
+        client: 0,
         session: 0,
         transactions: vec!["a".into(), "b".into()],
     });
@@ -52,6 +53,7 @@ fn the_submissions_of_one_session_go_together_in_the_place_of_its_first() {
     for (ticket, session, text) in [(1, 7, "a"), (2, 0, "b"), (3, 7, "c")] {
         solo.input(Input::Submit {
             ticket: Ticket(ticket),
+            client: 0,
             session,
             transactions: vec![text.into()],
         });
@@ -60,6 +62,26 @@ fn the_submissions_of_one_session_go_together_in_the_place_of_its_first() {
     let Event::Sealed(_, batch, _) = &events[0] else { panic!("{events:?}") };
     assert_eq!(Vec::from_iter(batch.transactions()), [b"a", b"c", b"b", b"d"]);
     assert!(any!(&events, Event::Accepted { ticket: Ticket(3), first_index: 1, .. }));
+}
+
+#[test]
+fn clients_that_send_too_much_get_only_their_own_submissions_refused() {
+    const LIGHT: u64 = 5;
+    for bytes in [10_000, 1_000_000] {
+        let mut solo = Solo::new();
+        let mut submit = |ticket, client, transaction: Vec<u8>| {
+            let (ticket, transactions) = (Ticket(ticket), vec![transaction.into()]);
+            solo.input(Input::Submit { ticket, client, session: client, transactions });
+        };
+        let count = 20_000_000 / bytes as u64;
+        (1..=count).for_each(|ticket| submit(ticket, ticket % LIGHT, vec![7; bytes]));
+        submit(count + 1, LIGHT, b"pay alice 10".into());
+        let events = solo.submit(count + 2, &[b"more from a heavy client"]).0.events;
+        let is_refused =
+            |number| any!(&events, Event::Refused { ticket, .. } if *ticket == Ticket(number));
+        assert!(is_refused(count), "the queue is not full");
+        assert!(!is_refused(count + 1), "beside transactions of {bytes} bytes");
+    }
 }
 
 #[test]

@@ -45,7 +45,8 @@ impl Cluster {
     pub fn submit(&mut self, at: u16, transaction: impl AsRef<[u8]>) -> Request {
         let bytes = Bytes::copy_from_slice(transaction.as_ref());
         let request = self.world.audit.hand_in(ValidatorId(at), Some(bytes.clone()));
-        let input = Input::Submit { ticket: request.0, session: 0, transactions: vec![bytes] };
+        let input =
+            Input::Submit { ticket: request.0, client: 0, session: 0, transactions: vec![bytes] };
         self.world.tell_orderer(at.into(), input);
         request
     }

@@ -126,7 +126,7 @@ async fn settle(
     permit: &Permit,
     transaction: Bytes,
 ) -> Result<Settled, Rejection> {
-    let (mailbox, mut notices) = Mailbox::new();
+    let (mailbox, mut notices) = Mailbox::new(permit.client_id());
     let room = permit.room(1, transaction.len())?;
     services.submissions.submit(&mailbox, 0, vec![transaction], room).await?;
     drop(mailbox);

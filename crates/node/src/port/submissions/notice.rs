@@ -61,15 +61,16 @@ pub enum Notice {
 #[derive(Clone)]
 pub struct Mailbox {
     pub(super) id: u64,
+    pub(super) client: u64,
     notices: mpsc::UnboundedSender<Notice>,
 }
 
 impl Mailbox {
     /// The receiver ends when the mailbox is dropped and all its transactions have been answered.
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Notice>) {
+    pub fn new(client: u64) -> (Self, mpsc::UnboundedReceiver<Notice>) {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let (notices, receiver) = mpsc::unbounded_channel();
-        (Self { id: NEXT.fetch_add(1, Ordering::Relaxed), notices }, receiver)
+        (Self { id: NEXT.fetch_add(1, Ordering::Relaxed), client, notices }, receiver)
     }
 
     pub(super) fn is_closed(&self) -> bool {

@@ -172,6 +172,7 @@ impl Tracker {
         }
         (!transactions.is_empty()).then_some(Input::Submit {
             ticket,
+            client: mailbox.client,
             session: mailbox.id,
             transactions,
         })

@@ -5,7 +5,7 @@
 //! streams leave theirs unused, and one that grows makes everybody's shrink. So the windows in use
 //! add up to the limit however many streams there are, and heavy streams get equal shares.
 //!
-//! A window is advice. What is sent beyond the limit is refused, whoever sends it.
+//! A window is advice. Beyond the limit, the orderer refuses the clients that have more than their share.
 
 use std::collections::HashMap;
 use std::time::Duration;

@@ -109,7 +109,7 @@ impl Solo {
 
     pub fn submit(&mut self, ticket: u64, transactions: &[&[u8]]) -> Answers {
         let transactions = transactions.iter().map(|it| it.to_vec().into()).collect();
-        self.input(Input::Submit { ticket: Ticket(ticket), session: 0, transactions });
+        self.input(Input::Submit { ticket: Ticket(ticket), client: 0, session: 0, transactions });
         self.wait(MOMENT)
     }
 
