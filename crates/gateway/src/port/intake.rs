@@ -26,6 +26,21 @@ const GATHERED_BYTES: usize = 1 << 20;
 /// A request, with the charge that keeps the stream from being read further until it is in the outbox.
 type Request = (Bytes, Charge);
 
+/// A request whose payments have been checked.
+struct Drafted {
+    /// The valid ones.
+    drafts: Vec<Draft>,
+    /// For each payment, why it is invalid if it is.
+    refusals: Vec<Option<Box<Refusal>>>,
+}
+
+impl Drafted {
+    /// What it counts for among [`UNANSWERED`].
+    fn places(&self) -> usize {
+        self.refusals.len().max(1)
+    }
+}
+
 /// Requests whose valid payments are in the outbox.
 struct Group {
     /// For each payment of each request, why it is invalid if it is.
@@ -82,31 +97,40 @@ async fn take(
 ) -> Result<(), Refusal> {
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
     while let Some(first) = waiting.recv().await {
-        let (mut next, mut requests, mut drafts) = (Some(first), vec![], vec![]);
-        let (mut count, mut charges) = (0, vec![]);
+        let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         while let Some((request, charge)) = next {
-            let refusals = draft_all(payments, request, &mut drafts).await?;
-            count += refusals.len().max(1);
-            requests.push(refusals);
+            let request = draft_all(payments, request).await?;
+            count += request.places();
+            requests.push(request);
             charges.push(charge);
             let has_room = requests.len() < GATHERED && count < REQUEST_PAYMENTS;
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
-        let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
-        let accepted = payments.accept(drafts, true).await?;
-        let _ = groups.send(Ok(Group { requests, accepted, room }));
+        let mut room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
+        let drafts = requests.iter().flat_map(|request| request.drafts.iter().cloned());
+        match payments.accept(drafts.collect(), true).await {
+            Ok(accepted) => {
+                let requests = requests.into_iter().map(|request| request.refusals).collect();
+                let _ = groups.send(Ok(Group { requests, accepted, room }));
+            }
+            Err(why) if requests.len() == 1 => return Err(why),
+            // A new key in a full outbox, say, must not fail the requests that merely came just before.
+            Err(_) => {
+                for request in requests {
+                    let room = room.split(request.places()).expect("it has the places of all");
+                    let accepted = payments.accept(request.drafts, true).await?;
+                    let _ =
+                        groups.send(Ok(Group { requests: vec![request.refusals], accepted, room }));
+                }
+            }
+        }
     }
     Ok(())
 }
 
-/// Adds the valid payments of `request` to `drafts`, and says of each why it is invalid if it is.
-async fn draft_all(
-    payments: &Payments,
-    request: Bytes,
-    drafts: &mut Vec<Draft>,
-) -> Result<Vec<Option<Box<Refusal>>>, Refusal> {
+async fn draft_all(payments: &Payments, request: Bytes) -> Result<Drafted, Refusal> {
     let decoded = request::payments(request)?;
-    let mut refusals = Vec::with_capacity(decoded.len());
+    let (mut drafts, mut refusals) = (Vec::new(), Vec::with_capacity(decoded.len()));
     for payment in decoded {
         let draft = match payment {
             Ok(api::Payment { key, data, topics }) => payments.draft(&key, &topics, &data).await,
@@ -118,7 +142,7 @@ async fn draft_all(
             Err(refusal) => return Err(refusal),
         });
     }
-    Ok(refusals)
+    Ok(Drafted { drafts, refusals })
 }
 
 /// The responses of a group, each of which is made only when it can be sent.

@@ -96,3 +96,22 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     }
     assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--disk-mb", "64"]);
+    app.pay("known", "?topic=to%20alice", "alice").await;
+    for key in 0.. {
+        let (status, answer) = send(app.post(&key.to_string(), "", vec![b'x'; 990_000])).await;
+        if status == 429 && answer["detail"].to_string().contains("the outbox is full") {
+            break;
+        }
+    }
+    // These leave in one frame, so the gateway finds both waiting.
+    let requests =
+        ["known", "new"].map(|key| SubmitRequest { payments: vec![payment(key, "alice")] });
+    let mut responses = app.grpc().submit(stream::iter(requests)).await.unwrap().into_inner();
+    assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Saved);
+    assert_eq!(responses.message().await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+}
