@@ -14,7 +14,7 @@ request before counting its payments, and gave up a read's or a stream's place b
 
 The validator's listener is now `crates/listener`, and both ports use it. It evicts a stranger without looking at all others, since that
 is done under the lock that every request needs. Bodies are charged as they arrive, and small ones not at all. Both ports count the
-items of a list before they decode it, and the fuzz target `requests` holds them to a multiple of their input.
+items of a list before they decode it, and the fuzz target `requests` holds the gateway to 32 times its input.
 
 ## Test
 

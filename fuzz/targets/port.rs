@@ -1,14 +1,17 @@
-//! A client sends a running validator any gRPC request, or a bent HTTP one. No thread may panic.
+//! A client sends a running validator any gRPC request, or a bent HTTP one. No thread may panic,
+//! and an allocation that takes the heap more than [`MEMORY_PER_REQUEST`] further aborts the process.
 #![no_main]
 
 #[allow(dead_code)]
 #[path = "../../crates/node/tests/node/cluster.rs"]
 mod cluster;
 
+use std::alloc::System;
 use std::sync::LazyLock;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
+use cap::Cap;
 use cluster::{Cluster, payments, save};
 use prost::Message;
 use tidelog_api::tidelog_client::TidelogClient;
@@ -17,6 +20,12 @@ use tidelog_fuzz::{Edit, RUNTIME, bend};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+#[global_allocator]
+static HEAP: Cap<System> = Cap::new(System, usize::MAX);
+
+/// A client's budget for messages. The heap is that of four running validators, so a bound that follows
+/// the few hundred bytes of a request would be lost in their own work.
+const MEMORY_PER_REQUEST: usize = 64 << 20;
 /// Many requests rightly wait for ever.
 const TIMEOUT: Duration = Duration::from_millis(40);
 const HTTP: [&str; 6] = [
@@ -78,5 +87,6 @@ async fn send(address: &str, request: Request) -> Option<()> {
 
 libfuzzer_sys::fuzz_target!(|request: Request| {
     let address = &CLUSTER.addresses[0];
+    HEAP.set_limit(HEAP.allocated() + MEMORY_PER_REQUEST).unwrap();
     RUNTIME.block_on(async { tokio::time::timeout(TIMEOUT, send(address, request)).await.ok() });
 });
