@@ -59,6 +59,7 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
     link.queue.open();
+    repeat_bulletin(link);
     let connection = Connection { link, paused: AtomicBool::new(false) };
     let (reader, writer) = tokio::io::split(stream);
     let end = tokio::select! {
@@ -68,6 +69,15 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
         () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
+}
+
+/// Two processes with one key take the connection from each other, and one of them may never hold it
+/// when a bulletin is posted. Only bulletins tell it of the other (rule M7).
+fn repeat_bulletin(link: &Link) {
+    if let Some(posted) = link.bulletins.posted.lock().clone() {
+        *link.bulletins.unsent.lock() = Some(posted);
+        link.queue.push_now(Kind::Message, Bytes::new());
+    }
 }
 
 fn reset_pacing(link: &Link) {

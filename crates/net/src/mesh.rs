@@ -207,11 +207,13 @@ impl Mesh {
         self.0.pacer.with(|pacing, _| pacing.bandwidth())
     }
 
-    /// Sends `bulletin` to every connected peer, lazily, and cut to [`MAX_BULLETIN_BYTES`].
+    /// Sends `bulletin` to every connected peer, lazily, and cut to [`MAX_BULLETIN_BYTES`]. A peer
+    /// that connects later gets it at once.
     pub fn post(&self, mut bulletin: Bytes) {
         bulletin.truncate(MAX_BULLETIN_BYTES);
         let mut outbox = self.outbox();
         for link in self.0.links.iter().map(|links| &links[Channel::Control]) {
+            *link.bulletins.posted.lock() = Some(bulletin.clone());
             *link.bulletins.unsent.lock() = Some(bulletin.clone());
             outbox.send(link.peer, Channel::Control, Bytes::new(), Urgency::Lazy);
         }

@@ -237,7 +237,13 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Holding the first port of a block keeps other tests, also in other processes, off the rest.
 fn claim_ports() -> Option<(TcpListener, u16)> {
     let first = rand::random_range(PORTS) / PORT_BLOCK * PORT_BLOCK;
-    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-    let claim = bind(first)?;
-    (first + 1..first + PORT_BLOCK).all(|port| bind(port).is_some()).then_some((claim, first + 1))
+    let claim = TcpListener::bind(("127.0.0.1", first)).ok()?;
+    (first + 1..first + PORT_BLOCK).all(is_free).then_some((claim, first + 1))
+}
+
+/// The probe never listens, so the copy that another test's child holds until its `exec` blocks nobody.
+fn is_free(port: u16) -> bool {
+    let probe = tokio::net::TcpSocket::new_v4().unwrap();
+    probe.set_reuseaddr(true).unwrap();
+    probe.bind(([127, 0, 0, 1], port).into()).is_ok()
 }

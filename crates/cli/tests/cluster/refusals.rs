@@ -42,10 +42,12 @@ fn a_chunk_store_that_liars_could_fill_is_refused_with_a_budget_that_will_do() {
 
 #[test]
 fn a_port_in_use_is_named_with_its_key() {
-    let cluster = Cluster::created(4);
-    let ports =
-        [(cluster.peer_port(0), "listen.peers"), (cluster.client_port(0), "listen.clients")];
-    for (port, key) in ports {
+    for key in ["listen.peers", "listen.clients"] {
+        // No port is needed again after it was squatted: a child that another test is spawning
+        // holds a copy of the socket until its `exec`.
+        let cluster = Cluster::created(4);
+        let port =
+            if key == "listen.peers" { cluster.peer_port(0) } else { cluster.client_port(0) };
         let _squatter = TcpListener::bind(("127.0.0.1", port)).unwrap();
         for refusal in [cluster.refusal(&NODE_0), cluster.refusal(&["dev"])] {
             assert!(refusal.contains(&port.to_string()) && refusal.contains(key), "{refusal}");

@@ -130,3 +130,19 @@ async fn peers_with_different_quotas_connect_and_both_know_of_it() {
         assert_eq!([&dialer, &listener].map(|end| end.mesh.peers_with_another_quota()), [odd; 2]);
     }
 }
+
+#[tokio::test]
+async fn a_new_connection_begins_with_the_last_bulletin() {
+    let (mut dialer, _old) = pair(GENEROUS, GENEROUS).await;
+    dialer.mesh.post("voting".into());
+    dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+    until(|| dialer.mesh.traffic_with(LISTENER, Channel::Control).messages_sent == 1).await;
+
+    let (socket, address) = listen().await;
+    let mut moved = End::on(socket, config(LISTENER, address, GENEROUS));
+    dialer.mesh.set_address(LISTENER, &address.to_string());
+    tokio::join!(dialer.connected(), moved.connected());
+    dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+    assert_eq!(next_message(&mut moved.ordering).await, "vote");
+    assert_eq!(moved.mesh.bulletin(DIALER).expect("no bulletin came").bytes, "voting");
+}
