@@ -7,13 +7,13 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::frame::Kind;
-use crate::handshake::Stream;
+use crate::handshake::Established;
 use crate::link::Link;
 use crate::pacing::Stamp;
 use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
@@ -54,7 +54,7 @@ impl Drop for Connection<'_> {
 }
 
 /// Carries `link`'s messages over `stream` until it fails.
-pub(crate) async fn carry(link: &Link, mut stream: Stream) {
+pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Established) {
     *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
@@ -65,7 +65,7 @@ pub(crate) async fn carry(link: &Link, mut stream: Stream) {
     let end = tokio::select! {
         Err(end) = connection.read(reader) => end,
         Err(end) = connection.write(FlushFirst(writer)) => end,
-        end = connection.watch() => end,
+        end = connection.watch(handshake) => end,
         () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
@@ -178,10 +178,13 @@ impl Connection<'_> {
         }
     }
 
-    async fn watch(&self) -> End {
+    /// The peer's first bytes can be a round trip away, so the first silence may be longer by the
+    /// time that the `handshake` took.
+    async fn watch(&self, handshake: Duration) -> End {
         let Link { meter, queue, channel, .. } = self.link;
-        let mut silent = 0;
-        while silent < SILENT_INTERVALS {
+        let on_the_way = handshake.div_duration_f64(channel.heartbeat_interval()) as u32;
+        let mut intervals_left = SILENT_INTERVALS + on_the_way;
+        while intervals_left > 0 {
             let before = meter.read();
             tokio::time::sleep(channel.heartbeat_interval()).await;
             let after = meter.read();
@@ -190,7 +193,8 @@ impl Connection<'_> {
                 queue.push_now(Kind::Message, Bytes::new());
             }
             let heard = after.bytes_received != before.bytes_received;
-            silent = if heard || self.paused.load(Relaxed) { 0 } else { silent + 1 };
+            let is_alive = heard || self.paused.load(Relaxed);
+            intervals_left = if is_alive { SILENT_INTERVALS } else { intervals_left - 1 };
         }
         End::Silent
     }

@@ -3,26 +3,32 @@
 //! Only the control channel is dialed while the peer is away. Once it is up the other two follow,
 //! and when it ends they are dropped too, since whatever killed it has most likely killed them. All
 //! three are dropped as well when the peer is given a new address.
+//!
+//! No time limit here keeps a distant peer from connecting: each grows, or lets the first attempt go on.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::carry;
-use crate::handshake::{Failure, HANDSHAKE_TIME, Identity, Stream};
+use crate::handshake::{Established, Failure, HANDSHAKE_TIME, Identity};
 use crate::link::Link;
 use crate::{Channel, PerChannel};
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
-/// Shorter than the kernel's own timeout, during which it resends its SYN ever more rarely.
+/// The kernel resends its SYN ever more rarely, so after this long a fresh attempt begins.
 const CONNECT_TIME: Duration = Duration::from_secs(4);
+/// The idle time after which the kernel probes a connection, and the time between its probes. They
+/// end a long handshake whose other machine has vanished.
+const PROBE_TIME: Duration = Duration::from_secs(15);
 
 pub(crate) struct Dialer {
     pub identity: Arc<Identity>,
@@ -64,12 +70,12 @@ impl Dialer {
         channel: Channel,
         address: impl ToSocketAddrs + Copy + std::fmt::Display,
         backoff: &mut Backoff,
-    ) -> (Stream, SocketAddr) {
-        let link = &self.links[channel];
+    ) -> (Established, SocketAddr) {
+        let (link, mut handshake_time) = (&self.links[channel], HANDSHAKE_TIME);
         loop {
             backoff.wait().await;
             // Boxed, so that the handshake's large state is freed once it is over.
-            match Box::pin(self.attempt(link, address)).await {
+            match Box::pin(self.attempt(link, address, &mut handshake_time)).await {
                 Ok(connected) => return connected,
                 Err(Failure::Mismatch(_, mismatch)) => link.report(mismatch),
                 Err(Failure::Io(error)) => {
@@ -79,32 +85,64 @@ impl Dialer {
         }
     }
 
+    /// Doubles `handshake_time` if that was not enough.
     async fn attempt(
         &self,
         link: &Link,
-        address: impl ToSocketAddrs,
-    ) -> Result<(Stream, SocketAddr), Failure> {
-        let tcp = first_to_answer(address).await?;
+        address: impl ToSocketAddrs + Copy,
+        handshake_time: &mut Duration,
+    ) -> Result<(Established, SocketAddr), Failure> {
+        let tcp = first_to_answer(address, TcpStream::connect).await?;
         let found = tcp.peer_addr()?;
-        let handshake = timeout(HANDSHAKE_TIME, self.identity.dial(link.peer, link.channel, tcp));
-        let (introduction, stream) = handshake.await.map_err(io::Error::from)??;
+        let probes = TcpKeepalive::new().with_time(PROBE_TIME).with_interval(PROBE_TIME);
+        SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
+        let dialed = timeout(*handshake_time, self.identity.dial(link.peer, link.channel, tcp));
+        let dialed = dialed.await.inspect_err(|_| *handshake_time *= 2);
+        let (introduction, stream) = dialed.map_err(io::Error::from)??;
+        let handshake = introduction.began.elapsed();
         link.on_hello(self.identity.quotas, introduction);
-        Ok((stream, found))
+        Ok((Established { stream, handshake }, found))
     }
 }
 
-/// Tries each address of a name in turn. The lookup has no time limit of ours, since it cannot be
-/// cancelled: giving up would only start another beside it.
-async fn first_to_answer(name: impl ToSocketAddrs) -> io::Result<TcpStream> {
-    let mut failure = io::ErrorKind::AddrNotAvailable.into();
-    for address in lookup_host(name).await? {
-        match timeout(CONNECT_TIME, TcpStream::connect(address)).await {
-            Ok(Ok(tcp)) => return Ok(tcp),
-            Ok(Err(error)) => failure = error,
-            Err(late) => failure = late.into(),
+/// Connects to one of the addresses of a name. The first attempt lasts for as long as the kernel lets
+/// it, since the peer may be far away. Brief ones follow beside it, since the peer may have been away.
+///
+/// The lookup has no time limit of ours, since it cannot be cancelled: giving up would only start
+/// another beside it.
+async fn first_to_answer<T, F: Future<Output = io::Result<T>>>(
+    name: impl ToSocketAddrs + Copy,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let addresses = async || lookup_host(name).await.map(Vec::from_iter);
+    let first_addresses = addresses().await?;
+    let patient = async {
+        let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+        for address in first_addresses {
+            outcome = connect(address).await;
+            if outcome.is_ok() {
+                break;
+            }
         }
+        outcome
+    };
+    let brief = async {
+        sleep(CONNECT_TIME).await;
+        let mut backoff = Backoff::default();
+        loop {
+            backoff.wait().await;
+            // From the end, since the patient attempt is stuck nearer the front.
+            for address in addresses().await?.into_iter().rev() {
+                if let Ok(Ok(connected)) = timeout(CONNECT_TIME, connect(address)).await {
+                    return Ok(connected);
+                }
+            }
+        }
+    };
+    tokio::select! {
+        outcome = patient => outcome,
+        outcome = brief => outcome,
     }
-    Err(failure)
 }
 
 /// Spaces attempts that fail quickly. One that follows a lasting connection starts at once.
@@ -123,5 +161,30 @@ impl Backoff {
             self.wait = Duration::ZERO;
         }
         self.last_attempt = Some(Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: &str = "127.0.0.1:7500";
+
+    #[tokio::test]
+    async fn a_peer_whose_answer_takes_longer_than_a_brief_attempt_is_reached() {
+        let distant = async |_| {
+            sleep(CONNECT_TIME + LONGEST_WAIT).await;
+            Ok(())
+        };
+        first_to_answer(PEER, distant).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_was_away_is_reached_though_the_first_attempt_hangs() {
+        let is_away = std::cell::Cell::new(true);
+        let returning = async |_| {
+            if is_away.replace(false) { std::future::pending().await } else { Ok(()) }
+        };
+        first_to_answer(PEER, returning).await.unwrap();
     }
 }

@@ -32,10 +32,17 @@ use crate::token::{Token, TokenKeys};
 const MAGIC: &[u8; 4] = b"TLOG";
 /// Rises with every change to the framing or to the encoding of a message.
 const WIRE_VERSION: u16 = 3;
-/// The time allowed from the first packet to the last hello: four round trips on a crowded link.
+/// The time allowed at first from the first packet to the last hello: four round trips on a crowded link.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) type Stream = TlsStream<Socket>;
+
+/// A connection whose handshake is over.
+pub(crate) struct Established {
+    pub stream: Stream,
+    /// How long the handshake took, which is at least a round trip.
+    pub handshake: Duration,
+}
 
 /// Why no connection came about.
 #[derive(Debug, thiserror::Error)]

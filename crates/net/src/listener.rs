@@ -22,7 +22,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::carry;
-use crate::handshake::{Caller, Failure, HANDSHAKE_TIME, Identity, Stream};
+use crate::handshake::{Caller, Established, Failure, HANDSHAKE_TIME, Identity};
 use crate::link::Link;
 use crate::token::Token;
 use crate::{Channel, PerChannel, RateLimiter};
@@ -60,7 +60,7 @@ struct Reservation {
     link: Arc<Link>,
     admissions: Mutex<Admissions>,
     callers: mpsc::Sender<Box<Caller>>,
-    streams: mpsc::Sender<Box<Stream>>,
+    streams: mpsc::Sender<Box<Established>>,
 }
 
 #[derive(Default)]
@@ -145,7 +145,7 @@ impl Listener {
         if let Some(reservation) = token.and_then(|token| self.redeem(&token)) {
             let _ = reservation.callers.try_send(Box::new(caller));
         } else if self.strangers.try_spend(STRANGER_GAP) {
-            Box::pin(self.admit(Box::new(caller))).await;
+            _ = timeout(HANDSHAKE_TIME, Box::pin(self.admit(Box::new(caller)))).await;
         }
     }
 
@@ -154,23 +154,24 @@ impl Listener {
         reservation.admissions.lock().admit(token).then_some(reservation)
     }
 
-    /// Finishes the handshake, and hands the connection to its link.
+    /// Finishes the handshake, and hands the connection to its link. A caller in its own place
+    /// needs no time limit, since it is in nobody's way and its next call displaces it.
     async fn admit(self: Arc<Self>, caller: Box<Caller>) {
-        match timeout(HANDSHAKE_TIME, self.identity.answer(*caller)).await {
-            Ok(Ok((peer, channel, introduction, stream))) => {
+        match self.identity.answer(*caller).await {
+            Ok((peer, channel, introduction, stream)) => {
                 if let Some(reservations) = self.callers.get(&peer) {
+                    let stream = Established { stream, handshake: introduction.began.elapsed() };
                     reservations[channel].admissions.lock().unfinished = None;
                     reservations[channel].link.on_hello(self.identity.quotas, introduction);
                     let _ = reservations[channel].streams.try_send(Box::new(stream));
                 }
             }
-            Ok(Err(Failure::Mismatch(peer, mismatch))) => {
+            Err(Failure::Mismatch(peer, mismatch)) => {
                 if let Some(reservations) = self.callers.get(&peer) {
                     reservations[Channel::Control].link.report(mismatch);
                 }
             }
-            Ok(Err(Failure::Io(error))) => tracing::debug!("turned a caller away: {error}"),
-            Err(_) => tracing::debug!("turned a caller away: it took too long"),
+            Err(Failure::Io(error)) => tracing::debug!("turned a caller away: {error}"),
         }
     }
 }

@@ -3,6 +3,8 @@
 //! TLS proves the dialer's key only after a round trip, and in that time strangers can open any
 //! number of connections. So the dialer puts a token in the server name of its ClientHello (rule M6):
 //! its id, the channel and the time, with a MAC under a key that only the two validators share.
+//! The MAC also covers the listener's id. X25519 takes a public key and its negative for one, so
+//! a member could otherwise enrol with a twin of another's key, and pass on the tokens that it gets.
 //!
 //! A token decides only who is served first. TLS still does all the authentication.
 
@@ -54,7 +56,8 @@ impl TokenKeys {
         let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
         let claim = [&self.me.0.to_be_bytes()[..], &[channel as u8], &(time as u64).to_be_bytes()];
         let claim = claim.concat();
-        let tag = self.by_peer[peer.index()].clone().chain_update(&claim).finalize().into_bytes();
+        let mac = self.by_peer[peer.index()].clone().chain_update(peer.0.to_be_bytes());
+        let tag = mac.chain_update(&claim).finalize().into_bytes();
         format!("{}.{}{SUFFIX}", hex::encode(claim), hex::encode(&tag[..TAG_BYTES]))
     }
 
@@ -65,8 +68,8 @@ impl TokenKeys {
         let tag: [u8; TAG_BYTES] = hex::FromHex::from_hex(tag).ok()?;
         let [high, low, channel, time @ ..] = claim;
         let dialer = ValidatorId(u16::from_be_bytes([high, low]));
-        let mac = self.by_peer.get(dialer.index())?.clone().chain_update(claim);
-        mac.verify_truncated_left(&tag).ok()?;
+        let mac = self.by_peer.get(dialer.index())?.clone().chain_update(self.me.0.to_be_bytes());
+        mac.chain_update(claim).verify_truncated_left(&tag).ok()?;
         let channel = *Channel::ALL.get(usize::from(channel))?;
         Some(Token { dialer, channel, time: u64::from_be_bytes(time) })
     }

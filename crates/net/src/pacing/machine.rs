@@ -207,6 +207,9 @@ impl Pacing {
         if let Some(echo) = stamp.echo_us {
             path.out.add(now, echo);
         }
+        if path.out.has_jumped(&path.back) {
+            (path.out, path.back) = Default::default();
+        }
         let delivered = path.unreported.min(stamp.received as usize);
         path.unreported -= delivered;
         path.oldest = path.oldest.filter(|it| it.0 > delivered).map(|it| (it.0 - delivered, it.1));

@@ -70,8 +70,18 @@ impl Delay {
 
     /// The round trip without queues, given the other direction. The clocks' offsets cancel.
     pub fn round_trip(&self, back: &Self) -> Option<Duration> {
-        let micros = self.0?.least.wrapping_add(back.0?.least) as i32;
-        Some(Duration::from_micros(micros.max(0) as u64))
+        Some(Duration::from_micros(self.round_trip_us(back)?.max(0) as u64))
+    }
+
+    /// Whether one of the two clocks has jumped, as that of a paused virtual machine does. One
+    /// direction then seems shorter and the other longer, so that their least delays add up to less
+    /// than nothing, which no queue can cause.
+    pub fn has_jumped(&self, back: &Self) -> bool {
+        self.round_trip_us(back).is_some_and(|micros| micros < -(FULL.as_micros() as i32))
+    }
+
+    fn round_trip_us(&self, back: &Self) -> Option<i32> {
+        Some(self.0?.least.wrapping_add(back.0?.least) as i32)
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod budgets;
 mod delivery;
+mod distance;
 mod intruders;
 mod pair;
+mod twin_keys;
 mod uploads;
