@@ -12,7 +12,7 @@
 //! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |
 //! | [`Founder::finish`] | the validator's own folder | the sum of q sound dealings |
 //!
-//! Nothing in the exchange folder is secret, and all but the first file are signed together with
+//! Nothing in the exchange folder is secret, and every file is signed: all but the first together with
 //! the list of members. The firms end by comparing one fingerprint, which is equal only if they saw
 //! the same members and summed the same dealings.
 //!

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use commonware_codec::DecodeExt;
-use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey, Signature};
+use commonware_cryptography::{Signer, Verifier};
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
@@ -18,6 +20,8 @@ use tidelog_node::config::write_secret;
 use tidelog_node::found::{cannot_write, write_file};
 
 pub(super) const SECRETS_FILE: &str = "founding.key";
+/// Sets the signature of a `.member` file apart from all else that its key signs.
+const MEMBER_NAMESPACE: &[u8] = b"tidelog/ceremony/1/member";
 
 /// What a firm must keep to itself until the ceremony is over.
 #[derive(Serialize, Deserialize)]
@@ -57,6 +61,9 @@ struct MemberFile {
     client: String,
     #[serde(with = "fixed")]
     encryption_key: [u8; 32],
+    /// On the [`terms`], by the signing key in `keys`. It also proves that the member holds that key.
+    #[serde(with = "fixed")]
+    signature: [u8; 64],
     keys: Member,
     quota: LaneRates,
 }
@@ -78,6 +85,10 @@ impl Application {
             |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
         self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;
         self.addresses.check().map_err(|wrong| refuse("is no address", wrong))?;
+        if self.rates.batches_per_s.is_some() {
+            let remedy = "leave it out; the members can agree on one in cluster.toml";
+            return Err(refuse("is not for a member to choose", ("batches_per_s", remedy)));
+        }
         self.rates.over(Quota::for_size(0)).check().map_err(|(key, expected)| {
             FileError::new(path, format!("`{key}` is out of range"), format!("make it {expected}"))
         })
@@ -99,21 +110,37 @@ pub fn enrol(
     }
     let [signing, voting, encryption, dealing] = rand::random();
     let secrets = Secrets { signing, voting, encryption, dealing };
-    fs::create_dir_all(folder).map_err(|error| cannot_write(folder, error))?;
     write_secret(&folder.join(SECRETS_FILE), &secrets)?;
+    write_member_file(&path, application, &secrets)?;
+    Ok(path)
+}
 
+pub(super) fn write_member_file(
+    path: &Path,
+    application: Application,
+    secrets: &Secrets,
+) -> Result<(), FileError> {
+    let (keys, encryption_key) = (secrets.member(), encryption::public_key(&secrets.encryption));
+    let terms = terms(&application, &keys, &encryption_key);
+    let signature = secrets.signer().sign(MEMBER_NAMESPACE, &terms).encode();
+    let signature = signature[..].try_into().expect("an Ed25519 signature is 64 bytes");
     let Application { operator, addresses: Addresses { peer, client }, rates: quota } = application;
-    let encryption_key = encryption::public_key(&secrets.encryption);
     let file = MemberFile {
         contact: operator.contact,
         peer,
         client,
         encryption_key,
-        keys: secrets.member(),
+        signature,
+        keys,
         quota,
     };
-    write_file(&path, toml::to_string(&file).map_err(|error| cannot_write(&path, error))?)?;
-    Ok(path)
+    write_file(path, toml::to_string(&file).map_err(|error| cannot_write(path, error))?)
+}
+
+/// All that a member's file says, with the name that it has.
+fn terms(application: &Application, keys: &Member, encryption_key: &[u8; 32]) -> Bytes {
+    let Application { operator, addresses: Addresses { peer, client }, rates } = application;
+    codec::encode(&(operator, peer, client, rates, keys, encryption_key))
 }
 
 /// A member whose file has been checked.
@@ -132,7 +159,7 @@ impl Enrolled {
     fn load(path: &Path) -> Result<Self, FileError> {
         let ask_again = "ask that member for a new file, or delete it to found without them";
         let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let MemberFile { contact, peer, client, encryption_key, keys, quota: rates } =
+        let MemberFile { contact, peer, client, encryption_key, signature, keys, quota: rates } =
             read_toml(path, ask_again)
                 .map_err(|error| FileError { remedy: ask_again.into(), ..error })?;
         let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
@@ -142,6 +169,13 @@ impl Enrolled {
         let identity = PublicKey::decode(keys.signing_key.to_vec()).ok().filter(|_| is_sound);
         let problem = "it has a malformed key or a false proof of possession";
         let identity = identity.ok_or_else(|| FileError::new(path, problem, ask_again))?;
+        let terms = terms(&application, &keys, &encryption_key);
+        let is_signed = Signature::decode(signature.to_vec())
+            .is_ok_and(|signature| identity.verify(MEMBER_NAMESPACE, &terms, &signature));
+        if !is_signed {
+            let problem = "it is not signed by its own key, or was changed or renamed since";
+            return Err(FileError::new(path, problem, ask_again));
+        }
         Ok(Self { application, keys, encryption_key, identity })
     }
 }
@@ -149,7 +183,7 @@ impl Enrolled {
 /// All members, in the order of their signing keys, which is the order of their validator ids.
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
-    /// Covers every name, contact, quota and key, so that whoever carries the files can change none.
+    /// Covers every name, contact, address, quota and key, so that all members see the same.
     pub digest: Digest,
 }
 
@@ -175,7 +209,7 @@ impl Roster {
         let mut seen = BTreeSet::<&[u8]>::new();
         let mut hasher = Hasher::new(b"tidelog/roster/");
         for Enrolled { application, keys, encryption_key, .. } in &members {
-            let Application { operator: operator @ Operator { name, .. }, rates, .. } = application;
+            let name = &application.operator.name;
             if !seen.insert(&keys.signing_key) || !seen.insert(&keys.voting_key) {
                 let remedy = "find the two .member files with that key, and delete the copy";
                 return Err(FileError::new(
@@ -184,7 +218,7 @@ impl Roster {
                     remedy,
                 ));
             }
-            hasher = hasher.bytes(&codec::encode(&(operator, rates, keys, encryption_key)));
+            hasher = hasher.bytes(&terms(application, keys, encryption_key));
         }
         Ok(Self { digest: hasher.finish(), members })
     }

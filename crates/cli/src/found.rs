@@ -93,15 +93,17 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
 /// Shows what this member agrees to by dealing: the others, and what their quotas could cost it.
 fn introduce(founder: &Founder) {
     let (rules, thresholds) = (founder.rules(), Thresholds::of(founder.applications().count()));
-    eprintln!("The {} members, and the quotas of their lanes:", thresholds.n);
+    eprintln!("The {} members, the quotas of their lanes, and their addresses:", thresholds.n);
     let width = founder.applications().map(|it| it.operator.name.len()).max().unwrap_or(0);
-    for (id, Application { operator, .. }) in thresholds.validators().zip(founder.applications()) {
+    for (id, application) in thresholds.validators().zip(founder.applications()) {
+        let Application { operator, addresses: Addresses { peer, client }, .. } = application;
         let (quota, Operator { name, contact }) = (rules.quota(id), operator);
         let transactions = HumanCount(quota.transactions_per_s).to_string();
         let mb = quota.bytes_per_s as f64 / 1e6;
         let row =
             format!("{:>4}  {name:width$}  {transactions:>9} tx/s  {mb:>6} MB/s  {contact}", id.0);
         eprintln!("{}", row.trim_end());
+        eprintln!("      {:width$}  peers {peer}, clients {client}", "");
     }
     let bytes = rules.sum_of_f_largest(thresholds, |quota| quota.bytes_per_s);
     let transactions = rules.sum_of_f_largest(thresholds, |quota| quota.transactions_per_s);

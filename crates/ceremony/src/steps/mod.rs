@@ -26,7 +26,7 @@ use super::encryption::{self, Encrypted};
 use super::exchange::{Contribution, Exchange};
 use super::roster::{Application, Enrolled, SECRETS_FILE, Secrets};
 use tidelog_node::config::{Listen, NodeFile, read_secret};
-use tidelog_node::found::{create_validator, write_file};
+use tidelog_node::found::{NODE_FILE, create_validator, write_file};
 
 /// The dealings that this member approved, kept so that a dealer cannot take one back.
 const APPROVED_FILE: &str = "founding.approved";
@@ -127,18 +127,21 @@ impl Founder {
         self.publish(&Dealing { commitment: commitment.encode(), shares })
     }
 
-    /// The third step: approves each dealing whose share fits its commitment.
+    /// The third step: approves each dealing whose share fits its commitment. An approval that
+    /// this member gave before stands, since the dealer may close with it whatever it has sent since.
     pub fn check(&mut self) -> Result<PathBuf, FileError> {
-        let mut player = self.player()?;
+        let (mut player, mut earlier) = (self.player()?, self.approved()?.into_iter());
         let (mut approvals, mut approved) = (Vec::new(), Vec::new());
         for (dealer, dealing) in self.exchange.collect::<Dealing>()?.into_iter().enumerate() {
-            let approval =
-                dealing.as_ref().and_then(|dealing| self.judge(&mut player, dealer, dealing));
-            if dealing.is_some() && approval.is_none() {
+            let has_dealt = dealing.is_some();
+            let mut candidates = earlier.next().flatten().into_iter().chain(dealing);
+            let sound = candidates.find_map(|it| Some((self.judge(&mut player, dealer, &it)?, it)));
+            if has_dealt && sound.is_none() {
                 self.remark(dealer, "signed a dealing whose share for this member is wrong");
             }
-            approved.push(dealing.filter(|_| approval.is_some()));
+            let (approval, dealing) = sound.unzip();
             approvals.push(approval);
+            approved.push(dealing);
         }
         write_file(&self.folder.join(APPROVED_FILE), codec::encode(&approved))?;
         self.publish(&Approvals(approvals))
@@ -159,6 +162,7 @@ impl Founder {
     }
 
     /// The last step: makes this member's folder a validator, with the cluster file in it.
+    /// It can be taken again after a crash.
     pub fn finish(&mut self) -> Result<Founded, FileError> {
         let mut logs = Logs::new(self.round.clone());
         for (dealer, transcript) in self.exchange.collect::<Transcript>()?.into_iter().enumerate() {
@@ -166,7 +170,8 @@ impl Founder {
                 logs.record(self.members()[dealer].identity.clone(), log);
             }
         }
-        let outcome = self.approved()?.finalize::<N3f1>(&mut rand::rng(), logs, &Sequential);
+        let outcome =
+            self.player_after_check()?.finalize::<N3f1>(&mut rand::rng(), logs, &Sequential);
         let (output, share) = outcome.map_err(|error| failed(&self.exchange, error))?;
 
         let members = self.members().iter().map(|member| member.keys.clone()).collect();
@@ -181,8 +186,11 @@ impl Founder {
         let coin = share.private.encode()[..].try_into().expect("a scalar is 32 bytes");
         let file = NodeFile { cluster: "cluster.toml".into(), ..NodeFile::new(self.listen()) };
         let secrets = self.secrets.with_coin(coin);
+        // The members may have agreed on changes in a finished folder's cluster file.
+        if !self.folder.join(NODE_FILE).exists() {
+            write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
+        }
         let config = create_validator(&self.folder, &file, &cluster.committee, id, &secrets)?;
-        write_file(&self.folder.join(&file.cluster), cluster.to_toml())?;
         Ok(Founded { cluster, id, config })
     }
 
@@ -210,23 +218,26 @@ impl Founder {
         Some(player.dealer_message::<N3f1>(identity, commitment, share).ok()??.encode())
     }
 
-    /// The player as it was at the end of [`Self::check`].
-    fn approved(&self) -> Result<Player, FileError> {
-        let mut player = self.player()?;
-        // A member that missed that step gets all its shares from the transcripts.
+    /// The dealings that this member has approved, in the order of the roster.
+    fn approved(&self) -> Result<Vec<Option<Dealing>>, FileError> {
         let path = self.folder.join(APPROVED_FILE);
-        let kept = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            read => read.map_err(|error| {
-                FileError::new(
-                    &path,
-                    format!("cannot read it: {error}"),
-                    "see to that, and repeat this step",
-                )
-            })?,
-        };
-        let dealings: Vec<Option<Dealing>> = codec::decode(&kept).unwrap_or_default();
-        for (dealer, dealing) in dealings.iter().enumerate() {
+        match fs::read(&path) {
+            Ok(kept) => codec::decode(&kept).map_err(|_| {
+                FileError::new(&path, "it is damaged", "delete it, and take the step `check` again")
+            }),
+            // A member that missed that step gets all its shares from the transcripts.
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            Err(error) => {
+                let remedy = "see to that, and repeat this step";
+                Err(FileError::new(&path, format!("cannot read it: {error}"), remedy))
+            }
+        }
+    }
+
+    /// The player as it was at the end of [`Self::check`].
+    fn player_after_check(&self) -> Result<Player, FileError> {
+        let mut player = self.player()?;
+        for (dealer, dealing) in self.approved()?.iter().enumerate() {
             dealing.as_ref().and_then(|dealing| self.judge(&mut player, dealer, dealing));
         }
         Ok(player)

@@ -27,6 +27,8 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
         shown.contains("add 1.12 TB and 172,800,000 transactions to the log in a day"),
         "{shown}"
     );
+    let (peer, client) = (cluster.peer_port(3), cluster.client_port(3));
+    assert!(shown.contains(&format!("127.0.0.1:{peer}, clients http://127.0.0.1:{client}")));
     firms.iter().for_each(|firm| drop(step(&["deal"], firm)));
 
     fs::write(cluster.path("exchange/firm-6.dealing"), [7; 500]).unwrap();

@@ -1,13 +1,14 @@
 //! Files that hold secrets: only their owner may read them, and no error quotes them.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_core::FileError;
+use tidelog_store::durable;
 
 /// Reads a TOML file of secrets, unless others can read it too.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
@@ -24,13 +25,15 @@ pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&text).map_err(|_| FileError::new(path, "it is not a file of keys", restore))
 }
 
-/// Writes a new TOML file of secrets, durably and with mode 0600. It never replaces one.
+/// Writes a new TOML file of secrets, whole, durably and with mode 0600. It never replaces one.
 pub fn write_secret<T: Serialize>(path: &Path, secrets: &T) -> Result<(), FileError> {
     let write = || {
-        let text = toml::to_string(secrets).map_err(io::Error::other)?;
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        write!(file, "# Secret. Back it up, and give it to nobody.\n{text}")?;
-        file.sync_all()
+        if path.try_exists()? {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        let keys = toml::to_string(secrets).map_err(io::Error::other)?;
+        let text = format!("# Secret. Back it up, and give it to nobody.\n{keys}");
+        durable::write_file(path, text.as_bytes(), 0o600)
     };
     write().map_err(|error| {
         let remedy = "use a writable folder that holds no keys yet";

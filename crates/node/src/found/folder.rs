@@ -1,16 +1,19 @@
 //! Writing a new validator's folder.
 
-use crate::config::{NodeFile, write_secret};
+use crate::config::{NodeFile, read_secret, write_secret};
 use crate::ordering;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tidelog_core::{Committee, FileError, SecretKeys, ValidatorId, Verifier};
-use tidelog_store::{FolderDisk, Settings};
+use tidelog_store::{Error, FolderDisk, Settings, durable};
 
-/// Makes `folder` a validator that has never run, and returns the path of its `node.toml`. That
-/// file is written last, so a folder that has it is complete. The key file is written first and
-/// never replaced, so a validator that lost its disk cannot get a second genesis record.
+/// A validator's configuration. It is written last, so a folder that has it is complete.
+pub const NODE_FILE: &str = "node.toml";
+
+/// Makes `folder` a validator that has never run, and returns the path of its [`NODE_FILE`].
+///
+/// It goes on from wherever a crash has stopped it, and replaces no file. The genesis record comes
+/// before the key file and never after it, so a validator that lost its disk cannot get a second.
 pub fn create_validator(
     folder: &Path,
     file: &NodeFile,
@@ -18,24 +21,38 @@ pub fn create_validator(
     id: ValidatorId,
     secrets: &SecretKeys,
 ) -> Result<PathBuf, FileError> {
-    let path = folder.join("node.toml");
-    fs::create_dir_all(folder).map_err(|error| cannot_write(folder, error))?;
-    write_secret(&folder.join(&file.key), secrets)?;
-    let data = folder.join(&file.data);
-    let settings = Settings::new(committee.id(), id, committee.thresholds());
-    FolderDisk::open(&data)
-        .and_then(|disk| ordering::create(Arc::new(disk), &settings))
-        .map_err(|error| cannot_write(&data, error))?;
-    let text = toml::to_string(file).map_err(|error| cannot_write(&path, error))?;
-    write_file(&path, format!("# docs/operations.md describes every key.\n{text}"))?;
+    let (key, path) = (folder.join(&file.key), folder.join(NODE_FILE));
+    let exists = |path: &Path| path.try_exists().map_err(|error| cannot_write(path, error));
+    if exists(&key)? {
+        let found: SecretKeys = read_secret(&key)?;
+        if found.member() != secrets.member() || found.coin != secrets.coin {
+            let remedy = "use a folder that holds no keys yet";
+            return Err(FileError::new(&key, "it holds other keys", remedy));
+        }
+    } else {
+        let settings = Settings::new(committee.id(), id, committee.thresholds());
+        write_genesis(&folder.join(&file.data), &settings)?;
+        write_secret(&key, secrets)?;
+    }
+    if !exists(&path)? {
+        let text = toml::to_string(file).map_err(|error| cannot_write(&path, error))?;
+        write_file(&path, format!("# docs/operations.md describes every key.\n{text}"))?;
+    }
+    durable::create_folders(folder).map_err(|error| cannot_write(folder, error))?;
     Ok(path)
 }
 
-/// Writes a file, and the folders above it.
+/// Leaves alone whatever is there already. If that is incomplete, the validator will recover.
+fn write_genesis(data: &Path, settings: &Settings) -> Result<(), FileError> {
+    match FolderDisk::open(data).and_then(|disk| ordering::create(Arc::new(disk), settings)) {
+        Ok(()) | Err(Error::AlreadyCreated) => Ok(()),
+        Err(error) => Err(cannot_write(data, error)),
+    }
+}
+
+/// Writes a file that anybody may read, and the folders above it, whole and durably.
 pub fn write_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), FileError> {
-    let folder = path.parent().unwrap_or(Path::new(""));
-    let written = fs::create_dir_all(folder).and_then(|()| fs::write(path, content));
-    written.map_err(|error| cannot_write(path, error))
+    durable::write_file(path, content.as_ref(), 0o666).map_err(|error| cannot_write(path, error))
 }
 
 /// The error for a file or folder that cannot be written.

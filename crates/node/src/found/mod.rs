@@ -4,4 +4,4 @@ mod dealt;
 mod folder;
 
 pub use dealt::Dealt;
-pub use folder::{cannot_write, create_validator, write_file};
+pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
