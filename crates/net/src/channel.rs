@@ -78,7 +78,7 @@ pub struct Limits {
     pub queued_bytes: usize,
     /// Bytes from the peer that may wait in the inbox. A larger message waits there alone.
     pub unprocessed_bytes: u32,
-    /// The sustained inbound rate in bytes.
+    /// The sustained inbound rate in bytes, apart from downloads that have credit.
     pub bytes_per_second: u64,
     /// The sustained inbound rate in messages.
     pub messages_per_second: u64,

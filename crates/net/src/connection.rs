@@ -16,6 +16,7 @@ use crate::frame::Kind;
 use crate::handshake::Established;
 use crate::link::Link;
 use crate::pacing::Stamp;
+use crate::padding::{FRAMING, Padding};
 use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
 
 /// A connection is dead after this many heartbeat intervals without a byte. A live one receives
@@ -91,8 +92,9 @@ fn reset_pacing(link: &Link) {
 impl Connection<'_> {
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, End> {
         let Link { peer, channel, ref pacer, .. } = *self.link;
-        let room = self.paused(self.link.admit(0)).await?;
+        let room = self.paused(self.link.admit(0, 0)).await?;
         self.link.inbox.push(Event::Connected { peer, channel }, Some(room));
+        let mut padding = Padding::new(self.received());
         loop {
             let (kind, length) = Kind::parse(reader.read_u32().await?);
             let limit = match (kind, channel) {
@@ -104,7 +106,14 @@ impl Connection<'_> {
             if length > limit {
                 return Err(End::Oversized(length));
             }
-            let room = self.paused(self.link.admit(length)).await?;
+            let is_asked_for = kind == Kind::Part && pacer.with(|it, _| it.has_credit(peer));
+            // Credit covers the framing too, unless the part is so short that this matters.
+            let unasked = match is_asked_for {
+                true => FRAMING.saturating_sub(length / 16),
+                false => FRAMING + length,
+            };
+            padding.on_frame(self.received(), length);
+            let room = self.paused(self.link.admit(length, unasked)).await?;
             let count = |bytes, is_complete| match kind {
                 Kind::Message => {
                     pacer.with(|it, now| it.on_received(now, peer, bytes, channel, is_complete))
@@ -112,7 +121,7 @@ impl Connection<'_> {
                 Kind::Part => pacer.with(|it, now| it.on_part(now, peer, bytes)),
                 Kind::Stamp | Kind::Bulletin => {}
             };
-            let bytes = read_exactly(&mut reader, length, count).await?;
+            let bytes = self.read_body(&mut reader, length, &mut padding, count).await?;
             match kind {
                 Kind::Message | Kind::Part if length == 0 => {}
                 Kind::Message | Kind::Part => {
@@ -134,6 +143,35 @@ impl Connection<'_> {
                 }
             }
         }
+    }
+
+    /// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
+    /// `progress` is told how many bytes each read brought, and whether they were the last.
+    async fn read_body(
+        &self,
+        reader: &mut (impl AsyncRead + Unpin),
+        length: usize,
+        padding: &mut Padding,
+        progress: impl Fn(usize, bool),
+    ) -> io::Result<Bytes> {
+        let mut bytes = Vec::with_capacity(length);
+        let mut reader = reader.take(length as u64);
+        loop {
+            if let unexplained @ 1.. = padding.take(self.received()) {
+                self.paused(self.link.charge(unexplained)).await;
+            }
+            if bytes.len() == length {
+                return Ok(bytes.into());
+            }
+            match reader.read_buf(&mut bytes).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                read => progress(read, bytes.len() == length),
+            }
+        }
+    }
+
+    fn received(&self) -> u64 {
+        self.link.meter.bytes_received.load(Relaxed)
     }
 
     async fn paused<T>(&self, wait: impl Future<Output = T>) -> T {
@@ -227,63 +265,5 @@ async fn gather(
     Ok(())
 }
 
-/// Reads into memory that is not touched first, so that announcing a length costs next to nothing.
-/// `progress` is told how many bytes each read brought, and whether they were the last.
-async fn read_exactly(
-    reader: &mut (impl AsyncRead + Unpin),
-    length: usize,
-    progress: impl Fn(usize, bool),
-) -> io::Result<Bytes> {
-    let mut bytes = Vec::with_capacity(length);
-    let mut reader = reader.take(length as u64);
-    while bytes.len() < length {
-        match reader.read_buf(&mut bytes).await? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            read => progress(read, bytes.len() == length),
-        }
-    }
-    Ok(bytes.into())
-}
-
 #[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tidelog_core::ValidatorId;
-
-    use super::*;
-    use crate::Limits;
-    use crate::pacer::Pacer;
-
-    /// How a connection ends that brings one frame and is then closed.
-    async fn end_after(channel: Channel, kind: Kind, length: usize) -> End {
-        let limits = Limits {
-            message_bytes: 1000,
-            queued_bytes: 1000,
-            unprocessed_bytes: 1000,
-            bytes_per_second: 1000,
-            messages_per_second: 1000,
-        };
-        let link = Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4));
-        let body = vec![0; length];
-        let frame = [&kind.prefix(&body).unwrap()[..], &body].concat();
-        let Err(end) = Connection { link: &link, paused: false.into() }.read(&frame[..]).await;
-        end
-    }
-
-    #[tokio::test]
-    async fn a_misplaced_frame_ends_the_connection() {
-        for channel in Channel::ALL {
-            for (kind, place) in [(Kind::Stamp, Channel::Control), (Kind::Part, Channel::Bulk)] {
-                match end_after(channel, kind, Stamp::BYTES).await {
-                    End::Io(_) if channel == place => {}
-                    End::Misplaced if channel != place => {}
-                    end => panic!("{kind:?} on {channel:?}: {end}"),
-                }
-            }
-        }
-        let stamp_of = async |length| end_after(Channel::Control, Kind::Stamp, length).await;
-        assert!(matches!(stamp_of(Stamp::BYTES - 1).await, End::Misplaced));
-        assert!(matches!(stamp_of(Stamp::BYTES + 1).await, End::Oversized(_)));
-    }
-}
+mod tests;

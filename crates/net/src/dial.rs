@@ -170,7 +170,7 @@ mod tests {
 
     const PEER: &str = "127.0.0.1:7500";
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_peer_whose_answer_takes_longer_than_a_brief_attempt_is_reached() {
         let distant = async |_| {
             sleep(CONNECT_TIME + LONGEST_WAIT).await;
@@ -179,7 +179,7 @@ mod tests {
         first_to_answer(PEER, distant).await.unwrap();
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_peer_that_was_away_is_reached_though_the_first_attempt_hangs() {
         let is_away = std::cell::Cell::new(true);
         let returning = async |_| {

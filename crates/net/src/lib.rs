@@ -30,6 +30,7 @@ mod mesh;
 mod outgoing;
 mod pacer;
 pub mod pacing;
+mod padding;
 mod processes;
 mod rate_limiter;
 mod socket;

@@ -73,12 +73,18 @@ impl Link {
         }
     }
 
-    /// Waits until the peer's budgets allow a message of `length` bytes, and charges them.
-    pub async fn admit(&self, length: usize) -> io::Result<OwnedSemaphorePermit> {
-        self.rate.spend(self.limits.cost(length)).await;
+    /// Waits until the peer's budgets allow a message of `length` bytes, and charges them. Its
+    /// rate in bytes is charged only for those that are `unasked`.
+    pub async fn admit(&self, length: usize, unasked: usize) -> io::Result<OwnedSemaphorePermit> {
+        self.charge(unasked).await;
         let weight = u32::try_from(length + MESSAGE_OVERHEAD).unwrap_or(u32::MAX);
         let weight = weight.min(self.limits.unprocessed_bytes);
         self.room.clone().acquire_many_owned(weight).await.map_err(io::Error::other)
+    }
+
+    /// Waits until the peer's rate allows so many `bytes` that nobody asked for, and charges it.
+    pub async fn charge(&self, bytes: usize) {
+        self.rate.spend(self.limits.cost(bytes)).await;
     }
 
     pub fn report(&self, mismatch: Mismatch) {

@@ -14,6 +14,9 @@ const BACKLOG: u32 = 4096;
 const QUEUED_BYTES: usize = 64 << 20;
 /// What an offer holds besides its chunk: a header, a Merkle path and a certificate.
 const OFFER_OVERHEAD: u64 = 4096;
+/// What any f peers together may send on their bulk connections without credit. An honest one sends
+/// only requests and acks in that way.
+const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
 pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
@@ -76,13 +79,43 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
                 messages_per_second: 50 + 2 * batches_per_s,
             }
         }
-        // Retrieval is pulled by the receiver, which sets its own pace.
+        // Downloads are pulled by the receiver, whose credit sets their pace.
         Channel::Bulk => Limits {
             message_bytes: 2 * PART_BYTES,
             queued_bytes: 4 << 20,
             unprocessed_bytes: 2 << 20,
-            bytes_per_second: u64::MAX,
+            bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,
             messages_per_second: 50_000,
         },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha20Rng;
+    use tidelog_core::{Rules, deal};
+
+    use super::*;
+
+    /// What f of 16 validators, with lanes of a megabyte a second, may send unasked on `channels`.
+    fn liars_mbps(channels: &[Channel]) -> u64 {
+        let mut rules = Rules::for_size(16);
+        rules.default_quota.bytes_per_s = 1_000_000;
+        let (committee, _) = deal(16, rules, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
+        let mbps = |channel: &Channel| limits(&committee, *channel).bytes_per_second / 125_000;
+        committee.thresholds().f as u64 * channels.iter().map(mbps).sum::<u64>()
+    }
+
+    #[test]
+    fn bytes_that_nobody_asked_for_on_bulk_connections_take_a_tenth_of_200_mbps_at_most() {
+        assert!(liars_mbps(&[Channel::Bulk]) <= 20);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn liars_get_a_third_of_200_mbps_at_most_on_all_their_connections() {
+        let mbps = liars_mbps(&Channel::ALL);
+        assert!(mbps <= 200 / 3, "known issue: liars may send {mbps} Mbps");
     }
 }

@@ -16,6 +16,8 @@ use super::parameters::CREDIT_ROUND_TRIPS;
 struct Source {
     received: u64,
     granted: u64,
+    /// The most that was ever granted. An honest source may not have heard that some was taken back.
+    most_granted: u64,
     /// Where `received` will be once all that was asked for has come.
     expected: u64,
     /// What it sends in a round trip, at its recent rate.
@@ -54,6 +56,12 @@ impl Grants {
             (true, false) => self.line.retain(|id| *id != from),
             _ => {}
         }
+    }
+
+    /// Whether an honest source could begin another part.
+    pub fn has_credit(&self, from: ValidatorId) -> bool {
+        let source = &self.sources[from.index()];
+        source.received < source.most_granted
     }
 
     /// Returns how many of the `bytes` came without credit.
@@ -108,6 +116,7 @@ impl Grants {
         let from = self.line.remove(place).expect("the place is in the line");
         let source = &mut self.sources[from.index()];
         source.granted += grant;
+        source.most_granted = source.most_granted.max(source.granted);
         if source.expected > source.granted {
             self.line.push_back(from);
         }

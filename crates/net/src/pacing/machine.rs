@@ -165,6 +165,11 @@ impl Pacing {
         self.down.charge(now, bytes);
     }
 
+    /// Whether a part of an upload that this peer begins now was asked for.
+    pub fn has_credit(&self, from: ValidatorId) -> bool {
+        self.grants.has_credit(from)
+    }
+
     /// A part of a peer's upload has been read. Its credit has paid for it, unless that was taken back.
     pub fn on_part(&mut self, now: Duration, from: ValidatorId, bytes: usize) {
         self.down.delivered.add(bytes);

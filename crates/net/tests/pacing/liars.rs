@@ -143,3 +143,15 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn liars_that_flood_f_others_do_not_make_an_idle_uplink_look_full() {
+    let mut cluster = Cluster::through(7, Up, 200.0);
+    // Four paths of six show a growing queue: two by a lie, and two at their own end.
+    let gloom: Lie = |it, _| Some(Stamp { echo_us: Some(it.sent_us), heavy_loss: true, ..it });
+    (3..7).for_each(|peer| cluster[peer].lie = Some(gloom));
+    cluster.watch(Up, 20);
+    let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
+    assert!(mbps > 50.0, "known issue: an uplink of 200 Mbps is taken for {mbps:.1}");
+}
