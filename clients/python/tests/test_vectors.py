@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+import jsonpatch
 import pytest
 
 from tidelog import Cluster, Entry, Unproven, verify
@@ -21,6 +22,7 @@ VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors.json").read_text
 CLUSTER = Cluster.of(VECTORS["charter"], VECTORS["charter"]["members"])
 RECEIPT = VECTORS["compact_receipt"]
 READ = VECTORS["read_of_slot_1"]
+TEXTS = json.loads((Path(__file__).parents[3] / "docs/vectors/texts.json").read_text())
 
 
 def alterations(value):
@@ -176,3 +178,20 @@ def test_a_miscoded_batch_has_the_published_verdict_and_needs_all_its_chunks_tru
             judge(cluster, header, [[holder, {**chunk, key: chunk[key][::-1]}], *rest])
     with pytest.raises(Unproven, match="are needed"):
         judge(cluster, header, [rest[0], *rest])
+
+
+@pytest.mark.parametrize("case", TEXTS, ids=lambda it: it["name"])
+def test_a_receipt_holds_only_in_the_published_spellings(case):
+    receipt = VECTORS[case["receipt"]]
+    if "array" in case:
+        pointer, fields = case["array"]
+        values = [jsonpatch.JsonPointer(pointer).resolve(receipt)[it] for it in fields]
+        patch = [{"op": "replace", "path": pointer, "value": values}]
+        receipt = jsonpatch.apply_patch(receipt, patch)
+    text = json.dumps(receipt, separators=(",", ":")).replace(*case.get("replace", ["", ""]), 1)
+    encoded = text.encode("utf-16-le" if case.get("utf16") else "utf-8")
+    if case["holds"]:
+        verify(CLUSTER, encoded)
+    else:
+        with pytest.raises(Unproven):
+            verify(CLUSTER, encoded)

@@ -2,6 +2,7 @@
 //! to and from the types of `tidelog-core`. Validators and clients both speak through this crate.
 
 mod convert;
+mod footprint;
 mod health;
 mod receipts;
 mod topics;
@@ -12,6 +13,7 @@ mod generated {
 }
 
 pub use convert::{Malformed, digest, digests, path, present};
+pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
 
 /// The schema in protobuf's own encoding, for gRPC reflection.
@@ -21,6 +23,8 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// The largest response, which has room for the largest batch with its proofs.
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;
+/// The largest status or head. A client may ask every validator for one at the same time.
+pub const MAX_SMALL_RESPONSE_BYTES: usize = 256 << 10;
 
 /// What to tell whoever has a submission whose outcome is unknown. It states guarantees G8 and G13.
 pub const RETRY_ADVICE: &str = "a retry is safe for a payment (see `submit --key`), at any validator \

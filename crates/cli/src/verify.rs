@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
+use serde_json::value::RawValue;
 use tidelog_core::{Digest, Payment, Receipt};
 
 use crate::access::Access;
@@ -29,12 +30,13 @@ pub fn run(args: Args) -> Result<()> {
         )
     };
     let mut receipts = serde_json::Deserializer::from_reader(BufReader::new(open(&args.receipt)?))
-        .into_iter::<Receipt>()
+        .into_iter::<Box<RawValue>>()
         .peekable();
     ensure!(receipts.peek().is_some(), not_a_receipt(&"it is empty"));
 
     for receipt in receipts {
-        let receipt = receipt.map_err(|error| not_a_receipt(&error))?;
+        let receipt =
+            receipt.and_then(|it| parse(it.get())).map_err(|error| not_a_receipt(&error))?;
         let (position, acks) = (receipt.position(), receipt.acks().len());
         receipt.verify(&*cluster.committee).map_err(|error| {
             anyhow!(
@@ -67,4 +69,15 @@ pub fn run(args: Args) -> Result<()> {
         writeln!(io::stdout(), "{line}")?;
     }
     Ok(())
+}
+
+/// Serde would also take an array of an object's values for that object, which rule F11 does not.
+fn parse(text: &str) -> serde_json::Result<Receipt> {
+    let receipt = serde_json::from_str(text)?;
+    // No string in a receipt has a brace.
+    let objects = |json: &str| json.matches('{').count();
+    if objects(text) != objects(&serde_json::to_string(&receipt)?) {
+        return Err(serde::de::Error::custom("it has an array in place of an object"));
+    }
+    Ok(receipt)
 }

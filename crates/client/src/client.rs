@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
-use tidelog_api::{Overview, ReadRequest, ReceiptRequest, Status, StatusRequest};
+use tidelog_api::{
+    MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
+};
 use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Verifier};
 use tokio::time::{Instant, timeout};
 
@@ -215,7 +217,8 @@ impl Client {
     /// What `validator` says about itself. Nothing in it can be verified.
     pub async fn status(&self, validator: ValidatorId) -> Result<Status, Error> {
         self.validators.require_member(validator)?;
-        let mut stub = self.validators.connections[validator.index()].shared();
+        let stub = self.validators.connections[validator.index()].shared();
+        let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         let answer = answered(validator, ATTEMPT_TIMEOUT, stub.get_status(StatusRequest {}));
         let mut status = answer.await?.into_inner();
         text::clean_status(&mut status);

@@ -2,14 +2,14 @@
 //! router what validators answer, once the auditor has verified it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::channel::mpsc as feed;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tidelog_api::submit_response::Outcome;
-use tidelog_api::{Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
+use tidelog_api::{Numbers, Placement, ReceiptKind, ReceiptWish, SubmitRequest, digests, present};
 use tidelog_core::{Position, ValidatorId, Verifier};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
@@ -18,6 +18,7 @@ use crate::audit::{Auditor, Claim, Proven};
 use crate::connection::Stub;
 use crate::error::Lie;
 use crate::routing::{Command, Router, Run};
+use crate::unsent::Unsent;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{Error, Receipts, Saved};
 
@@ -35,8 +36,7 @@ type Report = (ValidatorId, u64, News);
 
 struct Stream {
     serial: u64,
-    /// Unbounded, but all that is in it is also owed by the validator, and so is in the pipeline.
-    requests: feed::UnboundedSender<SubmitRequest>,
+    requests: Unsent,
     task: AbortHandle,
 }
 
@@ -120,7 +120,7 @@ impl Driver {
         match command {
             Command::Open(validator) => {
                 self.serial += 1;
-                let (requests, feed) = feed::unbounded();
+                let (requests, feed) = Unsent::new();
                 let (stub, serial) = (self.validators.stub(validator), self.serial);
                 let task = self.tasks.spawn(relay(stub, feed, validator, serial, reporter.clone()));
                 self.streams.insert(validator, Stream { serial, requests, task });
@@ -131,7 +131,7 @@ impl Driver {
                     self.resent.insert(run.numbers());
                 }
                 self.sent.insert(run.numbers());
-                let _ = stream.requests.unbounded_send(SubmitRequest {
+                stream.requests.push(SubmitRequest {
                     first: run.numbers().start,
                     transactions: run.transactions().to_vec(),
                     wish: Some(self.wish()),
@@ -199,7 +199,7 @@ impl Driver {
     ) -> Result<(), Lie> {
         match outcome {
             Outcome::Refused(refused) => {
-                let numbers = present(refused.numbers, "numbers")?.range();
+                let numbers = self.answered_numbers(validator, refused.numbers)?;
                 if self.router.owed(validator, numbers.clone()).is_some() {
                     self.sent.remove(numbers.clone());
                 }
@@ -228,6 +228,18 @@ impl Driver {
         Ok(())
     }
 
+    /// What a refusal or a receipt is about. The validator must have been sent all of it.
+    fn answered_numbers(
+        &self,
+        validator: ValidatorId,
+        numbers: Option<Numbers>,
+    ) -> Result<Range<u64>, Lie> {
+        let numbers = present(numbers, "numbers")?.range();
+        let is_unsent =
+            self.streams.get(&validator).is_some_and(|it| it.requests.overlaps(&numbers));
+        if is_unsent { Err(Lie::Unasked) } else { Ok(numbers) }
+    }
+
     /// Finds the bytes that `placements` are about. They must be in order, so that a liar cannot
     /// make work by naming the same transactions over and over.
     fn claims(
@@ -237,7 +249,7 @@ impl Driver {
     ) -> Result<Vec<Claim>, Lie> {
         let mut claims: Vec<Claim> = Vec::new();
         for placement in placements {
-            let numbers = present(placement.numbers, "numbers")?.range();
+            let numbers = self.answered_numbers(validator, placement.numbers)?;
             if claims.last().is_some_and(|last| numbers.start < last.numbers.end) {
                 return Err(Lie::Unasked);
             }
@@ -269,7 +281,7 @@ impl Driver {
 /// Opens one stream and reports all that comes of it.
 async fn relay(
     mut stub: Stub,
-    requests: feed::UnboundedReceiver<SubmitRequest>,
+    requests: impl futures::Stream<Item = SubmitRequest> + Send + 'static,
     validator: ValidatorId,
     serial: u64,
     reporter: mpsc::Sender<Report>,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidelog_api::HeadRequest;
+use tidelog_api::{HeadRequest, MAX_SMALL_RESPONSE_BYTES};
 use tidelog_core::{Slot, ValidatorId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -101,7 +101,7 @@ async fn ask_in_turn(
 async fn ask(validators: &Validators, validator: ValidatorId) -> Result<(Instant, Slot), Error> {
     let (asked, challenge) = (Instant::now(), rand::random::<[u8; 32]>());
     let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge) };
-    let mut stub = validators.stub(validator);
+    let mut stub = validators.stub(validator).max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
     let proof = answered(validator, OLDEST, stub.get_head(request)).await?.into_inner();
     let slot = Auditor::new(validators.committee.clone()).barrier(proof, &challenge);
     Ok((asked, slot.map_err(|lie| lie.by(validator))?))

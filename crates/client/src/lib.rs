@@ -51,6 +51,7 @@ mod search;
 mod text;
 mod tls;
 mod trust;
+mod unsent;
 mod validators;
 
 pub use client::Client;

@@ -1,5 +1,13 @@
 """What can go wrong, besides the built-in `TimeoutError`."""
 
+# Longer than any honest reason.
+REASON_CHARACTERS = 1000
+
+
+def harmless(text: str) -> str:
+    """A server's words as one line, which can give no command to the terminal that shows it."""
+    return "".join(it if it.isprintable() else " " for it in text[:REASON_CHARACTERS])
+
 
 class Unproven(Exception):
     """A receipt, or a validator's answer, does not prove what it claims."""
@@ -9,6 +17,7 @@ class Refused(Exception):
     """The server will not do this, and trying again would not help. `status` is HTTP's."""
 
     def __init__(self, status: int, detail: str):
+        detail = harmless(detail)
         super().__init__(status, detail)
         self.status, self.detail = status, detail
 

@@ -1,5 +1,6 @@
 """Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
 
+import json
 import time
 from base64 import b64decode
 from collections.abc import Iterable, Iterator
@@ -47,7 +48,7 @@ class Gateway:
         timeout: float = 60,
     ):
         address = address if "://" in address else f"http://{address}"
-        self._server = Servers([address], token, tls, timeout)
+        self._server = Servers([address], token, tls, timeout, json.loads)
 
     def pay(self, key: str, data: bytes, *, topics: Iterable[str] = ()) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is always safe.

@@ -18,6 +18,9 @@ from .untrusted import as_list
 
 # An idle log looks the same as a validator that withholds it, so after this a reader asks the next.
 IDLE_SECONDS = 5
+# A liar could draw a read out with one true slot every few seconds. So after this another validator
+# gets a turn, and keeps it if it has the next slot.
+TURN_SECONDS = 10
 # The most payments that a reader remembers, but for one page. That is about a gigabyte.
 MOST_REMEMBERED = 8_000_000
 
@@ -52,14 +55,20 @@ def scan(
 
     # Its moves from one validator to the next must not take the client's submissions along.
     servers = copy(servers)
-    moved = changed = time.monotonic()
+    moved = changed = turned = time.monotonic()
     while until is None or slot < until:
+        before = None
+        if time.monotonic() > turned + TURN_SECONDS:
+            before, turned = servers.choose({}), time.monotonic()
+            servers.turn_to_any_other()
         query = {"from": slot, "proofs": "true"} | ({} if topic is None else {"topic": topic})
-        if page := servers.ask(f"/v1/log?{urlencode(query)}", partial(verified, slot)):
+        if page := servers.ask(f"/v1/log?{urlencode(query)}", partial(verified, slot), large=True):
             yield page if until is None else page[: until - slot]
             slot += len(page)
             moved = changed = time.monotonic()
             continue
+        if before:
+            servers.turn_to(before)
         if until is None:
             yield []
         elif time.monotonic() > moved + servers.timeout:

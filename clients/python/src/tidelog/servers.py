@@ -1,25 +1,23 @@
 """Whom a client asks, and asking over HTTP until there is an answer."""
 
 import json
+import random
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
-from http.client import HTTPException, HTTPResponse, IncompleteRead
 from ssl import SSLContext
 from typing import Any, TypeVar
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+from urllib.request import Request
 
-from .errors import Refused, Unproven
-from .untrusted import parse, require, untrusted
+from .errors import Refused, Unproven, harmless
+from .exchange import StillArriving, exchange
+from .untrusted import parse, untrusted
 
 PAUSE_SECONDS = 0.2
 # How long one of several servers may take. A validator itself gives up after 15 s.
 ATTEMPT_SECONDS = 20
 # With these, the server asks to be tried again. After 504 the outcome is unknown.
 PASSING_STATUSES = {429, 503, 504}
-# An honest answer is under 17 MB before it is turned into JSON.
-MOST_ANSWER_BYTES = 64 << 20
 
 T = TypeVar("T")
 
@@ -28,8 +26,14 @@ class Servers:
     """Some URLs that give the same service. All calls keep to one of them until it fails."""
 
     def __init__(
-        self, addresses: Sequence[str], token: str | None, tls: SSLContext | None, timeout: float
+        self,
+        addresses: Sequence[str],
+        token: str | None,
+        tls: SSLContext | None,
+        timeout: float,
+        parse: Callable[[bytearray], Any] = parse,
     ):
+        self._parse = parse
         self._token = token
         self.tls, self.timeout = tls, timeout
         self.addresses = [address.rstrip("/") for address in addresses]
@@ -51,6 +55,15 @@ class Servers:
         """Makes the one after `address` the present one."""
         self._present = self.addresses.index(address) + 1
 
+    def turn_to(self, address: str) -> None:
+        """Makes `address` the present one."""
+        self._present = self.addresses.index(address)
+
+    def turn_to_any_other(self) -> None:
+        """Liars may be neighbours in the list, so this does not take the next."""
+        if others := set(self.addresses) - {self.choose({})}:
+            self.turn_to(random.choice([*others]))
+
     def attempt_seconds(self) -> float:
         """How long to wait for one of them."""
         return self.timeout if len(self.addresses) == 1 else min(self.timeout, ATTEMPT_SECONDS)
@@ -61,8 +74,15 @@ class Servers:
         check: Callable[[Any], T],
         body: bytes | None = None,
         headers: Mapping[str, bytes] | None = None,
+        *,
+        large: bool = False,
     ) -> T:
-        """What `check` makes of the first answer that it accepts."""
+        """What `check` makes of the first answer that it accepts.
+
+        A `large` answer may need longer than one attempt on a thin link. So each attempt that runs out
+        while it is still arriving makes the later ones longer, and does not count against the timeout.
+        """
+        allowed = self.attempt_seconds()
         deadline, trouble = time.monotonic() + self.timeout, ""
         excluded: dict[str, Exception] = {}
         while (left := deadline - time.monotonic()) > 0:
@@ -73,56 +93,40 @@ class Servers:
             for name, raw in (headers or {}).items():
                 request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
-                text = self._fetch(request, min(left, self.attempt_seconds()))
+                text = self._fetch(request, min(left, allowed))
                 with untrusted():
-                    return check(parse(text))
+                    return check(self._parse(text))
             except _Busy as busy:
                 trouble = f"{address}: {busy.refusal}"
                 # One of several must not make us wait for the others too.
                 pause = busy.seconds if len(self.addresses) == 1 else pause
-            except (OSError, HTTPException) as error:
-                trouble = f"{address}: {error}"
             except (Refused, Unproven) as error:
                 excluded[address], pause = error, 0
                 self.choose(excluded)
+            # A liar can make the HTTP library raise nearly anything.
+            except Exception as error:
+                trouble = f"{address}: {harmless(str(error))}"
+                if large and isinstance(error, StillArriving):
+                    allowed += self.attempt_seconds()
+                    deadline += allowed
             self.leave(address)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
 
-    def _fetch(self, request: Request, seconds: float) -> bytes:
-        deadline = time.monotonic() + seconds
-        try:
-            with urlopen(request, timeout=seconds, context=self.tls) as answer:
-                return _read(answer, deadline)
-        except HTTPError as error:
-            detail = error.reason
-            with (
-                error,
-                suppress(
-                    OSError, HTTPException, LookupError, TypeError, ValueError, RecursionError
-                ),
-            ):
-                detail = str(json.loads(_read(error, deadline))["detail"])
-            if error.code not in PASSING_STATUSES:
-                raise Refused(error.code, detail) from None
-            asked = error.headers.get("Retry-After", "")
-            pause = float(asked) if asked.isdecimal() else PAUSE_SECONDS
-            raise _Busy(Refused(error.code, detail), pause) from None
+    def _fetch(self, request: Request, seconds: float) -> bytearray:
+        answer, body = exchange(request, seconds, self.tls)
+        if answer.status == 200:
+            return body
+        detail = answer.reason
+        with suppress(LookupError, TypeError, ValueError, RecursionError):
+            detail = str(json.loads(body)["detail"])
+        refusal = Refused(answer.status, detail)
+        if answer.status not in PASSING_STATUSES:
+            raise refusal
+        asked = answer.headers.get("Retry-After", "")
+        raise _Busy(refusal, float(asked) if asked.isdecimal() else PAUSE_SECONDS)
 
 
 class _Busy(Exception):
     def __init__(self, refusal: Refused, seconds: float):
         self.refusal, self.seconds = refusal, seconds
-
-
-def _read(answer: HTTPResponse | HTTPError, deadline: float) -> bytes:
-    """The body of an answer, which a liar could make endless in size or in time."""
-    body = bytearray()
-    while part := answer.read1(1 << 16):
-        body += part
-        require(len(body) <= MOST_ANSWER_BYTES, "the answer is too long")
-        if time.monotonic() > deadline:
-            raise TimeoutError("the answer takes too long")
-    if answer.length:
-        raise IncompleteRead(b"", answer.length)
-    return bytes(body)

@@ -15,17 +15,15 @@ from queue import SimpleQueue
 from typing import Any
 from urllib.parse import urlsplit
 
-from google.protobuf.message import DecodeError
 from grpclib import GRPCError, Status
 from grpclib.client import Channel, Stream
 from grpclib.const import Cardinality
-from grpclib.exceptions import ProtocolError, StreamTerminatedError
-from h2.exceptions import H2Error
 
 from . import wire
 from .batch import check_size
+from .bounds import BoundedCodec, limit_length
 from .cluster import Cluster
-from .errors import Refused, Unproven
+from .errors import Refused, Unproven, harmless
 from .outbox import Outbox
 from .proofs import Saved
 from .servers import PAUSE_SECONDS, Servers
@@ -38,8 +36,6 @@ GATHER_SECONDS = 0.002
 # A validator sends a window four times a second.
 SILENCE_SECONDS = 5
 FINAL_STATUSES = {Status.UNAUTHENTICATED: 401, Status.PERMISSION_DENIED: 403}
-# grpclib asserts that a message is whole.
-BROKEN = (OSError, StreamTerminatedError, ProtocolError, H2Error, DecodeError, AssertionError)
 
 
 def stream(
@@ -179,7 +175,7 @@ class Driver:
         raise TimeoutError(
             f"transaction {self._outbox.oldest} of the stream has no receipt after "
             f"{self._servers.timeout} s, so the outcome is unknown from there on; "
-            f"the last trouble was {self._trouble}"
+            f"the last trouble was {harmless(self._trouble)}"
         )
 
     async def _stalled(self, seconds: float, start: float) -> None:
@@ -200,7 +196,8 @@ class Driver:
                     excluded[address] = Refused(status, error.message or "")
             except Unproven as error:
                 self._trouble, excluded[address] = f"{address}: {error}", error
-            except BROKEN as error:
+            # A liar can make the gRPC library raise nearly anything.
+            except Exception as error:
                 self._trouble = f"{address}: {error!r}"
             self._outbox.disconnect()
             self._servers.leave(address)
@@ -210,12 +207,14 @@ class Driver:
         url = urlsplit(address)
         secure = url.scheme == "https"
         tls = (self._servers.tls or ssl.create_default_context()) if secure else None
-        async with Channel(url.hostname, url.port or (443 if secure else 80), ssl=tls) as channel:
+        port = url.port or (443 if secure else 80)
+        async with Channel(url.hostname, port, ssl=tls, codec=BoundedCodec()) as channel:
             types = Cardinality.STREAM_STREAM, wire.SubmitRequest, wire.SubmitResponse
             call = channel.request(wire.SUBMIT, *types, metadata=self._servers.credentials(address))
             async with call:
                 async with asyncio.timeout(SILENCE_SECONDS):
                     await call.send_request()
+                limit_length(call)
                 await _first(self._receive(call), self._send(call))
 
     async def _send(self, call: Stream[Any, Any]) -> None:

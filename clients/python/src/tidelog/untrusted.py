@@ -10,10 +10,17 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from .errors import Unproven
+from .errors import Unproven, harmless
 from .hashing import ZERO
 
 Json = dict[str, Any]
+
+# About what Python takes for the object, the list and the further value that each of these begins.
+COSTS = {"{": 200, "[": 64, ",": 64}
+# Beside the text of its strings, parsed JSON may take this multiple of its length, and at most this
+# much. The largest honest page needs a little less.
+COST_PER_BYTE, MOST_COST = 16, 256 << 20
+FREE_COST = 1 << 20
 
 
 @contextmanager
@@ -21,27 +28,40 @@ def untrusted() -> Iterator[None]:
     """While this lasts, JSON of the wrong shape is one more way of proving nothing."""
     try:
         yield
-    except (LookupError, RecursionError, TypeError, ValueError) as error:
-        raise Unproven(f"it is malformed: {error!r}") from error
+    except Unproven:
+        raise
+    except Exception as error:
+        raise Unproven(f"it is malformed: {harmless(repr(error))}") from error
 
 
 def require(condition: bool, otherwise: str) -> None:
     if not condition:
-        raise Unproven(otherwise)
+        raise Unproven(harmless(otherwise))
 
 
-def parse(text: str | bytes) -> Any:
-    """Parses JSON. Parsers differ on which of two equal keys counts, so that is refused."""
+def parse(text: str | bytes | bytearray) -> Any:
+    """Parses JSON, if that takes a bounded amount of memory.
+
+    Parsers differ on encodings, on `-0`, and on which of two equal keys counts, so those are refused.
+    """
+    text = text if isinstance(text, str) else text.decode("ascii")
+    cost = sum(text.count(mark) * each for mark, each in COSTS.items())
+    most = min(FREE_COST + COST_PER_BYTE * len(text), MOST_COST)
+    require(cost <= most, "it has too many parts for its length")
+
+    def natural(digits: str) -> int:
+        require(digits[0] != "-", "a number has a sign")
+        return int(digits)
 
     def unique(pairs: list[tuple[str, Any]]) -> Json:
         require(len(fields := dict(pairs)) == len(pairs), "an object has a field twice")
         return fields
 
-    return json.loads(text, object_pairs_hook=unique)
+    return json.loads(text, object_pairs_hook=unique, parse_int=natural)
 
 
 def as_number(value: Any) -> int:
-    require(type(value) is int and 0 <= value < 1 << 64, f"{value!r} is not a number")
+    require(type(value) is int and 0 <= value < 1 << 64, "a number is missing, or out of range")
     return int(value)
 
 
@@ -65,7 +85,7 @@ def as_base64(text: str) -> bytes:
 
 def as_hex(text: str, size: int) -> bytes:
     value = bytes.fromhex(text)
-    require(len(text) == 2 * len(value) == 2 * size, f"{text!r} is not {size} bytes in hex")
+    require(len(text) == 2 * len(value) == 2 * size, f"some text is not {size} bytes in hex")
     return value
 
 

@@ -13,6 +13,7 @@ mod operators;
 mod outsiders;
 mod payments;
 mod read_errors;
+mod receipt_texts;
 mod refusals;
 mod reloads;
 mod storage;

@@ -14,11 +14,13 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Result, Streaming};
 
-use crate::log::COMMITTEE;
+use crate::log::{COMMITTEE, SLOTS};
 
 pub enum Script {
     /// Says all this once it has been sent that many transactions.
     Submit(usize, Vec<Outcome>),
+    /// Reads nothing, and says all this again and again.
+    Deaf(Vec<Outcome>),
     Read(Box<dyn Fn(ReadRequest) -> Vec<Result<Page>> + Send + Sync>),
     /// The same, for pages that take time.
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
@@ -32,12 +34,18 @@ impl Script {
     }
 
     pub fn client_with(self, options: Options) -> Client {
-        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let addresses = vec![incoming.local_addr().unwrap().to_string(); 4];
-        let incoming = incoming.with_nodelay(Some(true));
-        tokio::spawn(Server::builder().serve_with_incoming(TidelogServer::new(self), incoming));
+        let addresses = vec![self.serve(); 4];
         let options = Options { timeout: Duration::from_secs(600), ..options };
         Client::new(COMMITTEE.clone(), addresses, options).unwrap()
+    }
+
+    /// The address of a port that follows this script.
+    pub fn serve(self) -> String {
+        let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = incoming.local_addr().unwrap().to_string();
+        let incoming = incoming.with_nodelay(Some(true));
+        tokio::spawn(Server::builder().serve_with_incoming(TidelogServer::new(self), incoming));
+        address
     }
 }
 
@@ -50,6 +58,13 @@ impl Tidelog for Script {
         &self,
         requests: Request<Streaming<SubmitRequest>>,
     ) -> Result<Response<Self::SubmitStream>> {
+        if let Self::Deaf(outcomes) = self {
+            let answers = stream::iter(outcomes.clone()).cycle().map(move |outcome| {
+                let _kept_open = &requests;
+                Ok(SubmitResponse { outcome: Some(outcome) })
+            });
+            return Ok(Response::new(answers.boxed()));
+        }
         let Self::Submit(expected, outcomes) = self else { return Err(unscripted()) };
         let (mut missing, outcomes) = (*expected, outcomes.clone());
         let answers = requests.into_inner().flat_map(move |request| {
@@ -90,7 +105,7 @@ impl Tidelog for Script {
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
-        Err(unscripted())
+        Ok(Response::new(Status { retrieved: SLOTS.len() as u64, ..Status::default() }))
     }
 }
 

@@ -1,0 +1,177 @@
+"""A port that abuses HTTP or gRPC itself neither holds a client, nor fills it, nor steers it."""
+
+import asyncio
+import json
+import socket
+import socketserver
+import threading
+import time
+import tracemalloc
+from contextlib import contextmanager, suppress
+from dataclasses import replace
+from itertools import chain, count, repeat
+
+import pytest
+from grpclib.const import Cardinality, Handler
+from grpclib.encoding.base import CodecBase
+from grpclib.server import Server
+from test_vectors import CLUSTER, RECEIPT
+
+from tidelog import Client, Refused, Unproven, log, servers, wire
+
+OK = b"HTTP/1.1 200 OK\r\n\r\n"
+TRUE_ANSWER = [OK, json.dumps(RECEIPT).encode()]
+
+
+@contextmanager
+def port(answer):
+    """The address of a port that sends the parts which `answer` gives for a request's path."""
+
+    class Port(socketserver.StreamRequestHandler):
+        def handle(self):
+            path = self.rfile.readline().split()[1].decode()
+            while self.rfile.readline().strip():
+                pass
+            with suppress(OSError):
+                for part in answer(path):
+                    self.wfile.write(part)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Port) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_address[1]}"
+        server.shutdown()
+
+
+def client(*addresses: str, timeout: float = 60) -> Client:
+    return Client(replace(CLUSTER, addresses=[*addresses]), range(len(addresses)), timeout=timeout)
+
+
+def receipt_from(*addresses: str):
+    return client(*addresses).receipt(RECEIPT["slot"], RECEIPT["index"])
+
+
+def slowly(parts, seconds: float):
+    return (time.sleep(seconds) or part for part in parts)
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        lambda: chain([b"HTTP/1.1 200 OK\r\nx: "], slowly(repeat(b"x"), 0.1)),
+        lambda: slowly(repeat(b"HTTP/1.1 100 Continue\r\n\r\n"), 0.1),
+        lambda: [b"HTTP/1.1 302 Found\r\nLocation: http://[\r\n\r\n"],
+        lambda: chain([b"HTTP/1.1 302 Found\r\nLocation: /\r\n\r\n"], slowly(repeat(b"x"), 0.1)),
+    ],
+    ids=["a slow header", "endless preliminaries", "a redirect to no URL", "an endless redirect"],
+)
+def test_a_liar_is_left_for_the_next_validator(lie, monkeypatch):
+    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
+    with port(lambda _: lie()) as liar, port(lambda _: TRUE_ANSWER) as honest:
+        assert receipt_from(liar, honest).receipt == RECEIPT
+
+
+def test_a_redirect_is_not_followed_and_its_words_are_harmless():
+    asked = []
+    with port(lambda path: asked.append(path) or TRUE_ANSWER) as inner:
+        redirect = f"HTTP/1.1 302 \x1b[2KFound\r\nLocation: {inner}/admin\r\n\r\n".encode()
+        with port(lambda _: [redirect]) as liar, pytest.raises(Refused) as refusal:
+            receipt_from(liar)
+    assert not asked and str(refusal.value).isprintable()
+
+
+def test_json_of_many_empty_parts_takes_little_more_than_its_length():
+    bomb = b"[" + b"[]," * 3_000_000 + b"[]]"
+    with port(lambda _: [OK, bomb]) as liar:
+        tracemalloc.start()
+        with pytest.raises(Unproven):
+            receipt_from(liar)
+        _, peak = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    assert peak < 4 * len(bomb)
+
+
+def test_a_page_that_is_still_arriving_gets_more_time(monkeypatch):
+    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
+    page = [OK + b" " * 1_000_000, *[b" "] * 15, b'{"proofs": []}']
+    with port(lambda _: slowly(page, 0.1)) as one, port(lambda _: slowly(page, 0.1)) as other:
+        assert (
+            next(log.scan(CLUSTER, servers.Servers([one, other], None, None, 20), None, 0, None))
+            == []
+        )
+
+
+@pytest.mark.parametrize("until", [1000, None])
+def test_a_validator_that_trickles_loses_its_turn(until, monkeypatch):
+    monkeypatch.setattr(log, "TURN_SECONDS", 0.5)
+    monkeypatch.setattr(log, "topic_page", lambda *_: [[]])
+
+    def slots(number: int):
+        return [OK + json.dumps({"topic_pages": [{}] * number}).encode()]
+
+    with port(lambda _: slowly(slots(1), 0.1)) as liar, port(lambda _: slots(1000)) as honest:
+        pages = log.scan(CLUSTER, servers.Servers([liar, honest], None, None, 60), b"a", 0, until)
+        assert any(len(page) > 1 for page, _ in zip(pages, range(50), strict=False))
+
+
+class Raw(CodecBase):
+    __content_subtype__ = "proto"
+
+    def encode(self, message, _):
+        return message
+
+    decode = encode
+
+
+def stream_to(answer, timeout: float = 60):
+    """Streams one transaction to a port whose `Submit` is `answer`."""
+
+    class Port:
+        def __mapping__(self):
+            return {wire.SUBMIT: Handler(answer, Cardinality.STREAM_STREAM, bytes, bytes)}
+
+    async def run():
+        listener = socket.create_server(("127.0.0.1", 0))
+        liar = client(f"http://127.0.0.1:{listener.getsockname()[1]}", timeout=timeout)
+        server = Server([Port()], codec=Raw())
+        await server.start(sock=listener)
+        try:
+            await asyncio.to_thread(lambda: [*liar.stream([b"pay alice 10"])])
+        finally:
+            server.close()
+
+    asyncio.run(run())
+
+
+# The field `pages` with 4 MB of empty placements, and an unknown field of 32 MB.
+MANY_PARTS = b"\x4a\x80\x80\x80\x02" + b"\x12\x00" * (2 << 20)
+TOO_LONG = b"\x7a\x80\x80\x80\x10" + bytes(32 << 20)
+
+
+@pytest.mark.parametrize("why", ["too many parts", "too long"])
+def test_an_answer_on_a_stream_is_refused_before_it_is_decoded(why, monkeypatch):
+    monkeypatch.setattr("tidelog.stream.SILENCE_SECONDS", 60)
+
+    async def answer(stream):
+        await stream.send_message(TOO_LONG if why == "too long" else MANY_PARTS)
+        await asyncio.Event().wait()
+
+    with pytest.raises(Unproven, match=why):
+        stream_to(answer)
+
+
+def test_a_stream_outlasts_whatever_a_liar_makes_the_library_raise():
+    calls = count()
+
+    async def answer(stream):
+        if next(calls):
+            await stream.send_message(
+                wire.SubmitResponse(accepted={"count": 9}).SerializeToString()
+            )
+        else:
+            headers = [(":status", "200"), ("content-type", "application/grpc"), ("x-bin", "A")]
+            await stream._stream.send_headers(headers)
+        await asyncio.Event().wait()
+
+    with pytest.raises(Unproven, match="never sent"):
+        stream_to(answer)

@@ -1,0 +1,20 @@
+# Answers that filled a client's memory
+
+## How it showed
+One answer of 16 MB took 4.2 GB in a reader or a gateway. A validator that refused everything and read nothing made a pipeline take 3 GB in 4 s.
+
+## Cause
+Only a message's length had a limit, and two bytes decode to an empty slot of 500. A refusal counted also for requests that were
+still queued for that validator, so they were queued again and again.
+
+## Fix
+The stubs add up what a message will allocate before they decode it (`api/src/footprint.rs`, with a table that `build.rs` makes from the schema).
+It may take 1 MB and 16 times its length, and 96 MB at most. A status or a head may be 256 KB long.
+Python counts the parts of JSON and of protobuf before it parses them, and limits a gRPC message to 16 MB.
+An answer to a request that has not left the queue is a lie (`client/src/unsent.rs`), so the queue holds only what the validator owes.
+
+## Test
+`client/tests/answers/memory.rs`, `clients/python/tests/test_hostile_ports.py`, and the fuzz target `answers`, which measures the memory.
+
+## Cost
+Each answer's fields are walked twice.
