@@ -17,6 +17,9 @@ tests:
       - { series: 'tidelog_gateway_halted{instance="halted"}', values: 1x30 }
       - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
       - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
+      - { series: 'tidelog_gateway_outdated{instance="outdated"}', values: 1x30 }
+      - { series: 'tidelog_gateway_moved{instance="moved"}', values: 1x30 }
+      - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
       - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="stuck", outcome="saved"}', values: 100x30 }
       - { series: 'tidelog_gateway_payments_total{instance="busy", outcome="refused"}', values: 0+1x30 }
@@ -33,6 +36,9 @@ tests:
         exp_samples:
           - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
+          - { labels: '{alertname="GatewayOutdated", instance="outdated"}', value: 1 }
+          - { labels: '{alertname="GatewayNotCleared", instance="moved"}', value: 1 }
+          - { labels: '{alertname="GatewayFull", instance="full"}', value: 1 }
           - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }
           - { labels: '{alertname="GatewayCannotRead", instance="blind"}', value: 1 }
           - { labels: '{alertname="GatewaySearchStuck", instance="searching"}', value: 1 }

@@ -19,6 +19,29 @@ groups:
           summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"
           description: "`/readyz` says why. It resumes by itself once its disk has room."
 
+      - alert: GatewayOutdated
+        expr: tidelog_gateway_outdated == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} runs on an old outbox, or a copy of its outbox pays too"
+          description: It takes no more keys, and some may have been paid twice. See "An old or copied outbox" in docs/gateway.md.
+
+      - alert: GatewayNotCleared
+        expr: tidelog_gateway_moved == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} was moved, and takes no new payment until it has read the log"
+          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`.
+
+      - alert: GatewayFull
+        expr: tidelog_gateway_full == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The outbox of {{ $labels.instance }} is full of young keys, and refuses new payments"
+          description: Restart it with a higher --disk-mb, or a lower --keep-hours.
+
       - alert: GatewayStuck
         expr: tidelog_gateway_pending > 0 and sum without (outcome) (rate(tidelog_gateway_settled_total[1m])) == 0
         for: 1m

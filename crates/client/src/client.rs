@@ -46,6 +46,11 @@ impl Client {
         self.head.recent(&self.validators).await
     }
 
+    /// A slot that is proven to be ordered, and to come after all that was saved before this call.
+    pub async fn fresh_head(&self) -> Result<Slot, Error> {
+        Ok(self.head.fresh(&self.validators).await?.0)
+    }
+
     /// Submits a payment, and returns a receipt which shows that it counts: at that position, or at an
     /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
     pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
@@ -136,6 +141,15 @@ impl Client {
     /// Starts a read of the log as it is, with every copy of a payment.
     pub fn read(&self, read: Read) -> Reader {
         Reader::new(self.validators.clone(), read, Scope::default())
+    }
+
+    /// Follows every copy that is listed under `topic`, valid or not, with proof that none is missing.
+    /// It ends before the slot `until`, if there is one.
+    pub fn follow_topic(&self, topic: Bytes, from: Slot, until: Option<Slot>) -> Reader {
+        let read =
+            Read { from: Position { slot: from, index: 0 }, follow: true, ..Read::default() };
+        let scope = Scope { topic: Some(topic), until, ..Scope::default() };
+        Reader::new(self.validators.clone(), read, scope)
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.

@@ -12,6 +12,7 @@ use tidelog_store::{Disk, FolderDisk};
 
 use crate::Error;
 use crate::courier::{Courier, Settings};
+use crate::lookout::Lookout;
 use crate::metrics::Metrics;
 use crate::outbox::{Handle, Limits, Outbox};
 use crate::payments::Payments;
@@ -41,6 +42,7 @@ pub struct Gateway {
     listener: Listener,
     shared: Shared,
     courier: Courier,
+    lookout: Lookout,
 }
 
 impl Gateway {
@@ -69,6 +71,7 @@ impl Gateway {
         let listener = Listener::bind(&listen)?;
 
         let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
+        let sealer = outbox.sealer();
         let (outbox, thresholds) = (Handle::start(outbox, open)?, committee.thresholds());
         let read_access = ReadAccess::new(client.clone(), &metrics);
         let payments = Payments {
@@ -79,8 +82,9 @@ impl Gateway {
             read_access,
         };
         let shared = Shared::new(payments, client.clone());
+        let lookout = Lookout { client: client.separate(), outbox: outbox.clone(), sealer };
         let courier = Courier { searcher: client.separate(), client, outbox, settings, metrics };
-        Ok(Self { listener, shared, courier })
+        Ok(Self { listener, shared, courier, lookout })
     }
 
     /// Where it listens.
@@ -92,10 +96,13 @@ impl Gateway {
     pub async fn serve(self) -> Infallible {
         let read_access = self.shared.payments.read_access.clone();
         read_access.look_first().await;
+        let outbox = self.lookout.outbox.clone();
         tokio::select! {
             never = read_access.watch() => never,
             never = self.listener.serve(port::routes(self.shared)) => never,
             never = self.courier.run() => never,
+            never = self.lookout.run() => never,
+            never = outbox.keep_time() => never,
         }
     }
 }

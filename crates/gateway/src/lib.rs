@@ -10,11 +10,13 @@
 //!
 //! A payment is its envelope's bytes (rule E1), and only the first valid copy of those counts (E3). So
 //! paying once comes down to this: a key gets one envelope, which is durable before it is first sent.
+//! The lookout reads the log for proof that another folder has made envelopes in the outbox's name.
 
 mod copies;
 mod courier;
 mod error;
 mod gateway;
+mod lookout;
 mod metrics;
 pub mod outbox;
 mod payments;

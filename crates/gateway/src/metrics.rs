@@ -1,6 +1,7 @@
 //! What `/metrics` shows. All names start with `tidelog_gateway_`.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
@@ -9,7 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::outbox::{Condition, Limits};
+use crate::outbox::{Condition, Limits, Standing};
 
 /// Clones share their values.
 #[derive(Clone)]
@@ -27,6 +28,9 @@ pub struct Metrics {
     pub searching: Gauge,
     pub cannot_read: Gauge,
     halted: Gauge,
+    full: Gauge,
+    moved: Gauge,
+    outdated: Gauge,
     pending: Gauge,
     pending_bytes: Gauge,
     disk_bytes: Gauge,
@@ -62,6 +66,9 @@ impl Metrics {
         let halted = gauge("halted", "1 while the outbox's disk fails");
         let cannot_read = gauge("cannot_read", "1 while no validator lets the gateway read");
         let searching = gauge("searching", "Pending payments that wait for a search of the log");
+        let full = gauge("full", "1 while the outbox is full of keys that are too young to forget");
+        let moved = gauge("moved", "1 while a moved outbox waits for the log to clear it");
+        let outdated = gauge("outdated", "1 if the log has shown the outbox to be old or copied");
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
         gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
@@ -89,6 +96,9 @@ impl Metrics {
             searching,
             cannot_read,
             halted,
+            full,
+            moved,
+            outdated,
             pending,
             pending_bytes,
             disk_bytes,
@@ -102,7 +112,12 @@ impl Metrics {
             self.pending.set(usage.pending as i64);
             self.pending_bytes.set(usage.pending_bytes as i64);
             self.disk_bytes.set(usage.disk_bytes as i64);
-            self.oldest_time.set(usage.oldest_time.unwrap_or(0) as i64);
+            let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let oldest_time = usage.oldest_age.map(|age| today.saturating_sub(age).as_secs());
+            self.oldest_time.set(oldest_time.unwrap_or(0) as i64);
+            self.full.set(usage.is_full.into());
+            self.moved.set((usage.standing == Standing::Moved).into());
+            self.outdated.set(matches!(usage.standing, Standing::Outdated(_)).into());
         }
         let mut text = String::new();
         prometheus_text::encode(&mut text, &self.registry).expect("a string has room");

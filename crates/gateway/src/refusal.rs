@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde_json::json;
-use tidelog_core::MAX_TRANSACTION_BYTES;
+use tidelog_core::{MAX_TRANSACTION_BYTES, Slot};
 use tidelog_listener::Denial;
 use tonic::Code;
 
@@ -42,6 +42,19 @@ pub enum Refusal {
          gateway with a higher --disk-mb or a lower --keep-hours"
     )]
     Full,
+    #[error(
+        "the outbox has been moved or copied, and answers only its known keys until the log shows that \
+         it is neither an old one nor a second one; try again later with the same key"
+    )]
+    Moved,
+    #[error(
+        "the outbox is an old one, or a copy of it is in use: slot {0} holds a payment in its name that \
+         it does not know. It takes no key any more, and some may have been paid twice; call the \
+         operator, who should see \"An old or copied outbox\" in docs/gateway.md"
+    )]
+    Outdated(Slot),
+    #[error("this gateway cannot pay: {0}")]
+    NotReady(Box<Self>),
     #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
     Halted(String),
     #[error(
@@ -72,9 +85,13 @@ impl Refusal {
             Self::Foreign => (StatusCode::FORBIDDEN, Code::PermissionDenied),
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
-            Self::Halted(_) | Self::Interrupted(_) | Self::CannotRead | Self::Cluster(_) => {
-                (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable)
-            }
+            Self::Moved
+            | Self::Outdated(_)
+            | Self::NotReady(_)
+            | Self::Halted(_)
+            | Self::CannotRead
+            | Self::Interrupted(_)
+            | Self::Cluster(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
             Self::Timeout => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
         }
     }

@@ -64,11 +64,16 @@ impl RecordLog {
     /// Adds a record, which is durable and can be read after the next [`sync`](Self::sync).
     pub fn push(&mut self, record: &impl Serialize) -> Result<Location> {
         if self.series.is_full_for(0) {
-            self.sync()?;
-            self.series.roll()?;
+            self.roll()?;
         }
         self.has_unsynced = true;
         Ok(self.series.push(record))
+    }
+
+    /// Syncs the last segment, and starts another.
+    pub fn roll(&mut self) -> Result<()> {
+        self.sync()?;
+        self.series.roll()
     }
 
     /// Makes all that was pushed durable, and then the mark that says so. Without that mark, damage

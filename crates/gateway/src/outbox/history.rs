@@ -11,14 +11,14 @@ use tidelog_core::Payment;
 use tidelog_store::{Disk, Location, RecordLog};
 
 use super::index::{Index, KeyHash, Place};
-use super::settlement::Settlement;
+use super::settlement::{Outcome, Settlement};
 use crate::Error;
 
 pub const FOLDER: &str = "settled";
 
 #[derive(Serialize, Deserialize)]
 struct Record {
-    /// Seconds since 1970.
+    /// The outbox's own time, in seconds.
     time: u64,
     settlement: Arc<Settlement>,
 }
@@ -102,18 +102,15 @@ impl History {
         Ok(())
     }
 
-    /// Makes all that was pushed durable, and reports each of its payments to `settled`.
-    pub fn sync(
-        &mut self,
-        mut settled: impl FnMut(KeyHash, &Settlement, usize),
-    ) -> Result<(), Error> {
+    /// Makes all that was pushed durable, and reports each of its payments to `settled`, with its segment.
+    pub fn sync(&mut self, mut settled: impl FnMut(KeyHash, Outcome, u32)) -> Result<(), Error> {
         self.log.sync()?;
         for (location, record) in std::mem::take(&mut self.unsynced) {
             if location.segment > self.recent_segment() {
                 self.close_recent()?;
             }
             for (offset, key) in self.remember(location, &record).into_iter().enumerate() {
-                settled(key, &record.settlement, offset);
+                settled(key, record.settlement.outcome(offset), location.segment);
             }
         }
         Ok(())
@@ -150,6 +147,25 @@ impl History {
         self.closed_bytes + self.log.last_size()
     }
 
+    pub fn first_segment(&self) -> u32 {
+        *self.log.segments().start()
+    }
+
+    /// The last segment and its size.
+    pub fn end(&self) -> (u32, u64) {
+        (*self.log.segments().end(), self.log.last_size())
+    }
+
+    pub fn newest_time(&self) -> u64 {
+        self.closed.iter().map(|segment| segment.end_time).fold(self.recent_time, u64::max)
+    }
+
+    /// A record from the future would keep itself and all later ones until then.
+    pub fn date_no_later_than(&mut self, now: u64) {
+        let closed = self.closed.iter_mut().map(|segment| &mut segment.end_time);
+        closed.chain([&mut self.recent_time]).for_each(|time| *time = now.min(*time));
+    }
+
     /// When the latest of the payments that would be forgotten next was settled.
     pub fn oldest_time(&self) -> Option<u64> {
         self.closed.front().map(|segment| segment.end_time)
@@ -160,7 +176,7 @@ impl History {
         if let Some(segment) = self.closed.pop_front() {
             self.closed_bytes -= segment.bytes;
             self.log.delete_first()?;
-            self.index.forget_before(*self.log.segments().start());
+            self.index.forget_before(self.first_segment());
         }
         Ok(())
     }

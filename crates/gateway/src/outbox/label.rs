@@ -1,48 +1,114 @@
-//! The record that makes a folder an outbox, and says whose it is.
+//! The record that makes a folder an outbox, and says whose it is and where it is at home.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::Digest;
-use tidelog_store::{Disk, RecordLog};
+use tidelog_core::{Digest, Slot};
+use tidelog_store::{Disk, Location, RecordLog};
 
 use super::identity::Identity;
+use super::seal::Sealer;
 use super::{history, pending};
 use crate::Error;
 
 const FOLDER: &str = "identity";
 /// With one of these missing, keys would be forgotten unnoticed.
 const LOGS: [&str; 2] = [pending::FOLDER, history::FOLDER];
-/// The layout of all records in the folder.
-const FORMAT: u32 = 1;
+/// The layout of all records in the folder. The first has no seals, and its label is an [`Owner`]
+/// alone. An outbox is made in that, and gets the rest of its label when it is first opened.
+const FIRST_FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
+/// What a label of any format begins with.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Label {
+struct Owner {
     format: u32,
     cluster: Digest,
-    pub identity: Identity,
+    identity: Identity,
+}
+
+/// The last one in its log counts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Label {
+    owner: Owner,
+    secret: [u8; 32],
+    /// Where it was when it last stamped payments.
+    pub home: Home,
+    /// Where the log has shown that this folder is old, or that a copy of it pays.
+    pub outdated_at: Option<Slot>,
+}
+
+/// What a folder keeps through restarts and renames, and no copy of it has. The number of its device
+/// is left out, since that can change at any boot.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    inode: u64,
+    /// Not every file system knows it.
+    birth: Option<Duration>,
+}
+
+impl Home {
+    pub fn of(folder: &Path) -> Result<Self, Error> {
+        let found = folder.join(FOLDER).metadata().map_err(|cause| tidelog_store::Error::Disk {
+            action: "look at",
+            path: FOLDER.into(),
+            cause,
+        })?;
+        let birth =
+            found.created().ok().and_then(|it| it.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(Self { inode: found.ino(), birth })
+    }
 }
 
 impl Label {
     /// Makes `disk` an outbox, unless it is one. Returns whether it did.
     pub fn create(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<bool, Error> {
-        match Self::read(disk, cluster) {
+        match Owner::read(disk, cluster) {
             Err(Error::NoOutbox) => {}
             found => return found.map(|_| false),
         }
         LOGS.into_iter().try_for_each(|folder| open(disk, folder).map(drop))?;
-        let mut log = open(disk, FOLDER)?;
-        log.push(&Self { format: FORMAT, cluster, identity: Identity { name: rand::random() } })?;
-        log.sync()?;
+        let identity = Identity { name: rand::random() };
+        append(disk, &Owner { format: FIRST_FORMAT, cluster, identity })?;
         Ok(true)
     }
 
-    /// That of the outbox on `disk`, if it belongs to `cluster` and has all its parts.
-    pub fn read(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<Self, Error> {
+    /// That of the outbox in `folder`, and whether it is only just made and has yet to be written.
+    pub fn read(
+        disk: &Arc<dyn Disk>,
+        folder: &Path,
+        cluster: Digest,
+    ) -> Result<(Self, bool), Error> {
+        let (location, owner) = Owner::read(disk, cluster)?;
+        match owner.format {
+            FORMAT => Ok((open(disk, FOLDER)?.read(location)?, false)),
+            FIRST_FORMAT => {
+                let (owner, home) = (Owner { format: FORMAT, ..owner }, Home::of(folder)?);
+                Ok((Self { owner, secret: rand::random(), home, outdated_at: None }, true))
+            }
+            unknown => Err(Error::Format(unknown)),
+        }
+    }
+
+    pub fn write(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {
+        append(disk, self)
+    }
+
+    pub fn sealer(&self) -> Sealer {
+        Sealer { identity: self.owner.identity, secret: self.secret }
+    }
+}
+
+impl Owner {
+    /// That of the last label on `disk`, if the outbox belongs to `cluster` and has all its parts.
+    fn read(disk: &Arc<dyn Disk>, cluster: Digest) -> Result<(Location, Self), Error> {
         let exists = |folder| RecordLog::exists(disk.clone(), folder);
         let missing = |folder: &str| Err(tidelog_store::Error::Damaged(folder.into()).into());
         let last = if exists(FOLDER)? { open(disk, FOLDER)?.scan::<Self>(0)?.pop() } else { None };
-        let Some((_, found)) = last else {
+        let Some((location, found)) = last else {
             for folder in LOGS {
                 if exists(folder)? && has_records(&open(disk, folder)?)? {
                     return missing(FOLDER);
@@ -50,9 +116,6 @@ impl Label {
             }
             return Err(Error::NoOutbox);
         };
-        if found.format != FORMAT {
-            return Err(Error::Format(found.format));
-        }
         if found.cluster != cluster {
             return Err(Error::Foreign { found: found.cluster, expected: cluster });
         }
@@ -61,8 +124,14 @@ impl Label {
                 return missing(folder);
             }
         }
-        Ok(found)
+        Ok((location, found))
     }
+}
+
+fn append(disk: &Arc<dyn Disk>, label: &impl Serialize) -> Result<(), Error> {
+    let mut log = open(disk, FOLDER)?;
+    log.push(label)?;
+    Ok(log.sync()?)
 }
 
 fn open(disk: &Arc<dyn Disk>, folder: &'static str) -> tidelog_store::Result<RecordLog> {

@@ -1,7 +1,8 @@
 //! The payments that are not settled yet: all in memory, and in a log from which a start reads them.
 //!
 //! Nothing is written here when a payment is settled. A start leaves out those that the history
-//! has, and a segment is deleted once all its payments are there.
+//! has, and a segment is deleted once all its payments are there. The few that keep an old segment
+//! from that are written again at the end.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -14,6 +15,8 @@ use tokio::sync::SetOnce;
 
 use super::identity::Draft;
 use super::index::KeyHash;
+use super::progress::Progress;
+use super::seal::{Seal, Sealer};
 use super::settlement::Outcome;
 use crate::Error;
 
@@ -27,8 +30,25 @@ const STAMPED_BYTES: usize = 1 << 20;
 enum Record {
     /// A group of drafts.
     Accepted(Vec<Bytes>),
-    /// The validity of each group up to `through` that had none.
-    Stamped { through: Location, expiry: Slot, lifetime: u16 },
+    /// How the first format stamped, with no seal.
+    Stamped(Stamp),
+    /// The payment with the key `carrier` gets the seal.
+    Sealed {
+        stamp: Stamp,
+        seal: Seal,
+        carrier: Option<KeyHash>,
+    },
+    /// Stamped payments from a segment that is to be deleted.
+    Kept(Vec<Bytes>),
+    Progress(Progress),
+}
+
+/// The validity of each group up to `through` that had none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Stamp {
+    through: Location,
+    expiry: Slot,
+    lifetime: u16,
 }
 
 /// The future outcome of a pending payment.
@@ -42,7 +62,7 @@ impl Promise {
     }
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     Accepted,
     Stamped,
@@ -71,37 +91,76 @@ pub struct Pending {
     unstamped: VecDeque<(Location, Vec<KeyHash>)>,
     /// How many entries each segment has, if any.
     in_segment: BTreeMap<u32, usize>,
+    /// For each segment, the first one of the history that has a payment of it, if any.
+    settled_in: BTreeMap<u32, u32>,
     segment_bytes: u64,
     weight: u64,
+    sealer: Sealer,
+    /// The run and the serial of the next seal.
+    next_seal: (u64, u64),
+    /// The latest seal, if none of its payments had room for it.
+    pub lone_seal: Option<Seal>,
+    pub progress: Progress,
+    has_progress: bool,
 }
 
 impl Pending {
+    /// `settled_in` tells which segment of the history has a key, if any.
     pub fn open(
         disk: Arc<dyn Disk>,
+        sealer: Sealer,
         segment_bytes: u64,
-        mut is_settled: impl FnMut(KeyHash) -> Result<bool, Error>,
+        mut settled_in: impl FnMut(KeyHash) -> Result<Option<u32>, Error>,
     ) -> Result<Self, Error> {
-        let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
-        let (entries, unstamped, in_segment) = Default::default();
-        let mut pending = Self { log, entries, unstamped, in_segment, segment_bytes, weight: 0 };
+        let mut pending = Self {
+            log: RecordLog::open(disk, FOLDER, segment_bytes)?,
+            entries: HashMap::new(),
+            unstamped: VecDeque::new(),
+            in_segment: BTreeMap::new(),
+            settled_in: BTreeMap::new(),
+            segment_bytes,
+            weight: 0,
+            sealer,
+            next_seal: (rand::random(), 0),
+            lone_seal: None,
+            progress: Progress::default(),
+            has_progress: false,
+        };
         for segment in pending.log.segments() {
             for (location, record) in pending.log.scan(segment)? {
-                match record {
-                    Record::Accepted(envelopes) => {
-                        let mut open = Vec::new();
-                        for payment in envelopes.into_iter().filter_map(Payment::parse) {
-                            let key = KeyHash::of(payment.key());
-                            open.extend((!is_settled(key)?).then_some((key, Draft(payment))));
-                        }
-                        pending.insert(location, open);
-                    }
-                    Record::Stamped { through, expiry, lifetime } => {
-                        pending.apply(through, Validity { expiry, lifetime });
-                    }
-                }
+                pending.replay(location, record, &mut settled_in)?;
             }
         }
         Ok(pending)
+    }
+
+    fn replay(
+        &mut self,
+        location: Location,
+        record: Record,
+        mut settled_in: impl FnMut(KeyHash) -> Result<Option<u32>, Error>,
+    ) -> Result<(), Error> {
+        let stage = if let Record::Kept(_) = record { Stage::Stamped } else { Stage::Accepted };
+        match record {
+            Record::Accepted(envelopes) | Record::Kept(envelopes) => {
+                let mut open = Vec::new();
+                for payment in envelopes.into_iter().filter_map(Payment::parse) {
+                    let key = KeyHash::of(payment.key());
+                    match settled_in(key)? {
+                        Some(history) => self.note_settled(location.segment, history),
+                        None => open.push((key, payment)),
+                    }
+                }
+                self.insert(location, open, stage);
+            }
+            Record::Stamped(stamp) => drop(self.give_validity(stamp)),
+            Record::Sealed { stamp, seal, carrier } => {
+                self.give_seal(seal, carrier);
+                self.give_validity(stamp);
+            }
+            Record::Progress(progress) => (self.progress, self.has_progress) = (progress, true),
+        }
+        Ok(())
     }
 
     pub fn get(&self, key: KeyHash) -> Option<(&Payment, &Promise)> {
@@ -113,48 +172,67 @@ impl Pending {
         if !drafts.is_empty() {
             let envelopes = drafts.iter().map(|(_, draft)| draft.0.bytes().clone()).collect();
             let group = self.log.push(&Record::Accepted(envelopes))?;
-            self.insert(group, drafts);
+            let payments = drafts.into_iter().map(|(key, draft)| (key, draft.0)).collect();
+            self.insert(group, payments, Stage::Accepted);
         }
         Ok(())
     }
 
-    fn insert(&mut self, group: Location, drafts: Vec<(KeyHash, Draft)>) {
-        let keys: Vec<_> = drafts.iter().map(|(key, _)| *key).collect();
-        for (place, (key, Draft(payment))) in drafts.into_iter().enumerate() {
-            // A start can meet a key twice: it was settled, forgotten, and then used again.
-            self.remove(key);
+    fn insert(&mut self, group: Location, payments: Vec<(KeyHash, Payment)>, stage: Stage) {
+        if stage == Stage::Accepted && !payments.is_empty() {
+            self.unstamped.push_back((group, payments.iter().map(|(key, _)| *key).collect()));
+        }
+        for (place, (key, payment)) in payments.into_iter().enumerate() {
+            // A key comes twice if it is kept, or at a start if it was forgotten and used again.
+            let (stage, promise) = match self.remove(key) {
+                Some(mut kept) if stage == Stage::Stamped => {
+                    (kept.stage, std::mem::take(&mut kept.promise))
+                }
+                _ => (stage, Promise::default()),
+            };
             self.weight += weight(&payment);
             *self.in_segment.entry(group.segment).or_default() += 1;
-            let entry = Entry {
-                payment,
-                stage: Stage::Accepted,
-                group,
-                place,
-                promise: Promise::default(),
-            };
+            let entry = Entry { payment, stage, group, place, promise };
             self.entries.insert(key, entry);
         }
-        self.unstamped.extend((!keys.is_empty()).then_some((group, keys)));
     }
 
     /// Gives the oldest groups that have no validity this one, and returns their payments.
     pub fn stamp(&mut self, validity: Validity) -> Result<Vec<Payment>, Error> {
-        let (mut through, mut bytes) = (None, 0);
+        let (run, serial) = self.next_seal;
+        let seal = Seal { run, serial, slot: validity.first() };
+        let has_room =
+            |key: &KeyHash| self.sealer.attach(seal, &self.entries[key].payment).is_some();
+        let (mut through, mut carrier, mut bytes) = (None, None, 0);
         for (group, keys) in &self.unstamped {
             through = Some(*group);
+            carrier = carrier.or_else(|| keys.iter().copied().find(has_room));
             bytes += keys.iter().map(|key| self.entries[key].payment.bytes().len()).sum::<usize>();
             if bytes >= STAMPED_BYTES {
                 break;
             }
         }
         let Some(through) = through else { return Ok(Vec::new()) };
-        let Validity { expiry, lifetime } = validity;
-        self.log.push(&Record::Stamped { through, expiry, lifetime })?;
-        Ok(self.apply(through, validity))
+        let stamp = Stamp { through, expiry: validity.expiry, lifetime: validity.lifetime };
+        self.log.push(&Record::Sealed { stamp, seal, carrier })?;
+        self.next_seal.1 += 1;
+        self.give_seal(seal, carrier);
+        Ok(self.give_validity(stamp))
     }
 
-    fn apply(&mut self, through: Location, validity: Validity) -> Vec<Payment> {
-        let mut stamped = Vec::new();
+    fn give_seal(&mut self, seal: Seal, carrier: Option<KeyHash>) {
+        self.progress.add(seal);
+        self.lone_seal = carrier.is_none().then_some(seal);
+        if let Some(entry) = carrier.and_then(|key| self.entries.get_mut(&key))
+            && let Some(sealed) = self.sealer.attach(seal, &entry.payment)
+        {
+            self.weight += weight(&sealed) - weight(&entry.payment);
+            entry.payment = sealed;
+        }
+    }
+
+    fn give_validity(&mut self, Stamp { through, expiry, lifetime }: Stamp) -> Vec<Payment> {
+        let (validity, mut stamped) = (Validity { expiry, lifetime }, Vec::new());
         while let Some((_, keys)) = self.unstamped.pop_front_if(|(group, _)| *group <= through) {
             for key in keys {
                 let entry = self.entries.get_mut(&key).expect("only stamped payments are settled");
@@ -166,6 +244,17 @@ impl Pending {
             }
         }
         stamped
+    }
+
+    pub fn is_stamped(&self, key: KeyHash) -> bool {
+        self.entries.get(&key).is_some_and(|entry| entry.stage != Stage::Accepted)
+    }
+
+    /// Tells those who wait for a payment without a validity that it will get none.
+    pub fn break_unstamped_promises(&self) {
+        for key in self.unstamped.iter().flat_map(|(_, keys)| keys) {
+            let _ = self.entries[key].promise.0.set(None);
+        }
     }
 
     /// All that may have been sent and has no settlement, in the order in which it was sent. In any other,
@@ -185,11 +274,17 @@ impl Pending {
         entry.map(|entry| entry.stage = Stage::Settling).is_some()
     }
 
-    /// Tells those who wait for a payment its `outcome`, which is durable now.
-    pub fn finish(&mut self, key: KeyHash, outcome: Outcome) {
+    /// Tells those who wait for a payment its `outcome`, which is durable in the segment `history`.
+    pub fn finish(&mut self, key: KeyHash, outcome: Outcome, history: u32) {
         if let Some(entry) = self.remove(key) {
+            self.note_settled(entry.group.segment, history);
             let _ = entry.promise.0.set(Some(outcome));
         }
+    }
+
+    fn note_settled(&mut self, segment: u32, history: u32) {
+        let first = self.settled_in.entry(segment).or_insert(history);
+        *first = history.min(*first);
     }
 
     fn remove(&mut self, key: KeyHash) -> Option<Entry> {
@@ -203,11 +298,66 @@ impl Pending {
         Some(entry)
     }
 
+    /// Whether the log has a record of progress.
+    pub fn has_progress(&self) -> bool {
+        self.has_progress
+    }
+
+    pub fn note_progress(&mut self) -> Result<(), Error> {
+        self.log.push(&Record::Progress(self.progress.clone()))?;
+        self.has_progress = true;
+        Ok(())
+    }
+
     /// Makes all that was accepted and stamped durable, and deletes the segments that are done with.
     pub fn sync(&mut self) -> Result<(), Error> {
-        self.log.sync()?;
+        // Then more than half of the closed segments is settled, so writing the rest again pays.
+        if self.bytes() > 2 * (self.weight + self.segment_bytes) {
+            self.empty_first_segment()?;
+        }
+        self.sync_and_delete()
+    }
+
+    /// Deletes every record of a payment that is settled in the segment `history` or before. Once
+    /// that is forgotten, a start would take them for pending. False if this must wait for a stamp.
+    pub fn release(&mut self, history: u32) -> Result<bool, Error> {
+        while self.settled_in.values().any(|first| *first <= history) {
+            if !self.empty_first_segment()? {
+                return Ok(false);
+            }
+            self.sync_and_delete()?;
+        }
+        Ok(true)
+    }
+
+    /// Writes the payments of the first segment again, unless some of them have no validity yet.
+    fn empty_first_segment(&mut self) -> Result<bool, Error> {
+        let (first, last) = self.log.segments().into_inner();
+        if self.unstamped.front().is_some_and(|(group, _)| group.segment == first) {
+            return Ok(false);
+        }
+        if first == last {
+            self.log.roll()?;
+        }
+        let mut kept = Vec::from_iter(self.entries.iter().filter(|it| it.1.group.segment == first));
+        kept.sort_by_key(|(_, entry)| (entry.group, entry.place));
+        let kept = Vec::from_iter(kept.iter().map(|(key, it)| (**key, it.payment.clone())));
+        if !kept.is_empty() {
+            let envelopes = kept.iter().map(|(_, payment)| payment.bytes().clone()).collect();
+            let group = self.log.push(&Record::Kept(envelopes))?;
+            self.insert(group, kept, Stage::Stamped);
+        }
+        Ok(true)
+    }
+
+    fn sync_and_delete(&mut self) -> Result<(), Error> {
         let (first, last) = self.log.segments().into_inner();
         let needed = self.in_segment.first_key_value().map_or(last, |(segment, _)| *segment);
+        if first < needed {
+            self.note_progress()?;
+        }
+        self.log.sync()?;
+        self.settled_in = self.settled_in.split_off(&needed);
         Ok((first..needed).try_for_each(|_| self.log.delete_first())?)
     }
 

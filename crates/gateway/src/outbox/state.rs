@@ -7,49 +7,28 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use tidelog_core::{Digest, Payment, Validity};
+use tidelog_core::{Digest, Payment, Slot, Validity};
 use tidelog_store::Disk;
 
-use super::history::History;
+use super::history::{self, History};
 use super::identity::{Draft, Identity};
 use super::index::KeyHash;
 use super::label::Label;
 use super::pending::{Pending, Promise};
+use super::seal::{Seal, Sealer};
 use super::settlement::{Outcome, Settlement};
+use super::standing::{Residence, Standing};
+use super::usage::{Limits, Usage};
 use crate::{Error, Refusal};
 
 /// A start reads the last segment of the history, and its keys are held in memory.
 const LARGEST_SEGMENT: u64 = 32 << 20;
 /// A small budget has this many segments, so that one is a small part of it.
 const SEGMENTS: u64 = 16;
-
-/// How much an outbox may hold.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// Memory for pending payments. It can be passed by one request.
-    pub pending_bytes: u64,
-    /// Disk for all records. It can be passed by the settlements of what is pending.
-    pub disk_bytes: u64,
-    /// How long a key is remembered at the least, from when its payment was settled.
-    pub keep: Duration,
-}
-
-/// How much it holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    /// Pending payments.
-    pub pending: usize,
-    /// Their memory.
-    pub pending_bytes: u64,
-    /// Whether some of them wait to be stamped.
-    pub has_unstamped: bool,
-    /// The records on the disk.
-    pub disk_bytes: u64,
-    /// When the keys that will be forgotten next were settled, in seconds since 1970.
-    pub oldest_time: Option<u64>,
-}
+/// How often its progress is written down. A restart loses up to this much of the keys' age.
+const NOTE_EVERY_SECONDS: u64 = 10;
 
 /// The answer to a payment.
 #[derive(Debug)]
@@ -78,7 +57,12 @@ pub enum Known {
 
 /// One gateway's payments. See the [module](super).
 pub struct Outbox {
-    identity: Identity,
+    sealer: Sealer,
+    residence: Residence,
+    /// Whether its secret was drawn at this opening, and it has yet to learn where the log ends.
+    is_unseen: bool,
+    /// The time in the last progress that was written.
+    noted_at: u64,
     limits: Limits,
     pending: Pending,
     history: History,
@@ -112,28 +96,69 @@ impl Outbox {
         cluster: Digest,
         limits: Limits,
     ) -> Result<Self, Error> {
-        let identity = Label::read(&disk, cluster)?.identity;
+        let (label, is_new) = Label::read(&disk, folder, cluster)?;
+        let sealer = label.sealer();
         let segment_bytes = (limits.disk_bytes / SEGMENTS).min(LARGEST_SEGMENT);
-        let mut history = History::open(disk.clone(), folder, identity.name, segment_bytes)?;
-        let pending = Pending::open(disk, segment_bytes, |key| Ok(history.place(key)?.is_some()))?;
-        Ok(Self { identity, limits, pending, history, failure: None })
+        let mut history = History::open(disk.clone(), folder, sealer.identity.name, segment_bytes)?;
+        let settled_in = |key| Ok(history.place(key)?.map(|place| place.record.segment));
+        let mut pending = Pending::open(disk.clone(), sealer, segment_bytes, settled_in)?;
+        if history.end() < pending.progress.history_end {
+            return Err(Error::PutBack(history::FOLDER));
+        }
+        if is_new {
+            label.write(&disk)?;
+        }
+        if !pending.has_progress() {
+            // The first format dated its records, and time goes on from there. One date that was far
+            // ahead must not make all other keys old.
+            let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            pending.progress.time = history.newest_time().min(today);
+            pending.note_progress()?;
+        }
+        let noted_at = pending.progress.time;
+        history.date_no_later_than(noted_at);
+        let residence = Residence::new(disk, folder, label)?;
+        let (is_unseen, failure) = (is_new, None);
+        Ok(Self { sealer, residence, is_unseen, noted_at, limits, pending, history, failure })
     }
 
     /// What makes the drafts for this outbox.
     pub fn identity(&self) -> Identity {
-        self.identity
+        self.sealer.identity
+    }
+
+    /// What recognises its seals.
+    pub fn sealer(&self) -> Sealer {
+        self.sealer
+    }
+
+    /// Its own time in seconds, which is no date. Each `now` below must be what this was at the
+    /// opening, plus the seconds since.
+    pub fn time(&self) -> u64 {
+        self.pending.progress.time
+    }
+
+    /// Lets its keys age.
+    pub fn advance(&mut self, now: u64) -> Result<(), Refusal> {
+        self.pending.progress.time = now;
+        if now < self.noted_at.saturating_add(NOTE_EVERY_SECONDS) {
+            return Ok(());
+        }
+        self.noted_at = now;
+        let noted = self.pending.note_progress();
+        self.or_halt(noted)
     }
 
     /// Answers each of `drafts`, and adds those with new keys. After a refusal none was added.
-    /// Here and below, `now` is in seconds since 1970.
     pub fn accept(&mut self, drafts: &[Draft], now: u64) -> Result<Vec<Answer>, Refusal> {
+        self.advance(now)?;
         let keys: Vec<_> = drafts.iter().map(|draft| KeyHash::of(draft.0.key())).collect();
         let (mut settled, mut new, mut new_keys) = (Vec::new(), Vec::new(), HashSet::new());
         for (key, draft) in keys.iter().zip(drafts) {
             let known = self.find(*key)?;
             if known.is_none() && new_keys.insert(*key) {
                 if new.is_empty() {
-                    self.make_room(now)?;
+                    self.make_room()?;
                 }
                 new.push((*key, draft.clone()));
             }
@@ -163,14 +188,17 @@ impl Outbox {
         Ok(keys.into_iter().zip(drafts).zip(settled).map(answer).collect())
     }
 
-    fn make_room(&mut self, now: u64) -> Result<(), Refusal> {
+    fn make_room(&mut self) -> Result<(), Refusal> {
         if self.pending.weight() >= self.limits.pending_bytes {
             return Err(Refusal::Busy);
         }
-        let keep = self.limits.keep.as_secs();
         while self.usage().disk_bytes >= self.limits.disk_bytes {
-            if self.history.oldest_time().is_none_or(|time| now < time.saturating_add(keep)) {
+            if self.usage().is_full {
                 return Err(Refusal::Full);
+            }
+            let is_released = self.pending.release(self.history.first_segment());
+            if !self.or_halt(is_released)? {
+                return Err(Refusal::Busy);
             }
             let forgotten = self.history.forget_oldest();
             self.or_halt(forgotten)?;
@@ -194,11 +222,20 @@ impl Outbox {
     }
 
     fn find(&mut self, key: KeyHash) -> Result<Option<Known>, Refusal> {
+        let standing = self.residence.standing();
         if self.pending.get(key).is_some() {
-            return Ok(Some(Known::Pending));
+            return match standing {
+                // This folder will never send it, and another may have.
+                Standing::Outdated(slot) if !self.pending.is_stamped(key) => {
+                    Err(Refusal::Outdated(slot))
+                }
+                _ => Ok(Some(Known::Pending)),
+            };
         }
         let place = self.history.place(key);
-        let Some(place) = self.or_halt(place)? else { return Ok(None) };
+        let Some(place) = self.or_halt(place)? else {
+            return standing.doubt().map_or(Ok(None), Err);
+        };
         // One bad record must not stop the answers about all others.
         let settlement = self.history.read(place.record);
         let settlement = settlement.map_err(|error| Refusal::Unreadable(error.to_string()))?;
@@ -207,6 +244,9 @@ impl Outbox {
 
     /// Gives the oldest payments without a validity this one, and returns them for sending.
     pub fn stamp(&mut self, validity: Validity) -> Result<Vec<Payment>, Refusal> {
+        if self.residence.standing() != Standing::AtHome {
+            return Ok(Vec::new());
+        }
         let stamped = self.pending.stamp(validity);
         self.or_halt(stamped)
     }
@@ -218,9 +258,44 @@ impl Outbox {
 
     /// Records the outcome of some of those. A second word on one of them halts the outbox.
     pub fn settle(&mut self, settlement: Settlement, now: u64) -> Result<(), Refusal> {
+        self.advance(now)?;
         let is_first = settlement.envelopes.iter().all(|it| self.pending.begin_settling(it));
         let written =
             if is_first { self.history.push(settlement, now) } else { Err(Error::Unasked) };
+        self.or_halt(written)
+    }
+
+    /// The first slot that has not been searched for seals. `None` if there can be none in the log yet.
+    pub fn unread(&self) -> Option<Slot> {
+        (!self.is_unseen).then_some(self.pending.progress.unread)
+    }
+
+    /// A slot that was about to be ordered when payments were last stamped.
+    pub fn last_stamped_at(&self) -> Option<Slot> {
+        self.pending.progress.latest_seal().map(|seal| seal.slot)
+    }
+
+    /// Takes all `seals` that the log holds from [`unread`](Self::unread) until `next`, each with its
+    /// slot. One that this folder has not made outdates it.
+    pub fn inspect(&mut self, seals: &[(Slot, Seal)], next: Slot) -> Result<(), Refusal> {
+        let progress = &mut self.pending.progress;
+        let mut written = Ok(());
+        if let Some((slot, _)) = seals.iter().find(|(at, seal)| progress.is_foreign(*seal, *at)) {
+            written = self.residence.outdate(*slot);
+            self.pending.break_unstamped_promises();
+        } else {
+            progress.read_until(next);
+            if std::mem::take(&mut self.is_unseen) {
+                written = self.pending.note_progress();
+            }
+        }
+        self.or_halt(written)
+    }
+
+    /// Notes that the log was inspected up to a head that was asked for in the standing `since`.
+    pub fn pass_check(&mut self, since: Standing) -> Result<(), Refusal> {
+        let is_due = since == self.residence.standing();
+        let written = if is_due { self.residence.pass_check() } else { Ok(()) };
         self.or_halt(written)
     }
 
@@ -228,20 +303,28 @@ impl Outbox {
     /// and all that it has returned since the last sync is void.
     pub fn sync(&mut self) -> Result<(), Error> {
         self.failure.take().map_or(Ok(()), Err)?;
-        self.history.sync(|key, settlement, offset| {
-            self.pending.finish(key, settlement.outcome(offset));
-        })?;
+        self.history.sync(|key, outcome, segment| self.pending.finish(key, outcome, segment))?;
+        self.pending.progress.history_end = self.history.end();
         self.pending.sync()
     }
 
     /// How much it holds.
     pub fn usage(&self) -> Usage {
+        let (standing, waits) = (self.residence.standing(), self.pending.has_unstamped());
+        let disk_bytes = self.pending.bytes() + self.history.bytes();
+        let age = |time| Duration::from_secs(self.time().saturating_sub(time));
+        let oldest_age = self.history.oldest_time().map(age);
+        let may_forget = oldest_age.is_some_and(|age| age >= self.limits.keep);
         Usage {
             pending: self.pending.count(),
             pending_bytes: self.pending.weight(),
-            has_unstamped: self.pending.has_unstamped(),
-            disk_bytes: self.pending.bytes() + self.history.bytes(),
-            oldest_time: self.history.oldest_time(),
+            has_unstamped: waits && standing == Standing::AtHome,
+            has_held: waits && standing != Standing::AtHome,
+            disk_bytes,
+            oldest_age,
+            is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,
+            standing,
+            lone_seal: self.pending.lone_seal,
         }
     }
 

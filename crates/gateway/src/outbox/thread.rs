@@ -4,16 +4,20 @@
 //! with one key take turns, and nobody sees or sends what a power cut could undo. If the disk fails,
 //! every call is refused, and the outbox is opened again from the disk once that works.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::state::{Outbox, Usage};
+use super::state::Outbox;
+use super::usage::Usage;
 use crate::{Error, Refusal};
 
 /// Calls that can wait for the thread, and so the most that share a sync.
 const CALLS: usize = 1024;
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
+/// How often an idle outbox is told the time.
+const TICK: Duration = Duration::from_secs(1);
 
 /// Hands the result of a call to its caller.
 type Release = Box<dyn FnOnce()>;
@@ -54,7 +58,7 @@ impl Handle {
         Ok(Self { calls, condition })
     }
 
-    /// Runs `call` with the time in seconds since 1970, and returns once what it did is durable.
+    /// Runs `call` with [the outbox's time](Outbox::time), and returns once what it did is durable.
     pub async fn call<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Outbox, u64) -> Result<T, Refusal> + Send + 'static,
@@ -70,8 +74,19 @@ impl Handle {
 
     /// What to tell somebody whose call or payment the thread has dropped.
     pub fn halted(&self) -> Refusal {
-        let reason = self.condition.borrow().clone().err();
-        Refusal::Halted(reason.unwrap_or_else(|| "its disk has just failed".into()))
+        let reason = match &*self.condition.borrow() {
+            Ok(usage) => usage.standing.doubt(),
+            Err(reason) => Some(Refusal::Halted(reason.clone())),
+        };
+        reason.unwrap_or_else(|| Refusal::Halted("its disk has just failed".into()))
+    }
+
+    /// Lets keys age while nobody calls, so that a full outbox becomes ready again by itself.
+    pub async fn keep_time(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(TICK).await;
+            let _ = self.call(Outbox::advance).await;
+        }
     }
 
     pub fn condition(&self) -> watch::Receiver<Condition> {
@@ -86,20 +101,33 @@ fn serve(
     report: &watch::Sender<Condition>,
 ) -> Result<(), Error> {
     let (mut calls, mut releases) = (Vec::new(), Vec::<Release>::new());
+    let (opened, opened_at, mut obstacle) = (Instant::now(), outbox.time(), None);
     loop {
         outbox.sync()?;
-        let condition = Ok(outbox.usage());
+        let usage = outbox.usage();
+        if std::mem::replace(&mut obstacle, usage.obstacle()) != obstacle {
+            announce(obstacle.as_ref());
+        }
+        let condition = Ok(usage);
         report.send_if_modified(|old| std::mem::replace(old, condition.clone()) != condition);
         releases.drain(..).for_each(|release| release());
         if waiting.blocking_recv_many(&mut calls, CALLS) == 0 {
             return Ok(());
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let now = opened_at + opened.elapsed().as_secs();
         for call in calls.drain(..) {
             if !outbox.has_failed() {
                 releases.push(call(&mut outbox, now));
             }
         }
+    }
+}
+
+fn announce(obstacle: Option<&Refusal>) {
+    match obstacle {
+        None => tracing::info!("the outbox takes new payments"),
+        Some(moved @ Refusal::Moved) => tracing::info!("{moved}"),
+        Some(other) => tracing::error!("{other}"),
     }
 }
 

@@ -39,9 +39,11 @@ impl Shared {
         }
     }
 
-    /// Succeeds if the outbox works, reads are not refused, and there is proof that the log has moved in the last seconds.
+    /// Succeeds if the outbox takes new payments, reads are not refused, and there is proof that the
+    /// log has moved in the last seconds.
     pub async fn readiness(&self) -> Result<(), Refusal> {
-        self.payments.outbox.condition().borrow().clone().map_err(Refusal::Halted)?;
+        let usage = self.payments.outbox.condition().borrow().clone().map_err(Refusal::Halted)?;
+        usage.obstacle().map_or(Ok(()), |obstacle| Err(Refusal::NotReady(obstacle.into())))?;
         self.payments.read_access.check()?;
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;

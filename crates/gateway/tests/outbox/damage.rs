@@ -93,6 +93,22 @@ fn records_that_are_older_than_their_index_are_refused_at_every_start() {
 }
 
 #[test]
+fn settled_payments_that_are_older_than_the_pending_ones_are_refused_also_without_an_index() {
+    let folder = Folder::new(0);
+    pay(&mut folder.open(), 0..5, 0).unwrap();
+    let backup = folder.disk.snapshot();
+    pay(&mut folder.open(), 5..50, 0).unwrap();
+    for path in folder.disk.files().keys().filter(|path| path.starts_with("settled/")) {
+        folder.disk.remove(path).unwrap();
+        if let Ok(old) = backup.read(path, 0, 1 << 20) {
+            folder.disk.write(path, 0, &old).unwrap();
+        }
+    }
+    let opened = Folder::of(folder.disk.snapshot()).open_with(LIMITS);
+    assert!(matches!(opened, Err(Error::PutBack("settled"))));
+}
+
+#[test]
 fn a_manifest_that_is_older_than_its_segments_is_refused() {
     for path in ["pending/manifest", "settled/manifest"] {
         let folder = Folder::new(0);

@@ -16,7 +16,7 @@ pub const LIMITS: Limits =
 
 pub struct Folder {
     pub disk: Arc<MemoryDisk>,
-    /// What the outbox keeps in the real file system: its index.
+    /// What the outbox keeps in the real file system: its index, and what tells it where it is.
     pub real: TempDir,
 }
 
@@ -29,7 +29,9 @@ impl Folder {
 
     /// Another folder, with these records and no index.
     pub fn of(disk: MemoryDisk) -> Self {
-        Self { disk: Arc::new(disk), real: TempDir::new().unwrap() }
+        let real = TempDir::new().unwrap();
+        std::fs::create_dir(real.path().join("identity")).unwrap();
+        Self { disk: Arc::new(disk), real }
     }
 
     pub fn open_with(&self, limits: Limits) -> Result<Outbox, Error> {

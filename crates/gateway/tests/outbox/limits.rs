@@ -1,5 +1,8 @@
 //! The outbox keeps to its memory and its disk, and refuses payments before it forgets a young key.
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use tidelog_gateway::Refusal;
 use tidelog_gateway::outbox::{Answer, Limits};
 
@@ -53,4 +56,58 @@ fn keys_are_forgotten_only_for_room_and_the_disk_stays_within_its_budget() {
     outbox.settle(saved_at(2001, &payment), 2000 * HOUR).unwrap();
     pay(&mut outbox, 3000..3050, 2000 * HOUR).unwrap();
     assert_eq!(outcome(&mut outbox, 3), Some(at(2001)));
+}
+
+#[test]
+fn keys_age_across_restarts_and_a_full_outbox_has_room_again_without_being_asked() {
+    let folder = Folder::new(0);
+    assert_eq!(pay(&mut folder.open(), 0..1000, 0), Err(Refusal::Full));
+    for _ in 0..4 {
+        let mut outbox = folder.open();
+        assert_eq!(outbox.usage().obstacle(), Some(Refusal::Full));
+        outbox.advance(outbox.time() + HOUR / 4).unwrap();
+        outbox.sync().unwrap();
+    }
+    assert_eq!(folder.open().usage().obstacle(), None);
+}
+
+#[test]
+fn one_payment_that_stays_pending_does_not_fill_the_outbox_or_revive_settled_ones() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    let Ok(Answer::Pending { promise, .. }) = offer(&mut outbox, "stuck", 0) else { panic!() };
+    let stuck = outbox.stamp(validity(0)).unwrap();
+    for key in 0..1000 {
+        pay(&mut outbox, key..key + 1, key * HOUR).unwrap();
+    }
+    assert_eq!(outcome(&mut outbox, 900), Some(at(900)));
+    let restarted = Folder::of(folder.disk.snapshot());
+    let restarted = restarted.open();
+    assert_eq!((restarted.usage().pending, restarted.unsettled()), (1, stuck.clone()));
+
+    outbox.settle(saved_at(5, &stuck[0]), 1000 * HOUR).unwrap();
+    outbox.sync().unwrap();
+    assert_eq!(promise.outcome().now_or_never(), Some(Some(at(5))));
+}
+
+/// Proofs are so much larger than these payments that the whole history stems from a segment or two.
+#[test]
+fn a_forgotten_key_is_not_pending_again_after_a_start() {
+    let (folder, limits) = (Folder::new(0), Limits { keep: Duration::ZERO, ..LIMITS });
+    let mut outbox = folder.open_with(limits).unwrap();
+    for first in (0..3000).step_by(100) {
+        let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], b"1").unwrap();
+        outbox.accept(&Vec::from_iter((first..first + 100).map(draft)), 0).unwrap();
+        for payment in outbox.stamp(validity(0)).unwrap() {
+            outbox.settle(saved_at(1, &payment), 0).unwrap();
+        }
+        outbox.sync().unwrap();
+        // Asking for room forgets what is over the budget.
+        offer(&mut outbox, &format!("open-{first}"), 0).unwrap();
+        outbox.sync().unwrap();
+        drop(outbox);
+        outbox = folder.open_with(limits).unwrap();
+        assert_eq!(outbox.usage().pending, 1);
+    }
+    assert_eq!(outcome(&mut outbox, 0), None);
 }

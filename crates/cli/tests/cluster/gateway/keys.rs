@@ -72,7 +72,6 @@ async fn an_odd_key_that_an_earlier_version_has_taken_is_still_answered() {
     let folder = cluster.path("outbox");
     let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
     let (disk, id) = (Arc::new(FolderDisk::open(&folder).unwrap()), committee(&cluster).id());
-    Outbox::create(&(disk.clone() as _), id).unwrap();
     let mut outbox = Outbox::open(disk, &folder, id, limits).unwrap();
     outbox.accept(&[outbox.identity().draft(key, &[], b"10").unwrap()], 0).unwrap();
     outbox.sync().unwrap();

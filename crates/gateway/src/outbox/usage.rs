@@ -1,0 +1,49 @@
+//! How much an outbox may hold, and how it is doing.
+
+use std::time::Duration;
+
+use super::seal::Seal;
+use super::standing::Standing;
+use crate::Refusal;
+
+/// How much an outbox may hold.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Memory for pending payments. It can be passed by one request.
+    pub pending_bytes: u64,
+    /// Disk for all records. It can be passed by the settlements of what is pending.
+    pub disk_bytes: u64,
+    /// How long a key is remembered at the least, from when its payment was settled. Only the
+    /// time for which a gateway runs counts.
+    pub keep: Duration,
+}
+
+/// How much it holds, and what it waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Usage {
+    /// Pending payments.
+    pub pending: usize,
+    /// Their memory.
+    pub pending_bytes: u64,
+    /// Whether some of them wait to be stamped, and may be.
+    pub has_unstamped: bool,
+    /// Whether some wait to be stamped, and its standing forbids that.
+    pub has_held: bool,
+    /// The records on the disk.
+    pub disk_bytes: u64,
+    /// For how long the keys that will be forgotten next have been settled.
+    pub oldest_age: Option<Duration>,
+    /// Whether the records have reached their limit, and no key is old enough to forget.
+    pub is_full: bool,
+    /// Whether it is trusted to know every key.
+    pub standing: Standing,
+    /// The latest seal, if none of its payments had room for it.
+    pub lone_seal: Option<Seal>,
+}
+
+impl Usage {
+    /// Why new payments are refused, if that is for more than a moment.
+    pub fn obstacle(&self) -> Option<Refusal> {
+        self.standing.doubt().or(self.is_full.then_some(Refusal::Full))
+    }
+}
