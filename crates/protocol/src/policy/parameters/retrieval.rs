@@ -14,6 +14,8 @@ pub mod sources {
     pub const FIRST_PACE: f64 = 4e6;
     /// A source that shows no progress for this long is late.
     pub const TIMEOUT: Duration = Duration::from_secs(1);
+    /// Or for this many times the time that the far sources take to begin an answer, if that is longer.
+    pub const TIMEOUT_DISTANCES: f64 = 2.0;
     /// In seconds: how long a source's rate is remembered, and for how much of that the guess counts
     /// that it has an even share of the pace.
     pub const MEMORY: (f64, f64) = (4.0, 0.05);

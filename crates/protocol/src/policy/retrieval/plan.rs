@@ -40,7 +40,10 @@ struct Draft {
 
 impl Plan {
     pub fn new(now: Duration, thresholds: Thresholds, sources: &Sources) -> Self {
-        let forecasts = sources.forecasts(now);
+        let mut forecasts = sources.forecasts(now);
+        // A source's last request can take only one batch, since it then has no room. So it waits for
+        // a second, or a distant validator that has used up its requests would get one batch with each.
+        forecasts.iter_mut().filter(|it| it.room == 1).for_each(|it| it.room = 0);
         Self { thresholds, forecasts, drafts: Vec::new(), newest: BTreeMap::new() }
     }
 

@@ -288,15 +288,26 @@ impl Sources {
         }
     }
 
+    /// How long a source has to begin an answer. That is more than usual for a validator that is far
+    /// from its peers. It goes by the distance that f + 1 have shown, so liars alone cannot lengthen it.
+    fn time_to_begin(&self) -> Duration {
+        let mut distances =
+            Vec::from_iter(self.sources.iter().map(|it| it.distance.unwrap_or(0.0)));
+        let (_, distance, _) =
+            distances.select_nth_unstable_by(self.thresholds.f, |a, b| b.total_cmp(a));
+        TIMEOUT.max(Duration::from_secs_f64(TIMEOUT_DISTANCES * *distance))
+    }
+
     /// When each source will be late if no more comes from it, and for requests of what patience.
     pub fn deadlines(&self) -> impl Iterator<Item = (Duration, ValidatorId, u32)> {
+        let time_to_begin = self.time_to_begin();
         let asked = self.sources.iter().filter(|source| !source.open.is_empty()).count();
         let slowest = self.pace() / (2 * asked) as f64;
         self.thresholds.validators().zip(&self.sources).filter_map(move |(peer, source)| {
             // Only bytes buy time, so that no source can draw a download out with many small answers.
             let deadline = |it: &Open| {
                 let progress = it.progress + PART_BYTES;
-                let timeout = TIMEOUT + Duration::from_secs_f64(progress as f64 / slowest);
+                let timeout = time_to_begin + Duration::from_secs_f64(progress as f64 / slowest);
                 it.asked_at + timeout * (1 << it.patience.min(20))
             };
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()

@@ -1,0 +1,41 @@
+//! Validators that are far away, often cut off, or too thin to download (G5).
+
+use std::time::Duration;
+
+use tidelog_core::Slot;
+use tidelog_sim::{Cluster, Conditions};
+
+use crate::SECOND;
+
+/// How many seconds validator 3 is behind with its reading after 100, at 100 blocks a second. It is
+/// 1.1 s of round trip away from the others, and cut off for the first `missed` seconds.
+fn lag_of_a_distant_validator(missed: usize) -> usize {
+    let mut cluster = Cluster::new(4);
+    let (near, far) = ([0, 0, 0, 1100], [1100, 1100, 1100, 0]);
+    cluster.set_regions([near, near, near, far]).cut_off(3);
+    cluster.set_conditions(Conditions { latency: Duration::from_millis(1), ..Conditions::CALM });
+    let mut ordered_each_second = Vec::<Slot>::new();
+    for second in 0..100 {
+        if second == missed {
+            cluster.release();
+        }
+        for tick in 0..100 {
+            cluster.submit_any(tick % 3, 100);
+            cluster.run_for(SECOND / 100);
+        }
+        ordered_each_second.push(cluster.ordered());
+    }
+    ordered_each_second.iter().filter(|it| **it > cluster.retrieved(3)).count()
+}
+
+#[test]
+fn a_validator_that_is_over_a_second_away_does_not_fall_ever_further_behind() {
+    let lag = lag_of_a_distant_validator(0);
+    assert!(lag <= 8, "it is {lag} s behind");
+}
+
+#[test]
+fn nor_does_it_once_it_has_had_to_fast_forward() {
+    let lag = lag_of_a_distant_validator(3);
+    assert!(lag <= 8, "it is {lag} s behind");
+}
