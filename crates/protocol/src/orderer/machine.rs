@@ -188,7 +188,7 @@ impl Orderer {
             self.ledger.send_newest(cx, to.clone());
             self.lanes.resend(cx, to.clone());
             self.agreement.resend(cx, &to);
-            self.policy.on_offers_lost(&self.owner.disperser, peer);
+            self.policy.on_offers_lost(&cx.env, &self.owner.disperser, peer);
         }
     }
 

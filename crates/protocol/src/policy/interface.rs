@@ -168,8 +168,8 @@ impl Policy {
     }
 
     /// The offers to `peer` that were under way may be lost.
-    pub fn on_offers_lost(&mut self, votes: &impl Votes, peer: ValidatorId) {
-        self.offers.on_connected(votes, peer);
+    pub fn on_offers_lost(&mut self, env: &Env, votes: &impl Votes, peer: ValidatorId) {
+        self.offers.on_connected(env, votes, peer);
     }
 
     pub fn on_fence(&mut self, env: &Env) {

@@ -36,6 +36,8 @@ pub(super) struct Offers {
     pub peers: PeerSelection,
     /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
     pub uplink: RateLimiter,
+    /// How often each peer's new connections may bring it its offers again.
+    reconnects: Vec<RateLimiter>,
 }
 
 struct Schedule {
@@ -44,6 +46,8 @@ struct Schedule {
     offered: ValidatorSet,
     /// The peers whose offer has been repeated for a new connection.
     reconnected: ValidatorSet,
+    /// Those of them that have connected yet again. They wait until no needed offer does.
+    repeats: VecDeque<ValidatorId>,
     times: Dispersed,
     hedges: u32,
     /// When the votes of the needed peers that have their offer should all be in.
@@ -65,6 +69,7 @@ impl Offers {
             batches: VecDeque::new(),
             peers: PeerSelection::new(env),
             uplink: RateLimiter::new(FIRST_RATE, BURST),
+            reconnects: vec![RateLimiter::new(RECONNECTS_PER_S, RECONNECT_BURST); env.thresholds.n],
         }
     }
 
@@ -94,6 +99,7 @@ impl Offers {
             plan,
             offered: [env.me].into_iter().collect(),
             reconnected: ValidatorSet::default(),
+            repeats: VecDeque::new(),
             times: Dispersed {
                 bytes: header.length as usize,
                 launched_at: env.now,
@@ -125,7 +131,11 @@ impl Offers {
     pub fn next(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
         [true, false].into_iter().find_map(|needed| {
             uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
-                let queue = if needed { &mut batch.plan.needed } else { &mut batch.plan.optional };
+                let queue = match needed {
+                    true => &mut batch.plan.needed,
+                    false if batch.plan.optional.is_empty() => &mut batch.repeats,
+                    false => &mut batch.plan.optional,
+                };
                 let to = queue.pop_front_if(|_| env.reached(self.uplink.ready_at()))?;
                 Some(PlannedOffer { id: batch.id, to, needed })
             })
@@ -171,16 +181,22 @@ impl Offers {
     }
 
     /// The offers to `peer` that were under way may be lost.
-    pub fn on_connected(&mut self, votes: &impl Votes, peer: ValidatorId) {
+    pub fn on_connected(&mut self, env: &Env, votes: &impl Votes, peer: ValidatorId) {
         self.peers.on_connected(peer);
+        let may_repeat = self.reconnects[peer.index()].ready_at() <= env.now;
+        if may_repeat {
+            self.reconnects[peer.index()].spend(env.now, 1);
+        }
         for (batch, _) in uncertified(&mut self.batches, votes) {
-            // Only once, or a peer could delay the offers to others for ever by reconnecting.
-            if batch.offered.contains(peer)
-                && !votes.has_vote(batch.id, peer)
-                && batch.reconnected.insert(peer)
-            {
+            if !batch.offered.contains(peer) || votes.has_vote(batch.id, peer) {
+                continue;
+            }
+            // It goes first only once, or a peer could delay the offers to others for ever.
+            if batch.reconnected.insert(peer) {
                 batch.offered.remove(peer);
                 batch.plan.needed.push_back(peer);
+            } else if may_repeat && !batch.repeats.contains(&peer) {
+                batch.repeats.push_back(peer);
             }
         }
     }

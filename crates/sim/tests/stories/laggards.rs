@@ -5,7 +5,8 @@ use std::time::Duration;
 use tidelog_core::Slot;
 use tidelog_sim::{Cluster, Conditions};
 
-use crate::SECOND;
+use crate::listening::Listen;
+use crate::{MOMENT, SECOND};
 
 /// How many seconds validator 3 is behind with its reading after 100, at 100 blocks a second. It is
 /// 1.1 s of round trip away from the others, and cut off for the first `missed` seconds.
@@ -38,4 +39,18 @@ fn a_validator_that_is_over_a_second_away_does_not_fall_ever_further_behind() {
 fn nor_does_it_once_it_has_had_to_fast_forward() {
     let lag = lag_of_a_distant_validator(3);
     assert!(lag <= 8, "it is {lag} s behind");
+}
+
+#[test]
+fn a_validator_that_is_connected_only_now_and_then_offers_its_batch_each_time() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(3, 1).run_until_quiet().cut_off(3);
+    let payment = cluster.submit(3, "pay alice 10");
+    // The first spell ends before its offers arrive.
+    cluster.run_for(20 * SECOND).release().break_on(|it| it.offer().is_some());
+    cluster.run_for(MOMENT).cut_off(3).run_for(9 * SECOND);
+    assert!(cluster.positions_of(payment).is_empty());
+
+    cluster.release().run_for(MOMENT).cut_off(3).run_for(9 * SECOND);
+    assert_eq!(cluster.positions_of(payment).len(), 1);
 }
