@@ -188,25 +188,10 @@ impl Owner {
     /// Settles the own batches that `block` holds, and returns their slots. It may be a new head,
     /// or the [block in doubt](Self::block_in_doubt).
     pub fn settle(&mut self, cx: &mut Context, block: &FullBlock) -> Vec<Slot> {
-        let (me, mut slots) = (cx.me(), Vec::new());
-        for (slot, header) in block.slots().filter(|(_, header)| header.lane == me) {
-            if self.unordered.get(&header.id()).is_none_or(|it| it.signed.header != *header) {
-                continue;
-            }
-            let barrier = self.unordered.remove(&header.id()).and_then(|sealed| sealed.barrier);
-            cx.delete(Key::OwnBatch(header.id()));
-            let root = header.root;
-            if header.length > 0 {
-                if self.unordered.values().all(|other| other.signed.header.root != root) {
-                    cx.write(Write::Retire { root, slot });
-                }
-                cx.emit(Event::Ordered { root, slot });
-            }
-            if let Some(Barrier { ticket, .. }) = barrier {
-                cx.emit(Event::BarrierPassed { ticket, slot });
-            }
-            slots.push(slot);
-        }
+        let me = cx.me();
+        let own = block.slots().filter(|(_, header)| header.lane == me);
+        let settled = own.filter(|(slot, header)| self.settle_batch(cx, *slot, header));
+        let slots = settled.map(|(slot, _)| slot).collect();
         let (number, ordered) = (block.block.number, block.tips[me.index()].id());
         for (id, sealed) in &mut self.unordered {
             if *id > ordered || sealed.searched.next() == number {
@@ -214,6 +199,26 @@ impl Owner {
             }
         }
         slots
+    }
+
+    /// Settles an own batch that is known to have `slot`, and says whether it was still waiting.
+    pub fn settle_batch(&mut self, cx: &mut Context, slot: Slot, header: &Header) -> bool {
+        if self.unordered.get(&header.id()).is_none_or(|it| it.signed.header != *header) {
+            return false;
+        }
+        let barrier = self.unordered.remove(&header.id()).and_then(|sealed| sealed.barrier);
+        cx.delete(Key::OwnBatch(header.id()));
+        let root = header.root;
+        if header.length > 0 {
+            if self.unordered.values().all(|other| other.signed.header.root != root) {
+                cx.write(Write::Retire { root, slot });
+            }
+            cx.emit(Event::Ordered { root, slot });
+        }
+        if let Some(Barrier { ticket, .. }) = barrier {
+            cx.emit(Event::BarrierPassed { ticket, slot });
+        }
+        true
     }
 
     /// Notes which batches the lane's ordered tip has passed in a new `head`, once that is settled.
@@ -227,8 +232,13 @@ impl Owner {
     /// the ordered tip is either in such a block or void. Sealing it again without looking would
     /// usually put its transactions in the log twice.
     pub fn block_in_doubt(&self) -> Option<BlockNumber> {
+        self.batches_in_doubt().map(|(_, searched)| searched.next()).min()
+    }
+
+    /// Those batches, lowest first, each with the block up to which it is known to be in none.
+    pub fn batches_in_doubt(&self) -> impl Iterator<Item = (Header, BlockNumber)> {
         let in_doubt = self.unordered.values().filter(|it| it.passed.is_some() && !it.is_void());
-        in_doubt.map(|sealed| sealed.searched.next()).min()
+        in_doubt.map(|sealed| (sealed.signed.header, sealed.searched))
     }
 
     /// Starts on the lane's next batch, if there is one and the quota allows it. `limit` is given

@@ -4,10 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidelog_core::{Ack, BlockNumber, FullBlock, Header, Slot, Tip, ValidatorId, ValidatorSet};
+use tidelog_core::{
+    Ack, BatchId, BlockNumber, FullBlock, Header, OrderProof, Slot, Tip, ValidatorId, ValidatorSet,
+};
 
 use super::acks::Acks;
 use super::fast_forward::{FastForward, recent_blocks};
+use super::own_slots::OwnSlots;
 use super::pending::Pending;
 use crate::agreement::Agreement;
 use crate::context::Context;
@@ -28,6 +31,7 @@ pub(crate) struct Ledger {
     pending: BTreeMap<BlockNumber, Pending>,
     acks: Acks,
     fast_forward: Option<FastForward>,
+    pub own_slots: OwnSlots,
 }
 
 impl Ledger {
@@ -57,6 +61,7 @@ impl Ledger {
             pending: BTreeMap::new(),
             acks: Acks::new(cx),
             fast_forward: None,
+            own_slots: OwnSlots::default(),
         };
         ledger.acks.on_newest(cx.me(), ledger.number());
         Ok((ledger, intact))
@@ -170,6 +175,15 @@ impl Ledger {
                     fast_forward.on_block(cx, from, *block);
                 }
             }
+            LedgerMessage::Slot(proof) => self.own_slots.on_answer(cx, from, *proof),
+            LedgerMessage::WantSlot(id, searched) => {
+                let reads = head.block.number.minus(searched.0).0.checked_ilog2().unwrap_or(0) + 2;
+                if cx.admits(from, reads as usize)
+                    && let Some(proof) = self.find_slot(cx, from, id, searched)
+                {
+                    cx.answer(from, LedgerMessage::Slot(Box::new(proof)));
+                }
+            }
             request => {
                 if cx.admits(from, 1) {
                     for answer in self.answer(cx, lanes, agreement, &request) {
@@ -258,6 +272,29 @@ impl Ledger {
                 .collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Where a block after `searched` has ordered a batch of `lane`, with this validator's ack. That
+    /// can only be the first block whose tip reaches the batch, which a binary search finds.
+    fn find_slot(
+        &self,
+        cx: &Context,
+        lane: ValidatorId,
+        id: BatchId,
+        searched: BlockNumber,
+    ) -> Option<OrderProof> {
+        let (mut low, mut high) = (searched.0.checked_add(1)?, self.number().0);
+        while low < high {
+            let middle = low.midpoint(high);
+            match self.block(BlockNumber(middle))?.tips[lane.index()].id() >= id {
+                true => high = middle,
+                false => low = middle + 1,
+            }
+        }
+        let block = self.block(BlockNumber(low))?;
+        let (slot, _) = block.slots().find(|(_, it)| (it.lane, it.id()) == (lane, id))?;
+        let signature = cx.signer.sign(&block.block.statement());
+        block.prove(slot, vec![Ack { signer: cx.me(), signature }])
     }
 
     /// The headers behind `tips`: from the block if it has that, and else from its votes.

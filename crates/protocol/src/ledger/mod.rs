@@ -7,6 +7,7 @@
 mod acks;
 mod chain;
 mod fast_forward;
+mod own_slots;
 mod pending;
 
 pub(crate) use chain::Ledger;

@@ -59,6 +59,7 @@ impl OwnLane<'_> {
     /// it seals batches even if they are empty.
     pub fn drive(&mut self, blocks_wanted: bool) {
         self.search_skipped_blocks();
+        self.ask_for_slots();
         self.send_offers();
         while self.policy.has_room(&self.owner.disperser) {
             let Self { cx, policy, owner, ledger } = self;
@@ -110,6 +111,14 @@ impl OwnLane<'_> {
     fn settle(&mut self, block: &Arc<FullBlock>) {
         for slot in self.owner.settle(self.cx, block) {
             self.ledger.prove(self.cx, block, slot);
+        }
+    }
+
+    /// Settles the batches whose slots the peers have proved, while their blocks are still missing.
+    fn ask_for_slots(&mut self) {
+        for proof in self.ledger.own_slots.drive(self.cx, self.owner.batches_in_doubt()) {
+            self.owner.settle_batch(self.cx, proof.slot, &proof.header);
+            self.cx.emit(Event::Saved(proof));
         }
     }
 

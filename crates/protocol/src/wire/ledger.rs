@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Signature, Thresholds, Tip, codec};
+use tidelog_core::{
+    BatchId, BlockNumber, Digest, FullBlock, Header, OrderProof, Signature, Thresholds, Tip, codec,
+};
 
 use super::agreement::ElectedCertificate;
 use super::cut::Cut;
@@ -38,6 +40,10 @@ pub enum LedgerMessage {
     WantProofs(BlockNumber),
     /// Those proofs.
     Proofs(Vec<ElectedCertificate>),
+    /// Which slot has this batch of my lane? It is in no block up to this one.
+    WantSlot(BatchId, BlockNumber),
+    /// This one. The proof has my ack alone.
+    Slot(Box<OrderProof>),
 }
 
 impl LedgerMessage {
@@ -91,6 +97,7 @@ impl Fits for LedgerMessage {
                     && tips.iter().all(|tip| thresholds.contains(tip.lane))
             }
             Self::RecentBlock(block) => block.tips.len() == thresholds.n,
+            Self::Slot(proof) => proof.acks.len() == 1 && proof.path.len() <= u64::BITS as usize,
             _ => true,
         }
     }

@@ -17,6 +17,7 @@ mod judging;
 mod lane_votes;
 mod leaders;
 mod own_lane;
+mod own_slots;
 mod proposing;
 mod recovery;
 mod shapes;

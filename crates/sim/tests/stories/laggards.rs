@@ -54,3 +54,22 @@ fn a_validator_that_is_connected_only_now_and_then_offers_its_batch_each_time() 
     cluster.release().run_for(MOMENT).cut_off(3).run_for(9 * SECOND);
     assert_eq!(cluster.positions_of(payment).len(), 1);
 }
+
+#[test]
+fn a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the_receipt() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(3, 1).run_until_quiet();
+    cluster.lose(|it| it.to.0 == 3 && (it.agreement().is_some() || it.ledger().is_some()));
+    let payments = [(); 10].map(|()| {
+        let payment = cluster.submit_any(3, 100);
+        cluster.run_for_blocks(0, 5);
+        payment
+    });
+    cluster.run_for_blocks(0, 40);
+    assert!(payments.iter().all(|it| cluster.positions_of(*it).len() == 1));
+
+    cluster.release().lose(|it| it.to.0 == 3 && it.is_bulk());
+    cluster.run_until("the receipts", |cluster| payments.iter().all(|it| cluster.is_saved(*it)));
+    cluster.release().run_until_quiet();
+    assert!(payments.iter().all(|it| cluster.positions_of(*it).len() == 1));
+}
