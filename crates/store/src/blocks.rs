@@ -52,7 +52,7 @@ pub struct Blocks {
     held: Mutex<RangeSet<u64>>,
     /// The held blocks whose frames could not be read. A copy would not help an unreadable row.
     unreadable: Mutex<RangeSet<u64>>,
-    /// The damaged blocks that a start may need, until they are written again with their proofs.
+    /// The newest damaged blocks, as many as a start may need, until they are written again with their proofs.
     lost_decisions: Mutex<BTreeSet<BlockNumber>>,
     cache: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
     writer: Writer<Series<Numbers>>,
@@ -326,9 +326,11 @@ impl Blocks {
     }
 
     fn forget(&self, number: u64) {
-        let (needed, mut lost) = (self.first_needed_at_start(), self.lost_decisions.lock());
+        let mut lost = self.lost_decisions.lock();
         lost.insert(BlockNumber(number));
-        lost.retain(|number| number.0 >= needed);
+        if lost.len() as u64 > NEEDED_AT_START {
+            lost.pop_first();
+        }
         self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
         self.losses.add(Loss::Blocks(number..number + 1));
