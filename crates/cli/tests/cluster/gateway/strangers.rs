@@ -48,10 +48,14 @@ async fn idle_sockets_make_way_for_an_application() {
     setrlimit(Resource::Nofile, descriptors).unwrap();
     let cluster = Cluster::created(4);
     let (_gateway, app) = start(&cluster, &[]);
+    // This one is the first to time out, and the last to be evicted, since it is alone at its address.
+    let lone = tokio::net::TcpSocket::new_v4().unwrap();
+    lone.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+    let lone = lone.connect(connect(&app).peer_addr().unwrap()).await.unwrap().into_std().unwrap();
     let idle = Vec::from_iter((0..4200).map(|_| connect(&app)));
     assert_eq!(send(app.get("/v1/transactions/1")).await.0, 404);
     assert!(!is_waiting(&idle[0]), "the oldest is closed");
-    assert!(is_waiting(&idle[4199]), "the request waited for a time-out");
+    assert!(is_waiting(&lone), "the request waited for a time-out");
 }
 
 #[tokio::test(flavor = "multi_thread")]
