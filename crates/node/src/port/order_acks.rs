@@ -69,21 +69,33 @@ impl OrderAcks {
             if let Some(Known::Acked(acks)) = self.known.lock().get(&block.number) {
                 return Ok(acks.clone());
             }
-            if self.must_ask(block.number) && block.number.plus(RECENT_BLOCKS) < newest {
-                let _turn = permit.turn().await;
-                if self.must_ask(block.number) {
-                    self.old_blocks.lock().await.tick().await;
-                }
-            }
-            let input = self.orderer.reserve().await.map_err(|_| Rejection::away())?;
             if self.must_ask(block.number) {
-                self.known.lock().put(block.number, Known::Asked(Instant::now()));
-                input.send(Input::Prove { slot: block.first_slot, block: block.number });
-            } else {
-                drop(input);
+                self.ask(block, newest, permit).await?;
             }
             let _ = timeout(ASK_AGAIN, learned.changed()).await;
         }
+    }
+
+    /// Asks the orderer, unless somebody else has done so while this waited for its turn.
+    async fn ask(
+        &self,
+        block: &Block,
+        newest: BlockNumber,
+        permit: &Permit,
+    ) -> Result<(), Rejection> {
+        if block.number.plus(RECENT_BLOCKS) < newest {
+            let _turn = permit.turn().await;
+            if !self.must_ask(block.number) {
+                return Ok(());
+            }
+            self.old_blocks.lock().await.tick().await;
+        }
+        let input = self.orderer.reserve().await.map_err(|_| Rejection::away())?;
+        if self.must_ask(block.number) {
+            self.known.lock().put(block.number, Known::Asked(Instant::now()));
+            input.send(Input::Prove { slot: block.first_slot, block: block.number });
+        }
+        Ok(())
     }
 
     fn must_ask(&self, block: BlockNumber) -> bool {

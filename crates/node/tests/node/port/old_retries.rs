@@ -1,36 +1,98 @@
 //! Retries of transactions in old blocks, whose acks a validator has to ask of its peers.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidelog_core::Position;
+use parking_lot::Mutex;
+use tidelog_core::{Position, Slot};
+use tidelog_node::Hooks;
+use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
 
-use crate::cluster::{Cluster, payments, positions, save};
+use crate::cluster::{Cluster, eventually, payments, positions, save};
 
 /// The port asks about 20 old blocks a second, which is half of what a peer answers.
 const TURN: Duration = Duration::from_millis(50);
-/// Acks on the newest blocks take no turn.
-const RECENT_BLOCKS: usize = 10;
+/// Acks on the newest blocks take no turn. This is more than those.
+const RECENT_BLOCKS: usize = 20;
+/// A request that is not answered is repeated every second.
+const SILENCE: Duration = Duration::from_secs(3);
 
-/// Saves each transaction in a block of its own, and has validator 0 forget the acks.
-async fn old_transactions(count: usize) -> (Cluster, Vec<Bytes>, Vec<Position>) {
+/// When the port asked its orderer for acks, and on which slot.
+type Asked = Arc<Mutex<Vec<(Instant, Slot)>>>;
+
+/// An orderer that notes those requests, and may leave them unanswered.
+struct Watched {
+    honest: Box<dyn Ordering>,
+    asked: Asked,
+    answers: bool,
+}
+
+impl Ordering for Watched {
+    fn handle(&mut self, now: Duration, input: Input) {
+        if let Input::Prove { slot, .. } = input {
+            self.asked.lock().push((Instant::now(), slot));
+            if !self.answers {
+                return;
+            }
+        }
+        self.honest.handle(now, input);
+    }
+
+    fn poll(&mut self, now: Duration) -> Step {
+        self.honest.poll(now)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.honest.deadline()
+    }
+
+    fn summary(&self) -> Summary {
+        self.honest.summary()
+    }
+}
+
+/// Saves each transaction in a block of its own, and restarts validator 0, which so forgets the acks.
+async fn save_and_forget(transactions: &[Bytes], answers: bool) -> (Cluster, Vec<Position>, Asked) {
     let mut cluster = Cluster::start();
-    let (client, transactions, mut saved) = (cluster.pinned(0), payments(0..count), Vec::new());
-    for transaction in &transactions {
+    let (client, mut saved, asked) = (cluster.pinned(0), Vec::new(), Asked::default());
+    for transaction in transactions {
         saved.push(client.submit(transaction.clone()).await.unwrap().position);
     }
     cluster.stop(0);
-    cluster.run(0);
+    let noted = asked.clone();
+    let watch = move |honest, _: &Setup| -> Box<dyn Ordering> {
+        Box::new(Watched { honest, asked: noted.clone(), answers })
+    };
+    cluster.run_with(0, Hooks { ordering: Some(Box::new(watch)), ..Hooks::default() });
     cluster.wait_until_ready().await;
-    (cluster, transactions, saved)
+    (cluster, saved, asked)
 }
 
 #[tokio::test]
 async fn retries_from_more_blocks_than_the_orderer_tracks_take_turns_and_all_get_receipts() {
-    let (cluster, transactions, saved) = old_transactions(300).await;
+    let transactions = payments(0..300);
+    let (cluster, saved, asked) = save_and_forget(&transactions, true).await;
     let began = Instant::now();
     assert_eq!(positions(&save(&cluster.pinned(0), &transactions).await), saved);
-    // A tick that is a little late shortens the next wait, so the bound is a tenth lower.
-    let least = TURN * (saved.len() - RECENT_BLOCKS) as u32 * 9 / 10;
-    assert!(began.elapsed() >= least, "they took no turns: {:?}", began.elapsed());
+
+    let (asked, recent) = (asked.lock(), saved[saved.len() - RECENT_BLOCKS].slot);
+    for (turns, (when, _)) in (0..).zip(asked.iter().filter(|(_, slot)| *slot < recent)) {
+        assert!(*when - began + TURN >= TURN * turns, "{turns} requests in {:?}", *when - began);
+    }
+}
+
+#[tokio::test]
+async fn nothing_more_is_asked_for_a_client_that_has_gone() {
+    let transactions = payments(0..RECENT_BLOCKS);
+    let (cluster, _, asked) = save_and_forget(&transactions, false).await;
+    let client = cluster.pinned(0);
+    let is_repeating = async || (asked.lock().len() > transactions.len()).then_some(());
+    tokio::select! {
+        _ = save(&client, &transactions) => panic!("they were saved without acks"),
+        () = eventually(is_repeating) => {}
+    }
+    drop(client);
+    eventually(async || asked.lock().last().copied().filter(|(at, _)| at.elapsed() > SILENCE))
+        .await;
 }
