@@ -21,7 +21,8 @@ pub struct Health {
     pub damaged_slots: u64,
     /// For how many slots a spilled chunk is lost, and not yet made up for.
     pub lost_spilled: u64,
-    /// Whether damage was met, and the stores have not been searched for more since.
+    /// Whether damage was met, and the stores have not been searched for more since. Or whether
+    /// the archive has yet to show that it is the one that was written to (rule S9).
     pub is_searching: bool,
     /// What is wrong with the archive, if anything.
     pub archive_alarm: Option<String>,

@@ -38,6 +38,7 @@ mod safety;
 mod scrub;
 mod settings;
 mod store;
+mod survey;
 mod upgrade;
 mod writer;
 

@@ -16,6 +16,7 @@ use crate::{
     losses::{Losses, Lost},
     safety::Safety,
     scrub::Scrub,
+    survey::Survey,
 };
 
 /// How many leaves one piece of maintenance reads.
@@ -33,6 +34,7 @@ pub struct Store {
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
+    survey: Survey,
     restored: Mutex<Slot>,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
     /// start. The lock is held while such a file is written.
@@ -84,6 +86,7 @@ impl Store {
             settings,
             packs,
             scrub: Scrub::new().into(),
+            survey: Survey::default(),
             restored: Mutex::default(),
             accused: Mutex::new(accused),
         };
@@ -247,7 +250,9 @@ impl Store {
                 self.files.probe();
                 self.scrub.lock().step(self);
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                unless_archive(self.chunks.sweep(&self.packs))? | unless_archive(self.log.thin())?
+                self.survey.step(self)
+                    | unless_archive(self.chunks.sweep(&self.packs))?
+                    | unless_archive(self.log.thin())?
             }
         };
         self.losses.save()?;
@@ -301,6 +306,8 @@ impl Store {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
+        // This comes first, since the survey lists what it has missed before its doubt ends.
+        let is_archive_in_doubt = self.survey.is_in_doubt(self);
         let lost = self.losses.look(Lost::clone);
         Health {
             chunk_bytes: self.chunks.used(),
@@ -311,7 +318,7 @@ impl Store {
             lost_up_to: lost.log_end,
             damaged_slots: lost.slots.count(),
             lost_spilled: lost.spilled.count(),
-            is_searching: lost.unknown,
+            is_searching: lost.unknown || is_archive_in_doubt,
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),
             damaged_files: self.files.some_damaged(),

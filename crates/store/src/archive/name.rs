@@ -37,6 +37,11 @@ impl PackName {
         self.first.0..self.last.0.saturating_add(1)
     }
 
+    /// Whether the pack has every slot from its first to its last.
+    pub fn has_no_gaps(self) -> bool {
+        Self::of(&Vec::from_iter(self.slots().map(Slot))) == Some(self)
+    }
+
     /// The number of its folder.
     pub fn folder(self) -> u64 {
         self.first.0 / FOLDER_SLOTS

@@ -46,6 +46,11 @@ impl Ownership {
         Ok(())
     }
 
+    /// Has the next [`Self::check`] look again.
+    pub fn forget(&self) {
+        *self.is_named.lock() = false;
+    }
+
     /// Like [`Self::check`], and then has the archive name its owner. It looks every time, since
     /// the archive may have been emptied or swapped.
     pub fn claim(&self, archive: &dyn Archive) -> io::Result<()> {

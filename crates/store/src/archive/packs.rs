@@ -5,7 +5,12 @@
 //! list one folder and fetch the packs whose range covers it. So memory does not grow with the
 //! archive, and an archive that outlives its validator's disk is of use at once.
 
-use std::{collections::BTreeMap, io, num::NonZeroUsize, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    num::NonZeroUsize,
+    sync::Arc,
+};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -180,6 +185,24 @@ impl Packs {
         seen.changes += 1;
         seen.listings.clear();
         seen.packs.clear();
+    }
+
+    /// The packs that a folder holds now, if the archive is still this validator's. The caches then
+    /// hide no pack of that folder that has come or gone.
+    pub fn list_afresh(&self, section: Section, folder: u64) -> Result<BTreeSet<PackName>> {
+        let folder = section.folder(Slot(folder * FOLDER_SLOTS));
+        self.ownership.forget();
+        self.seen.lock().listings.pop(&folder);
+        let listing = self.listing(folder.clone())?;
+        let names: BTreeSet<_> = listing.iter().map(|(name, _)| *name).collect();
+        let is_listed = |path: &str| PackName::parse(path).is_some_and(|it| names.contains(&it));
+        let mut seen = self.seen.lock();
+        let cached = seen.packs.iter().filter(|(path, _)| folder_of(path) == folder);
+        let stale = cached.filter(|(path, pack)| is_listed(path) == pack.frames.is_empty());
+        for path in Vec::from_iter(stale.map(|(path, _)| path.clone())) {
+            seen.packs.pop(&path);
+        }
+        Ok(names)
     }
 
     /// Whether a read would be tried, and not fail at once.

@@ -39,6 +39,7 @@ pub(crate) struct Spills {
     losses: Arc<Losses>,
     /// The lock is held while any of the files is read or written.
     index: Mutex<Index>,
+    last_folder: Mutex<Option<u64>>,
 }
 
 fn path(folder: u64) -> String {
@@ -56,7 +57,8 @@ impl Spills {
         let index = found.unwrap_or(Index { is_partial: is_lost, ..Index::default() });
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         note::write(files, INDEX, &index)?;
-        Ok(Self { files: files.clone(), losses, index: index.into() })
+        let last_folder = index.folders.last().copied().into();
+        Ok(Self { files: files.clone(), losses, last_folder, index: index.into() })
     }
 
     /// Lists packs, once they are in the archive.
@@ -98,6 +100,16 @@ impl Spills {
 
     pub fn set_partial(&self, is_partial: bool) -> Result<()> {
         self.change(&mut self.index.lock(), |index| index.is_partial = is_partial)
+    }
+
+    /// The number of the newest folder that must hold packs. It waits for no disk.
+    pub fn last_folder(&self) -> Option<u64> {
+        *self.last_folder.lock()
+    }
+
+    /// The packs that the archive must hold in `folder`.
+    pub fn in_folder(&self, folder: u64) -> Result<Names> {
+        self.load(&mut self.index.lock(), folder)
     }
 
     /// The packs that the archive must hold, and that may have the chunk of `slot`.
@@ -149,6 +161,7 @@ impl Spills {
         let mut changed = index.clone();
         edit(&mut changed);
         note::write(&self.files, INDEX, &changed)?;
+        *self.last_folder.lock() = changed.folders.last().copied();
         *index = changed;
         Ok(())
     }

@@ -57,6 +57,18 @@ impl Chunks {
         names.into_iter().map(|name| self.check_pack(name, log, packs)).sum()
     }
 
+    /// Lists as lost the chunks of the packs that this `folder` of the archive should have, and has not.
+    pub fn survey_spilled(&self, folder: u64, log: &WholeLog, packs: &Packs) -> Result<()> {
+        // This comes first, since an eviction may add a pack at any moment.
+        let owed = packs.spills.in_folder(folder)?;
+        if !owed.is_empty() {
+            for name in owed.difference(&packs.list_afresh(Section::Spilled, folder)?) {
+                self.check_pack(*name, log, packs)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
     /// slots, but not which, so each that it lacks between the first and the last counts.
     fn check_pack(&self, name: PackName, log: &WholeLog, packs: &Packs) -> Result<u64> {

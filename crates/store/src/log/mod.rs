@@ -8,6 +8,7 @@
 
 mod append;
 mod read;
+mod survey;
 mod thin;
 mod tree;
 
