@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use http_body_util::BodyExt;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
@@ -11,10 +12,13 @@ use tidelog_api::tidelog_client::TidelogClient;
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
+use tonic::body::Body;
+use tonic::codegen::http::Response;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
+use tower::util::MapResponse;
 use tower::{BoxError, ServiceExt};
 
 use crate::Error;
@@ -49,7 +53,30 @@ pub struct Traffic {
     pub received_bytes: u64,
 }
 
-pub(crate) type Stub = TidelogClient<InterceptedService<Channel, Bearer>>;
+pub(crate) type Stub = TidelogClient<InterceptedService<MapResponse<Channel, Meter>, Bearer>>;
+type Meter = fn(Response<Body>) -> Response<Body>;
+
+/// How much of one answer has come so far. Every response has this among its extensions.
+#[derive(Clone, Default)]
+pub(crate) struct Arrived(Arc<AtomicU64>);
+
+impl Arrived {
+    pub fn bytes(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+fn metered(mut response: Response<Body>) -> Response<Body> {
+    let arrived = Arrived::default();
+    let mut count = add_lengths_to(arrived.0.clone());
+    response.extensions_mut().insert(arrived);
+    response.map(|body| {
+        Body::new(body.map_frame(move |frame| {
+            frame.data_ref().inspect(|data| count(data));
+            frame
+        }))
+    })
+}
 
 #[derive(Clone)]
 pub(crate) struct Bearer(Option<AsciiMetadataValue>);
@@ -145,7 +172,8 @@ impl Connection {
                 None => Either::Right(socket),
             }))
         });
-        let channel = self.endpoint.connect_with_connector_lazy(connector);
+        let channel =
+            self.endpoint.connect_with_connector_lazy(connector).map_response(metered as Meter);
         TidelogClient::with_interceptor(channel, self.bearer.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }

@@ -4,6 +4,7 @@
 //! that there is nothing new. So once home has had no new slot for [`ATTEMPT_TIMEOUT`], a read that finds
 //! none there goes on at another validator. If that has none either, the log is idle, and the wait begins anew.
 //! A new reader does not wait at all, since it may stand in for one that has waited long.
+//! A read also goes on elsewhere if home has new slots, and yet is shown to be behind (`lag`).
 
 use bytes::Bytes;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
@@ -178,8 +179,13 @@ impl EntryReader {
                 (None, None) => {
                     let is_old = |at: Instant| at.elapsed() >= ATTEMPT_TIMEOUT;
                     let is_in_doubt = !current && self.home_trusted_at.is_none_or(is_old);
+                    let lead = self.source.validators.lead(self.source.validators.options.home);
+                    let ahead =
+                        lead.filter(|it| !current && from < it.slots).map(|it| it.validator);
                     let other = self.source.validators.candidates().get(1).copied();
-                    let first @ Some(_) = other.filter(|_| is_in_doubt) else { return Ok(None) };
+                    let first @ Some(_) = ahead.or(other.filter(|_| is_in_doubt)) else {
+                        return Ok(None);
+                    };
                     let read = Read { follow: self.source.follow, ..Read::default() };
                     self.reader = self.source.open(from, first, read);
                     self.left_home_at = Some(from);

@@ -3,12 +3,14 @@
 //! A reader knows the next slot that it needs, and after any failure asks for exactly that one, of
 //! the next validator if it may fail over. So it never skips or repeats anything.
 //!
-//! Somebody waits for a read that names its end, and a liar could draw it out with one slot every few seconds.
-//! So with failover, validators take turns at such a read.
+//! A liar could draw a read out with one slot every few seconds. So with failover, validators take turns at a
+//! read that names its end, and any other read leaves a validator that is shown to be behind (`lag`).
 //!
 //! A current read sends a random challenge, and accepts only a barrier that was made from it. That
-//! barrier's slot is after all that was saved before, and the read does not end short of it.
+//! barrier's slot is after all that was saved before, and the read ends there, unless it follows.
+//! A liar could also keep a plain read going for as long as the log grows. So one that lasts gets a barrier too.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,15 +20,18 @@ use tokio::time::Instant;
 use tonic::Streaming;
 
 use crate::audit::Auditor;
+use crate::connection::Arrived;
 use crate::error::Lie;
+use crate::head::Head;
+use crate::lag::TURN;
+use crate::page_timer::{Interruption, PageTimer};
 use crate::repeats::Repeats;
+use crate::rotation::Rotation;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{Error, Page, SlotContent};
 
 /// How long a reader that follows waits after a failure.
 const PAUSE: Duration = Duration::from_millis(200);
-/// How long one validator serves a read that names its end.
-const TURN: Duration = Duration::from_secs(10);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +78,7 @@ pub(crate) struct Scope {
 /// One request to one validator.
 struct Answer {
     pages: Streaming<api::Page>,
+    arrived: Arrived,
     challenge: [u8; 32],
     from: Slot,
     began: Instant,
@@ -87,16 +93,18 @@ pub struct Reader {
     scope: Scope,
     auditor: Auditor,
     repeats: Option<Repeats>,
-    /// Whom to ask, starting with the present one.
-    candidates: Vec<ValidatorId>,
+    rotation: Rotation,
+    timer: PageTimer,
     answer: Option<Answer>,
     next: Slot,
     remaining: u64,
     /// The verified barrier's slot.
     barrier: Option<Slot>,
-    /// Failures since the last slot was received: all, and those that count towards giving up.
+    began: Instant,
+    /// The head at which a plain read ends at the latest, once that has been asked for.
+    latest_end: Option<Arc<OnceLock<Slot>>>,
+    /// Failures since the last slot was received.
     interruptions: u32,
-    failures: usize,
     ended: bool,
 }
 
@@ -105,15 +113,17 @@ impl Reader {
         let mut candidates = validators.candidates();
         candidates.sort_by_key(|validator| Some(*validator) != scope.first);
         Self {
+            rotation: Rotation::new(candidates, (!read.follow).then(|| validators.tries())),
+            timer: PageTimer::new(validators.options.failover),
+            began: Instant::now(),
+            latest_end: None,
             auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
-            candidates,
             answer: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
             interruptions: 0,
-            failures: 0,
             ended: false,
             validators,
             read,
@@ -129,31 +139,23 @@ impl Reader {
                     self.ended = page.is_none() || self.remaining == 0;
                     return page.map(Ok);
                 }
-                Err(error) => error,
+                Err(Interruption::Failed(error)) => error,
+                Err(Interruption::CutOff) => {
+                    self.answer = None;
+                    self.rotation.pass();
+                    continue;
+                }
             };
             tracing::debug!(%error, "a read was interrupted");
-            // Any number of validators may only vote, so they do not count among the failures.
-            if matches!(error, Error::VoteOnly { .. }) {
-                self.answer = None;
-                self.candidates.remove(0);
-                if self.candidates.is_empty() {
-                    self.ended = true;
-                    return Some(Err(error));
-                }
-                continue;
-            }
-            // A validator closes the connection of a reader that has paused for long.
             let advanced = self.answer.take().is_some_and(|answer| answer.from < self.next);
-            self.interruptions = self.interruptions.saturating_add(1);
-            self.candidates.rotate_left(1);
-            let hopeless = matches!(error, Error::Denied { .. } | Error::FalseAnswer { .. });
-            self.failures += usize::from(hopeless || !(self.read.follow || advanced));
-            let tries =
-                if self.read.follow { self.candidates.len() } else { self.validators.tries() };
-            if self.failures >= tries {
+            if !self.rotation.fail(&error, advanced) {
                 self.ended = true;
                 return Some(Err(error));
             }
+            if matches!(error, Error::VoteOnly { .. }) {
+                continue;
+            }
+            self.interruptions = self.interruptions.saturating_add(1);
             if self.read.follow {
                 tokio::time::sleep(PAUSE).await;
             }
@@ -163,18 +165,16 @@ impl Reader {
 
     /// Closes the stream, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
-        (self.answer, self.failures, self.ended) = (None, 0, false);
-        if self.candidates.is_empty() {
-            self.candidates = self.validators.candidates();
-        }
+        (self.answer, self.ended) = (None, false);
+        self.rotation.forget_failures();
     }
 
-    async fn receive(&mut self) -> Result<Option<Page>, Error> {
-        if self.scope.until.is_some_and(|until| self.next >= until) {
+    async fn receive(&mut self) -> Result<Option<Page>, Interruption> {
+        if self.end().is_some_and(|end| self.next >= end) {
             return Ok(None);
         }
         self.end_turn();
-        let validator = self.candidates[0];
+        let validator = self.rotation.present();
         // An idle log looks the same as a validator that withholds it, so a reader with failover
         // moves on after a timeout. That grows with each failure, since its own link may be what is
         // slow.
@@ -189,9 +189,10 @@ impl Reader {
                 let challenge: [u8; 32] = rand::random();
                 let (mut stub, request) =
                     (self.validators.stub(validator), self.request(&challenge));
-                let pages = answered(validator, limit, stub.read(request)).await?.into_inner();
+                let response = answered(validator, limit, stub.read(request)).await?;
                 self.answer.insert(Answer {
-                    pages,
+                    arrived: response.extensions().get().cloned().unwrap_or_default(),
+                    pages: response.into_inner(),
                     challenge,
                     from: self.next,
                     began: Instant::now(),
@@ -199,10 +200,11 @@ impl Reader {
                 })
             }
         };
-        let page = answered(validator, limit, answer.pages.message()).await?;
+        let page =
+            self.timer.wait(validator, limit, &answer.arrived, answer.pages.message()).await?;
         let (challenge, first) = (answer.challenge, std::mem::take(&mut answer.first));
         let from = self.next;
-        match page {
+        Ok(match page {
             Some(page) => match self.accept(page, &challenge) {
                 Ok(_) if self.next == from && !first => Err(Lie::Gap.by(validator)),
                 accepted => accepted.map(Some).map_err(|lie| lie.by(validator)),
@@ -213,19 +215,44 @@ impl Reader {
             None if self.must_be_current() && self.barrier.is_none_or(|slot| self.next < slot) => {
                 Err(Lie::Stale.by(validator))
             }
+            // Or a liar could cut short what an honest validator was serving.
+            None if self.rotation.end_stand_in() => return Err(Interruption::CutOff),
             None => Ok(None),
+        }?)
+    }
+
+    /// The slot before which the read ends, whatever a validator goes on sending, if that is known.
+    fn end(&mut self) -> Option<Slot> {
+        if self.scope.until.is_some() || self.read.follow {
+            return self.scope.until;
+        }
+        if self.must_be_current() || !self.validators.options.failover {
+            return self.barrier;
+        }
+        if self.latest_end.is_none() && self.answer.is_some() && self.began.elapsed() > TURN {
+            let (end, validators) =
+                (self.latest_end.insert(Arc::default()).clone(), self.validators.clone());
+            tokio::spawn(async move {
+                Head::default().fresh(&validators).await.map(|it| end.set(it.0))
+            });
+        }
+        self.latest_end.as_ref()?.get().copied()
+    }
+
+    fn end_turn(&mut self) {
+        let lead = self.validators.lead(self.rotation.present()).filter(|it| self.next < it.slots);
+        let is_over = |answer: &Answer| answer.from < self.next && answer.began.elapsed() > TURN;
+        let is_due = self.scope.until.is_some() || lead.is_some();
+        let wanted = lead.filter(|_| self.scope.until.is_none()).map(|it| it.validator);
+        if is_due && self.answer.as_ref().is_some_and(is_over) && self.rotation.turn_to(wanted) {
+            self.answer = None;
         }
     }
 
-    /// The validator whose turn is over comes second, so that the read goes back to it if the next one fails.
-    fn end_turn(&mut self) {
-        let has_others = self.candidates.len().min(self.validators.tries()) > 1;
-        let is_over =
-            |answer: &mut Answer| answer.from < self.next && answer.began.elapsed() > TURN;
-        if has_others && self.scope.until.is_some() && self.answer.take_if(is_over).is_some() {
-            let next = rand::random_range(1..self.candidates.len());
-            self.candidates[..=next].rotate_right(1);
-        }
+    fn advance_to(&mut self, next: Slot) {
+        (self.next, self.interruptions) = (next, 0);
+        self.timer = PageTimer::new(self.validators.options.failover);
+        self.rotation.forget_failures();
     }
 
     fn must_be_current(&self) -> bool {
@@ -267,7 +294,7 @@ impl Reader {
             next: self.next.max(self.read.from.slot),
             retrieved: proven.unwrap_or(Slot(page.retrieved)),
             current: if self.read.verify { self.barrier.is_some() } else { page.current },
-            validator: self.candidates[0],
+            validator: self.rotation.present(),
         })
     }
 
@@ -288,7 +315,7 @@ impl Reader {
             (page.matches.drain(..).map(read).collect(), Slot(page.next))
         };
         if next > self.next {
-            (self.next, self.interruptions, self.failures) = (next, 0, 0);
+            self.advance_to(next);
         }
         Ok(matches)
     }
@@ -306,7 +333,7 @@ impl Reader {
             if let Some(repeats) = &mut self.repeats {
                 repeats.mark(&mut content);
             }
-            (self.next, self.interruptions, self.failures) = (slot.next(), 0, 0);
+            self.advance_to(slot.next());
             if slot >= self.read.from.slot {
                 let from = if slot == self.read.from.slot { self.read.from.index } else { 0 };
                 content.trim(from, self.remaining);

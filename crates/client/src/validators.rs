@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tidelog_core::{Committee, ValidatorId, Verifier};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
+use crate::lag::{Lag, Lead};
 use crate::{Credentials, Error, Options};
 
 /// How long one validator gets for a question that another could answer as well.
@@ -22,6 +23,7 @@ pub(crate) struct Validators {
     pub connections: Arc<[Connection]>,
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
+    lag: Lag,
 }
 
 impl Validators {
@@ -40,8 +42,13 @@ impl Validators {
             Connection::new(address, if is_home { &options.credentials } else { &for_others })
         };
         let connections = addresses.iter().enumerate().map(connect).collect::<Result<_, _>>()?;
-        let validators =
-            Self { committee, options: Arc::new(options), connections, remembered: Arc::default() };
+        let validators = Self {
+            committee,
+            options: Arc::new(options),
+            connections,
+            remembered: Arc::default(),
+            lag: Lag::new(),
+        };
         validators.require_member(validators.options.home)?;
         Ok(validators)
     }
@@ -60,6 +67,14 @@ impl Validators {
         candidates.shuffle(&mut rand::rng());
         candidates.insert(0, home);
         candidates
+    }
+
+    /// How long the log was a while ago, going by other validators than the one that is `serving` a read.
+    pub fn lead(&self, serving: ValidatorId) -> Option<Lead> {
+        self.lag.lead(&self.committee, || {
+            let others = self.candidates().into_iter().filter(|it| *it != serving);
+            others.choose(&mut rand::rng()).map(|other| (other, self.stub(other)))
+        })
     }
 
     /// How many validators to ask before giving up: with failover f + 1, of which one is honest.

@@ -5,6 +5,7 @@
 //! write is under way it gathers the next. `docs/export.md` is the user's guide.
 
 mod database;
+mod frozen;
 mod table;
 
 use std::io::{self, Write};

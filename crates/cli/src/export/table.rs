@@ -14,6 +14,7 @@ use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
 
+use super::frozen::{Copiers, LIMIT_WAIT, is_lock_timeout};
 use crate::read::printable;
 
 const SUFFIX: &str = "_position";
@@ -99,7 +100,9 @@ impl Table<'_> {
         }
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
-        self.lock_position(&client.transaction().await?).await
+        // An empty write changes nothing, and finds the position.
+        let nothing = Rows { from: Slot(0), next: Slot(0), entries: Vec::new() };
+        Ok(self.append(client, &nothing).await?.next)
     }
 
     async fn create(&self, transaction: &Transaction<'_>) -> Result<()> {
@@ -122,7 +125,20 @@ impl Table<'_> {
 
     /// Adds those of `rows` that the table lacks, unless that would leave a gap.
     pub async fn append(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
+        let mut copiers = Copiers::default();
+        loop {
+            match self.append_unless_locked(client, rows).await {
+                Err(error) if is_lock_timeout(&error) => {
+                    copiers.end_frozen(client, &self.names.rows).await
+                }
+                written => return written,
+            }
+        }
+    }
+
+    async fn append_unless_locked(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
         let transaction = client.transaction().await?;
+        transaction.batch_execute(LIMIT_WAIT).await?;
         let next = self.lock_position(&transaction).await?;
         if !(rows.from..rows.next).contains(&next) {
             return Ok(Written { next, rows: 0 });

@@ -14,6 +14,8 @@ pub const SLOTS: [&[&str]; 6] =
     [&[], &["a", "b", "c", "d", "e"], &[], &["f", "a", "g"], &[], &["h"]];
 pub const INVALID: usize = 2;
 pub const BARRIER: usize = 4;
+/// The length of another log, in which every slot is invalid.
+pub const LONG: u64 = 1000;
 
 /// The slots of each block.
 const BLOCKS: [Range<usize>; 3] = [0..3, 3..3, 3..6];
@@ -44,6 +46,16 @@ pub fn bytes(transactions: &[&'static str]) -> Vec<Bytes> {
 
 pub fn batch(slot: usize) -> Batch {
     Batch::of(SLOTS[slot]).unwrap()
+}
+
+/// The proof that the last slot of the long log has nothing of any topic.
+pub fn end_of_long_log() -> api::TopicPage {
+    let leaf = |slot| Leaf { slot: Slot(slot), header: Digest::ZERO, contents: None }.hash();
+    let tree = Tree::new((0..LONG).map(leaf).collect());
+    let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
+    let slots = vec![TopicSlot { header: Digest::ZERO, contents: None }];
+    let (path, acks) = (tree.path(LONG as usize - 1), acks(checkpoint.statement()));
+    TopicPage { slots, path, checkpoint, acks }.into()
 }
 
 pub struct Log {

@@ -14,7 +14,7 @@ use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Request, Response, Result, Streaming};
 
-use crate::log::{COMMITTEE, SLOTS};
+use crate::log::{COMMITTEE, LONG, Log};
 
 pub enum Script {
     /// Says all this once it has been sent that many transactions.
@@ -93,8 +93,12 @@ impl Tidelog for Script {
         Ok(Response::new(Receipt::clone(receipt)))
     }
 
-    async fn get_head(&self, _: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
-        Err(unscripted())
+    async fn get_head(&self, request: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
+        Log::new(&request.get_ref().challenge)
+            .page(0)
+            .barrier
+            .map(Response::new)
+            .ok_or_else(unscripted)
     }
 
     async fn get_overview(
@@ -105,7 +109,7 @@ impl Tidelog for Script {
     }
 
     async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<Status>> {
-        Ok(Response::new(Status { retrieved: SLOTS.len() as u64, ..Status::default() }))
+        Ok(Response::new(Status { retrieved: LONG, ..Status::default() }))
     }
 }
 

@@ -214,3 +214,17 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
     assert!(refusal(&cluster, &postgres, &[]).contains("is gone"));
     assert!(export(&cluster, &postgres, &["--table", "bank.order"]).starts_with("exported 1 rows"));
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_spare_gets_past_an_exporter_that_is_frozen_in_a_copy() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    let _frozen = postgres
+        .silent_session("BEGIN; SELECT FROM tidelog_position FOR UPDATE; COPY tidelog FROM STDIN");
+    until("it copies", || postgres.query("SELECT count(*) FROM pg_stat_progress_copy") == "1");
+    let before = postgres.next_slot("tidelog").unwrap();
+    cluster.submit(0, "pay alice 10");
+    Exporter::start(&cluster, &postgres, &[]).until_beyond(&postgres, "tidelog", before);
+}

@@ -102,10 +102,20 @@ impl Postgres {
         String::from_utf8(output).unwrap().trim().parse().ok()
     }
 
+    /// A session that runs `sql`, and whose input stays open and silent.
+    pub fn silent_session(&self, sql: &str) -> Process {
+        Process(self.session(sql).stdin(std::process::Stdio::piped()).spawn().unwrap())
+    }
+
     fn psql(&self, sql: &str) -> Output {
+        self.session(sql).output().unwrap()
+    }
+
+    fn session(&self, sql: &str) -> Command {
         let mut psql = self.program("psql");
         psql.args(["-XAtq", "-U", "postgres", "-p", &self.port.to_string(), "-c", sql, "-h"]);
-        psql.arg(self.folder.path()).output().unwrap()
+        psql.arg(self.folder.path());
+        psql
     }
 
     fn path(&self, name: &str) -> PathBuf {

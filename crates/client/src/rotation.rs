@@ -1,0 +1,93 @@
+//! Whom a reader asks next, and when it gives up.
+//!
+//! A reader that follows gives up only when every validator has denied it or lied to it. Any other gives up
+//! once f + 1 have failed it with no progress between, since one of those is honest.
+
+use std::collections::BTreeSet;
+
+use rand::seq::IteratorRandom;
+use tidelog_core::ValidatorId;
+
+use crate::Error;
+
+pub struct Rotation {
+    /// Whom to ask, starting with the present one.
+    candidates: Vec<ValidatorId>,
+    /// How many failures end the read, unless it follows.
+    tries: Option<usize>,
+    /// Since the last slot was received: the failures that count, and who last denied or lied.
+    failures: usize,
+    hopeless: BTreeSet<ValidatorId>,
+    /// Those that were given a turn while another was still serving.
+    stand_ins: BTreeSet<ValidatorId>,
+}
+
+impl Rotation {
+    /// Among `candidates`, of which there is at least one. Without `tries` it is that of a follower.
+    pub fn new(candidates: Vec<ValidatorId>, tries: Option<usize>) -> Self {
+        Self {
+            candidates,
+            tries,
+            failures: 0,
+            hopeless: BTreeSet::new(),
+            stand_ins: BTreeSet::new(),
+        }
+    }
+
+    pub fn present(&self) -> ValidatorId {
+        self.candidates[0]
+    }
+
+    pub fn forget_failures(&mut self) {
+        self.failures = 0;
+        self.hopeless.clear();
+    }
+
+    /// Moves on from the present validator, and says whether there is a point in going on. If it had
+    /// `advanced` the read, it may only have closed the connection of a reader that paused for long.
+    pub fn fail(&mut self, error: &Error, advanced: bool) -> bool {
+        let failed = self.present();
+        match error {
+            Error::VoteOnly { .. } if self.candidates.len() == 1 => return false,
+            // Any number of validators may only vote, so they do not count among the failures.
+            Error::VoteOnly { .. } => {
+                self.candidates.remove(0);
+                return true;
+            }
+            Error::Denied { .. } | Error::FalseAnswer { .. } => {
+                self.hopeless.insert(failed);
+                self.failures += 1;
+            }
+            _ => {
+                self.hopeless.remove(&failed);
+                self.failures += usize::from(!advanced);
+            }
+        }
+        self.pass();
+        match self.tries {
+            Some(tries) => self.failures < tries,
+            None => !self.candidates.iter().all(|it| self.hopeless.contains(it)),
+        }
+    }
+
+    /// Moves on, with no blame.
+    pub fn pass(&mut self) {
+        self.candidates.rotate_left(1);
+    }
+
+    /// Turns to `wanted`, or else to any other. The present one comes second, so that the read goes back to
+    /// it if that fails. Returns false if there is no such validator.
+    pub fn turn_to(&mut self, wanted: Option<ValidatorId>) -> bool {
+        let others = (1..self.candidates.len())
+            .filter(|rank| wanted.is_none_or(|it| self.candidates[*rank] == it));
+        let Some(rank) = others.choose(&mut rand::rng()) else { return false };
+        self.candidates[..=rank].rotate_right(1);
+        self.stand_ins.insert(self.present());
+        true
+    }
+
+    /// Whether the present validator only stood in for another. From now on it does not.
+    pub fn end_stand_in(&mut self) -> bool {
+        self.stand_ins.remove(&self.candidates[0])
+    }
+}

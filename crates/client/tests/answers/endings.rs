@@ -1,0 +1,156 @@
+//! A follower never ends by itself, and a read that has an end reaches it, beside a liar or on a thin link.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use tidelog_api::{Page, ReadRequest, SlotContent};
+use tidelog_client::{Client, Options, Read, Select};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::log::{COMMITTEE, LONG, Log, end_of_long_log};
+use crate::validator::Script;
+
+/// It only turns a hang into a failure.
+const DEADLINE: Duration = Duration::from_secs(120);
+
+fn raw() -> Read {
+    Read { verify: false, ..Read::default() }
+}
+
+fn raw_page(slots: std::ops::Range<u64>) -> Page {
+    let content = |slot| SlotContent { slot, header: vec![0; 32].into(), ..SlotContent::default() };
+    Page { slots: slots.map(content).collect(), ..Page::default() }
+}
+
+/// One slot after another for ever, with a pause before each.
+fn trickle(request: ReadRequest) -> stream::BoxStream<'static, tonic::Result<Page>> {
+    let page = async |slot| (sleep(Duration::from_secs(1)).await, Ok(raw_page(slot..slot + 1))).1;
+    stream::iter(request.from..).then(page).boxed()
+}
+
+/// A client whose home follows `script`, and whose other validators serve the long log.
+fn beside_honest_ones(script: Script) -> Client {
+    let honest = |request: ReadRequest| match request.topic {
+        Some(_) => vec![Ok(Page { topic: Some(end_of_long_log()), ..Page::default() })],
+        None => vec![Ok(raw_page(request.from..LONG))],
+    };
+    let mut addresses = vec![Script::Read(Box::new(honest)).serve(); 4];
+    addresses[0] = script.serve();
+    Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap()
+}
+
+async fn read_to_end(client: Client, read: Read) {
+    let mut reader = client.read(read);
+    let all = async {
+        while let Some(page) = reader.next().await {
+            page.unwrap();
+        }
+    };
+    timeout(DEADLINE, all).await.unwrap();
+}
+
+/// A reader asks the four in turn, so every fourth request is to the same one.
+#[tokio::test]
+async fn a_follower_outlasts_one_liar_while_the_others_restart() {
+    let asked = AtomicUsize::new(0);
+    let answer = move |request: ReadRequest| match asked.fetch_add(1, Relaxed) {
+        number if number % 4 == 0 => vec![Ok(Log::new(&[]).page(1))],
+        ..20 => vec![Err(Status::unavailable("it is starting"))],
+        _ => vec![Ok(Log::new(&[]).page(request.from))],
+    };
+    let client = Script::Read(Box::new(answer)).client(true);
+    let page = client.read(Read { follow: true, ..Read::default() }).next().await;
+    assert!(matches!(page, Some(Ok(_))), "{page:?}");
+}
+
+#[tokio::test]
+async fn a_follower_outlasts_the_denials_of_all_but_its_home() {
+    let asked = AtomicUsize::new(0);
+    let home = move |request: ReadRequest| match asked.fetch_add(1, Relaxed) {
+        ..3 => vec![Err(Status::unavailable("it is starting"))],
+        _ => vec![Ok(Log::new(&[]).page(request.from))],
+    };
+    let locked = Script::Read(Box::new(|_| vec![Err(Status::unauthenticated("who are you?"))]));
+    let mut addresses = vec![locked.serve(); 4];
+    addresses[0] = Script::Read(Box::new(home)).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let page = client.read(Read { follow: true, ..Read::default() }).next().await;
+    assert!(matches!(page, Some(Ok(_))), "{page:?}");
+}
+
+#[tokio::test]
+async fn a_current_read_ends_at_its_barrier_though_the_stream_stays_open() {
+    let answer = |request: ReadRequest| {
+        stream::iter([Ok(Log::new(&request.challenge).page(0))]).chain(stream::pending()).boxed()
+    };
+    let client = Script::Stream(Box::new(answer)).client(false);
+    read_to_end(client, Read { current: true, ..Read::default() }).await;
+}
+
+#[tokio::test]
+async fn a_plain_read_ends_though_every_validator_takes_it_for_one_that_follows() {
+    read_to_end(Script::Stream(Box::new(trickle)).client(true), raw()).await;
+}
+
+#[tokio::test]
+async fn a_follower_leaves_a_validator_that_trickles() {
+    let client = beside_honest_ones(Script::Stream(Box::new(trickle)));
+    let mut reader = client.read(Read { follow: true, ..raw() });
+    let catch_up = async { while reader.next().await.unwrap().unwrap().next.0 < LONG {} };
+    timeout(DEADLINE, catch_up).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_payee_that_polls_is_not_held_by_a_home_that_trickles() {
+    let home = Script::Stream(Box::new(|request| trickle(request).take(1).boxed()));
+    let mut reader =
+        beside_honest_ones(home).entries(Select { verify: false, ..Select::default() });
+    let catch_up = async {
+        loop {
+            match reader.next().await {
+                Some(page) if page.as_ref().unwrap().next.0 == LONG => break,
+                Some(_) => {}
+                None => reader.resume(false, false),
+            }
+        }
+    };
+    timeout(DEADLINE, catch_up).await.unwrap();
+}
+
+/// The address of a link to `port` that carries at most 100 KB a second towards the client.
+async fn thin_link(port: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut asked, mut answered) = client.into_split();
+            let (mut answers, mut asks) = TcpStream::connect(&port).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut asked, &mut asks).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 50_000];
+                while let Ok(length @ 1..) = answers.read(&mut buffer).await
+                    && answered.write_all(&buffer[..length]).await.is_ok()
+                {
+                    sleep(Duration::from_micros(10 * length as u64)).await;
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_page_that_takes_longer_than_any_silence_may_last_arrives() {
+    let answer = |_| {
+        let mut page = raw_page(0..1);
+        page.slots[0].transactions = vec![vec![0; 700_000].into(); 3];
+        vec![Ok(page)]
+    };
+    let link = thin_link(Script::Read(Box::new(answer)).serve()).await;
+    let client = Client::new(COMMITTEE.clone(), vec![link; 4], Options::default()).unwrap();
+    read_to_end(client, raw()).await;
+}
