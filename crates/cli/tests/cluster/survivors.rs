@@ -34,10 +34,13 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
     // 2. Start the survivors again, and export the log.
     survivors.into_iter().for_each(|node| cluster.start(node));
     for node in survivors {
-        until("it serves", || cluster.status(node)["state"] == "starting");
+        until("it serves", || cluster.status(node)["ordered"].as_u64() > Some(0));
+        assert_eq!(cluster.status(node)["state"], "starting");
     }
     let node = survivors.into_iter().min_by_key(|node| cluster.status(*node)["ordered"].as_u64());
-    let export = cluster.ok(&["read", "--node", &node.unwrap().to_string(), "--json"]);
+    let read = cluster.run(&["read", "--node", &node.unwrap().to_string(), "--json"], b"");
+    let [export, ending] = [read.stdout, read.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(ending.contains("cannot tell how far the log goes"), "{ending}");
     assert_eq!(export.lines().count(), PAYMENTS.len());
 
     // 3. Hold that against the clients' receipts.
