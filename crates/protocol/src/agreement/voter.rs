@@ -125,17 +125,12 @@ impl Voter {
         if !cx.may_verify_for(proposer) || cut.digest() != ballot.cut {
             return;
         }
-        let Some(lacking) = lanes.unvouched(cx, ballot.instance, &cut.tips, &certificates) else {
+        let Some(lacking) = lanes.unvouched(cx, &ballot, &cut.tips, &certificates) else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
         if lacking.is_empty() {
-            return self.vote(cx, records, ballot, Some(cut));
-        }
-        // Those that the lanes have not kept would be verified again with each repeat.
-        let tips = certificates.iter().map(|it| it.header.tip());
-        let not_kept = tips.filter(|tip| !lanes.is_ordered(tip) && !lanes.is_certified(tip));
-        cx.verified_in_vain(proposer, not_kept.count());
-        if proposal.cut.replace(cut).is_none() {
+            self.vote(cx, records, ballot, Some(cut));
+        } else if proposal.cut.replace(cut).is_none() {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }
@@ -170,7 +165,7 @@ impl Voter {
         let Waiting { ballot, compact, cut, .. } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
-            Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?,
+            Some(cut) => lanes.unvouched(cx, ballot, &cut.tips, &[])?,
             None => {
                 let unknown =
                     compact.tips.iter().filter(|it| lanes.likely_tip(it.0, it.1).is_none());

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    BatchId, BlockNumber, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
+    Ballot, BatchId, BlockNumber, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
 };
 
 use super::certificates::{Certificates, unordered_parent};
@@ -228,18 +228,13 @@ impl Lanes {
         (tips, chains.map(|held| held.certificate.clone()).collect())
     }
 
-    /// Whether it holds a verified certificate for `tip`, and so would not verify another.
-    pub fn is_certified(&self, tip: &Tip) -> bool {
-        self.lanes[tip.lane.index()].certificates.of(tip).is_some_and(|held| held.verified)
-    }
-
     /// The lanes in which it cannot vouch for every batch between its ordered tip and the one in
-    /// `tips` (rule A2), even with the `shown` certificates. `None` if one of those is false, or
-    /// does not count in `instance`.
+    /// `tips` (rule A2), even with the certificates that the `ballot`'s proposer has `shown`. `None` if
+    /// one of those is false, or does not count in its instance.
     pub fn unvouched(
         &mut self,
         cx: &mut Context,
-        instance: BlockNumber,
+        ballot: &Ballot,
         tips: &[Tip],
         shown: &[AvailabilityCertificate],
     ) -> Option<ValidatorSet> {
@@ -265,13 +260,18 @@ impl Lanes {
             }
         }
         // Everybody who takes part in the instance has this block, though some have newer ones.
-        let (_, fences) = self.fences.range(instance.minus(cx.env.window())..).next()?;
+        let (_, fences) = self.fences.range(ballot.instance.minus(cx.env.window())..).next()?;
         AvailabilityCertificate::verify_all(&*cx.verifier, fences, used.iter().copied())
             .then_some(())?;
-        used.retain(|certificate| certificate.counts(cx.thresholds(), self.head().1));
         for certificate in used {
+            let counts = certificate.counts(cx.thresholds(), self.head().1);
             let certificates = &mut self.lanes[certificate.header.lane.index()].certificates;
-            self.version += u64::from(certificates.add(certificate.clone(), true));
+            self.version += u64::from(counts && certificates.add(certificate.clone(), true));
+            // Until the cut gets its vote, each repeat would have it verify again what it does not keep.
+            let is_kept = certificates.of(&certificate.header.tip()).is_some_and(|it| it.verified);
+            if !is_kept && !unvouched.is_empty() {
+                cx.verified_in_vain(ballot.proposer, 1);
+            }
         }
         Some(unvouched)
     }

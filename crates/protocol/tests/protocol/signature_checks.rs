@@ -104,3 +104,16 @@ fn a_header_of_its_own_that_it_has_lost_is_verified_within_the_senders_budget() 
     let conflict = DispersalMessage::Conflict(signed(opening(0, 9))).into();
     assert!(checks_for(&mut solo, 1, &[conflict]) <= 51);
 }
+
+#[test]
+fn certificates_that_it_has_no_need_to_verify_cost_an_honest_proposer_nothing() {
+    let (mut solo, tips) = (Solo::new(), [opening(1, 1), opening(2, 1)]);
+    solo.make_offer(empty_offer(tips[0]));
+    solo.propose(3, 0, &cut_at(&tips), None);
+    let show = |shown: &[Header]| {
+        let certificates = shown.iter().copied().map(certificate).collect();
+        in_view(FIRST, 0, ViewMessage::Cut(cut_at(&tips), certificates))
+    };
+    assert_eq!(checks_for(&mut solo, 3, &[show(&tips[..1])]), 0);
+    assert!(solo.tell(3, show(&tips)).has_lock_vote());
+}
