@@ -82,3 +82,14 @@ fn one_date_that_is_far_ahead_neither_makes_young_keys_old_nor_keeps_it_full() {
         }
     }
 }
+
+/// It has no secret, so it could not tell a true seal from a stranger's.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_in_this_format_recognises_the_seals_of_its_original() {
+    let original = written(|_| today());
+    let backup = Folder::of(original.disk.snapshot());
+    let sealed = original.open().stamp(validity(600)).unwrap().remove(0);
+    let seals = backup.open().sealer().seals(&sealed);
+    assert!(!seals.is_empty(), "known issue: a backup from before seals raises no alarm");
+}

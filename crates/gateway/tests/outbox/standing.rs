@@ -76,6 +76,21 @@ fn a_backup_of_a_running_outbox_is_outdated_for_good_by_its_next_payment() {
     assert_eq!(outbox.unsettled().len(), 4);
 }
 
+/// It looks just like a restart, which may not wait for the log.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log() {
+    let mut folder = Folder::new(0);
+    drop(folder.open());
+    let backup = folder.disk.snapshot();
+    sent(&mut folder.open(), "key");
+    folder.disk = backup.into();
+    let mut outbox = folder.open();
+    let _ = offer(&mut outbox, "key", 0);
+    let again = outbox.stamp(validity(20)).unwrap();
+    assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
+}
+
 #[test]
 fn nobody_else_can_make_a_seal_and_repeating_one_shows_nothing() {
     let folder = Folder::new(0);
