@@ -1,7 +1,5 @@
 //! The outbox keeps to its memory and its disk, and refuses payments before it forgets a young key.
 
-use std::time::Duration;
-
 use futures::FutureExt;
 use tidelog_gateway::Refusal;
 use tidelog_gateway::outbox::{Answer, Limits};
@@ -90,24 +88,24 @@ fn one_payment_that_stays_pending_does_not_fill_the_outbox_or_revive_settled_one
     assert_eq!(promise.outcome().now_or_never(), Some(Some(at(5))));
 }
 
-/// Proofs are so much larger than these payments that the whole history stems from a segment or two.
+/// Proofs are so much larger than these payments that one pending segment makes several of history.
 #[test]
 fn a_forgotten_key_is_not_pending_again_after_a_start() {
-    let (folder, limits) = (Folder::new(0), Limits { keep: Duration::ZERO, ..LIMITS });
-    let mut outbox = folder.open_with(limits).unwrap();
-    for first in (0..3000).step_by(100) {
-        let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], b"1").unwrap();
-        outbox.accept(&Vec::from_iter((first..first + 100).map(draft)), 0).unwrap();
-        for payment in outbox.stamp(validity(0)).unwrap() {
-            outbox.settle(saved_at(1, &payment), 0).unwrap();
-        }
-        outbox.sync().unwrap();
-        // Asking for room forgets what is over the budget.
-        offer(&mut outbox, &format!("open-{first}"), 0).unwrap();
-        outbox.sync().unwrap();
-        drop(outbox);
-        outbox = folder.open_with(limits).unwrap();
-        assert_eq!(outbox.usage().pending, 1);
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], b"1").unwrap();
+    outbox.accept(&Vec::from_iter((0..200).map(draft)), 0).unwrap();
+    for payment in outbox.stamp(validity(0)).unwrap() {
+        outbox.settle(saved_at(1, &payment), 0).unwrap();
     }
+    outbox.sync().unwrap();
+    drop(outbox);
+
+    // A smaller budget makes it forget, and it is killed just then.
+    let mut outbox = folder.open_with(Limits { disk_bytes: 64 << 10, ..LIMITS }).unwrap();
+    offer(&mut outbox, "never synced", HOUR).unwrap();
+    drop(outbox);
+    let mut outbox = folder.open();
+    assert_eq!(outbox.usage().pending, 0);
     assert_eq!(outcome(&mut outbox, 0), None);
 }
