@@ -333,7 +333,8 @@ impl Blocks {
         }
         self.cache.lock().pop(&BlockNumber(number));
         self.held.lock().remove(number..number + 1);
-        self.losses.add(Loss::Blocks(number..number + 1));
+        // Nobody backfills block 0.
+        self.losses.add(Loss::Blocks(number.max(1)..number + 1));
     }
 }
 

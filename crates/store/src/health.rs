@@ -21,6 +21,8 @@ pub struct Health {
     pub damaged_slots: u64,
     /// For how many slots a spilled chunk is lost, and not yet made up for.
     pub lost_spilled: u64,
+    /// How many blocks were lost to damage. No chunk of their slots can be served.
+    pub lost_blocks: u64,
     /// Whether damage was met, and the stores have not been searched for more since. Or whether
     /// the archive has yet to show that it is the one that was written to (rule S9).
     pub is_searching: bool,
@@ -33,9 +35,12 @@ pub struct Health {
 }
 
 impl Health {
-    /// How many slots and spilled chunks are lost, and not back by the time that the whole log is
+    /// How many slots, spilled chunks and blocks are lost, and not back by the time that the whole log is
     /// `retrieved` slots long. They are owed too, whatever `restored` says (rule S7).
     pub fn lost_slots(&self, retrieved: Slot) -> u64 {
-        self.lost_up_to.minus(retrieved.0).0 + self.damaged_slots + self.lost_spilled
+        self.lost_up_to.minus(retrieved.0).0
+            + self.damaged_slots
+            + self.lost_spilled
+            + self.lost_blocks
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     chunks::Chunks,
     disk::Files,
     format::note,
-    losses::{Losses, Lost},
+    losses::{Loss, Losses, Lost},
     safety::Safety,
     scrub::Scrub,
     survey::Survey,
@@ -29,7 +29,7 @@ pub struct Store {
     settings: Settings,
     safety: Safety,
     pub(crate) losses: Arc<Losses>,
-    pub(crate) chunks: Chunks,
+    pub(crate) chunks: Arc<Chunks>,
     blocks: Blocks,
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
@@ -76,9 +76,10 @@ impl Store {
             .iter()
             .filter_map(|name| Some((ValidatorId(name.parse().ok()?), false)))
             .collect();
+        let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
         let store = Self {
-            safety: Safety::new(&files, settings, losses.clone()),
-            chunks: Chunks::new(&files, &settings, losses.clone()),
+            safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
+            chunks,
             blocks: Blocks::new(&files, &settings, losses.clone()),
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
             losses,
@@ -95,6 +96,9 @@ impl Store {
             store.losses.strike(|lost| lost.log_end = Slot(0));
         }
         let found = store.reopen()?;
+        if !store.files.some_damaged().is_empty() {
+            store.losses.add(Loss::Unknown);
+        }
         Ok((store, found))
     }
 
@@ -318,6 +322,7 @@ impl Store {
             lost_up_to: lost.log_end,
             damaged_slots: lost.slots.count(),
             lost_spilled: lost.spilled.count(),
+            lost_blocks: lost.blocks.count(),
             is_searching: lost.unknown || is_archive_in_doubt,
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),

@@ -1,6 +1,7 @@
 //! Budgets, thinning, a full disk and a dead archive: each costs time, and none a saved transaction.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
 
@@ -205,4 +206,46 @@ fn a_validator_that_has_lost_only_its_log_says_that_it_has_chunks_to_restore() {
     until("it has restored all", || unrestored(&cluster) == Some(0));
     assert!(cluster.status(3)["retrieved"].as_u64() >= Some(held));
     assert_eq!(cluster.log(3), log);
+}
+
+fn spilled_objects(cluster: &Cluster, node: usize) -> Vec<PathBuf> {
+    let files = fs::read_dir(cluster.data(node).join("archive/spilled/000000/000"));
+    let paths = files.into_iter().flatten().map(|file| file.unwrap().path());
+    paths.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with('0')).collect()
+}
+
+/// Nobody downloads, so the spilled chunks are all that there is of the oldest transactions.
+#[test]
+fn validators_that_only_vote_restore_spilled_chunks_that_they_lose_in_turn() {
+    let mut cluster = cramped();
+    (0..3).for_each(|node| cluster.edit(&config(node), "\ndata = ", "\nvote_only = true\ndata = "));
+    // With validator 3 away, every certificate needs all the others. So each of them is sure to get a
+    // chunk of every batch, and no chunk is to spare.
+    (0..3).for_each(|node| cluster.start(node));
+    (0..3).for_each(|node| cluster.until_voting(node));
+    load(&cluster, 30);
+    let ordered = cluster.status(0)["ordered"].as_u64();
+
+    let unrestored = |cluster: &Cluster, node| cluster.status(node)["unrestored_slots"].as_u64();
+    for node in 0..3 {
+        until("it has spilled chunks", || spilled_objects(&cluster, node).len() > 2);
+        (0..3).for_each(|node| cluster.kill(node));
+        for object in spilled_objects(&cluster, node) {
+            match node {
+                1 => fs::remove_file(object).unwrap(),
+                _ => fs::write(object, "what a bad disk made of it").unwrap(),
+            }
+        }
+        // With no peer to ask for a chunk or to fetch from, only the scrub can find it.
+        cluster.start(node);
+        until("it says what it lacks", || unrestored(&cluster, node) > Some(1));
+        (0..3).filter(|other| *other != node).for_each(|other| cluster.start(other));
+        until("it has restored them", || unrestored(&cluster, node) == Some(0));
+    }
+
+    // Validator 0 still keeps the batches that it accepted, so it must not help.
+    cluster.kill(0);
+    cluster.start(3);
+    until("it has caught up", || cluster.status(3)["retrieved"].as_u64() >= ordered);
+    assert_eq!(cluster.log(3).len(), 300);
 }

@@ -164,6 +164,10 @@ impl Packs {
 
     /// The slots that a pack still holds, which are none if it is gone, and about its size.
     pub fn slots_in(&self, section: Section, name: PackName) -> Result<(Vec<Slot>, u64)> {
+        // Readers go by the listing, so a pack that only the cache still has is gone.
+        if !self.listing(section.folder(name.first))?.iter().any(|(listed, _)| *listed == name) {
+            return Ok((Vec::new(), 0));
+        }
         let pack = self.pack(&section.path(name))?;
         Ok((pack.frames.keys().copied().collect(), pack.memory))
     }

@@ -104,7 +104,7 @@ impl Chunks {
         series.manifest.state = index.progress;
         drop(index);
         series.delete_first()?;
-        self.index.lock().charges.remove(&segment);
+        self.index.lock().remove_segment(segment);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 mod budget;
 mod evict;
 mod fate;
+mod recover;
 mod spilled;
 
 use std::{
@@ -19,11 +20,12 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
 use self::budget::Budget;
+pub(crate) use self::recover::Sizes;
 use crate::{
     Result, Settings,
     disk::Files,
-    format::{Draft, Location, Manifest, Segment, Series, segment_path},
-    losses::{Loss, Losses},
+    format::{Draft, Location, Series},
+    losses::Losses,
     writer::Writer,
 };
 
@@ -62,6 +64,7 @@ struct Index {
     locations: BTreeMap<Digest, Location>,
     /// What each segment costs of the budget: never less than its size.
     charges: BTreeMap<u32, u64>,
+    sizes: Sizes,
     /// What a refused commit is waiting for.
     wanted: u64,
     progress: Progress,
@@ -70,6 +73,11 @@ struct Index {
 impl Index {
     fn used(&self) -> u64 {
         self.charges.values().sum()
+    }
+
+    fn remove_segment(&mut self, segment: u32) {
+        self.charges.remove(&segment);
+        self.sizes.remove(&segment);
     }
 }
 
@@ -83,82 +91,6 @@ impl Chunks {
             writer: Writer::new(),
             rounds: Mutex::default(),
         }
-    }
-
-    pub fn reopen(&self) -> Result<()> {
-        self.index.lock().wanted = 0;
-        self.writer.reset(|| self.recover())
-    }
-
-    /// Indexes every segment, or after a failed write only those that it may have touched.
-    fn recover(&self) -> Result<Series<Progress>> {
-        let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
-        self.list_what_opening_hides(known.is_some())?;
-        let series =
-            Series::<Progress>::open_forgetful(&self.files, FOLDER, self.budget.segment_bytes)?;
-        let (first, last) = (series.manifest.first, series.manifest.last);
-        for segment in known.unwrap_or(0).clamp(first, last)..=last {
-            let frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
-            let found: Vec<_> = frames.map(|(at, stored)| (stored.header.digest(), at)).collect();
-            let charges =
-                found.iter().map(|(_, location)| self.budget.charge(location.size.into()));
-            let charge = charges.sum::<u64>().max(self.files.size(&segment_path(FOLDER, segment))?);
-            if known.is_some() {
-                self.forget_all_but(segment, found.iter().map(|(digest, _)| *digest).collect());
-            }
-            let mut index = self.index.lock();
-            index.charges.insert(segment, charge);
-            index.locations.extend(found);
-        }
-        let indexed = Vec::from_iter(self.index.lock().charges.keys().copied());
-        for gone in indexed.into_iter().filter(|segment| !(first..=last).contains(segment)) {
-            // An eviction that failed at its very end has emptied it already.
-            self.forget_all_but(gone, BTreeSet::new());
-            self.index.lock().charges.remove(&gone);
-        }
-        if known.is_none() {
-            self.index.lock().progress = series.manifest.state;
-            if let Some(path) = self.damaged_segment().filter(|_| self.losses.chunk_losses() == 0) {
-                self.losses.add(Loss::Chunks(path));
-            }
-        }
-        self.losses.save()?;
-        Ok(series)
-    }
-
-    /// Opening the series writes a last segment anew that has lost its end, and so it does a lost
-    /// manifest, which alone could tell that whole segments are gone.
-    fn list_what_opening_hides(&self, was_open: bool) -> Result<()> {
-        let path = Manifest::<Progress>::path(FOLDER);
-        let (manifest, found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
-        if was_open || found || self.files.has_damage(&path) {
-            let last = Segment::scan(&self.files, &segment_path(FOLDER, manifest.last))?;
-            if last.is_cut_short() || !found {
-                self.losses.add(Loss::Chunks(self.damaged_segment().unwrap_or(path)));
-            }
-        }
-        self.losses.save()
-    }
-
-    fn damaged_segment(&self) -> Option<String> {
-        self.files.damaged().into_iter().rfind(|path| path.starts_with("chunks/0"))
-    }
-
-    /// Whatever the index has in `segment` besides the chunks that were `found` there is lost.
-    fn forget_all_but(&self, segment: u32, found: BTreeSet<Digest>) {
-        let mut index = self.index.lock();
-        let before = index.locations.len();
-        index.locations.retain(|digest, at| at.segment != segment || found.contains(digest));
-        if index.locations.len() < before {
-            self.lose(segment);
-        }
-    }
-
-    /// Call it with the index locked, so that no eviction finds the chunk gone and the loss unlisted.
-    fn lose(&self, segment: u32) {
-        let path = segment_path(FOLDER, segment);
-        self.files.report_damage(&path);
-        self.losses.add(Loss::Chunks(path));
     }
 
     /// Whether `charge` more bytes leave room to copy any two segments.
@@ -255,6 +187,9 @@ impl Chunks {
         for (digest, location) in locations {
             *index.charges.entry(location.segment).or_default() +=
                 self.budget.charge(location.size.into());
+            index
+                .sizes
+                .insert(location.segment, u64::from(location.offset) + u64::from(location.size));
             index.locations.insert(digest, location);
         }
         Ok(())

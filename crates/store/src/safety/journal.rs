@@ -14,11 +14,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, Digest, Slot};
 
 use crate::{
     Owner, Result,
+    chunks::Sizes,
     disk::Files,
     format::{Draft, Frame, Location, Scan, Segment},
 };
@@ -59,6 +60,9 @@ pub(crate) struct State {
     pub log_length: Slot,
     pub records: BTreeMap<Vec<u8>, Bytes>,
     pub own: BTreeMap<Digest, Kept>,
+    /// How long the segments of the chunk store have been. See [`group`] for where that is written.
+    #[serde(skip)]
+    pub chunk_sizes: Sizes,
 }
 
 /// The first group of a journal is its whole state. The others are lists of these.
@@ -70,10 +74,16 @@ pub(crate) enum Change {
     LogLength(Slot),
 }
 
+/// The content of a group, and the sizes of chunk segments that follow it in the same frame. Earlier
+/// releases write none and overlook them, so either can read the other's journal.
+fn group<T: DeserializeOwned>(copies: &[Frame]) -> Option<(T, Sizes)> {
+    copies.iter().find_map(|copy| copy.value().or_else(|| Some((copy.value()?, Sizes::new()))))
+}
+
 impl State {
     pub fn new(owner: Owner, loss: Option<Loss>) -> Self {
-        let (newest_block, log_length, records, own) = Default::default();
-        Self { owner, was_opened: false, loss, newest_block, log_length, records, own }
+        let (newest_block, log_length, records, own, chunk_sizes) = Default::default();
+        Self { owner, was_opened: false, loss, newest_block, log_length, records, own, chunk_sizes }
     }
 
     /// Reads the journal, and changes nothing.
@@ -89,10 +99,11 @@ impl State {
 
     fn replay(scan: &Scan) -> Option<Self> {
         let mut groups = scan.frames.chunks(2);
-        let mut state: Self = groups.next()?.iter().find_map(Frame::value)?;
+        let (state, chunk_sizes) = group(groups.next()?)?;
+        let mut state = Self { chunk_sizes, ..state };
         for copies in groups {
-            match copies.iter().find_map(Frame::value) {
-                Some(changes) => state.apply(changes),
+            match group(copies) {
+                Some((changes, grown)) => state.apply(changes, grown),
                 None if scan.was_synced(&copies[0]) => return None,
                 None => break,
             }
@@ -100,7 +111,8 @@ impl State {
         (!scan.is_cut_short()).then_some(state)
     }
 
-    pub fn apply(&mut self, changes: Vec<Change>) {
+    pub fn apply(&mut self, changes: Vec<Change>, grown: Sizes) {
+        self.chunk_sizes.extend(grown);
         for change in changes {
             match change {
                 Change::Record(key, Some(value)) => {
@@ -128,16 +140,16 @@ impl Journal {
     /// bad copy, and leaves nothing that only the page cache remembers.
     pub fn rewrite(files: &Files, state: &State, segment_bytes: u64) -> Result<Self> {
         let mut draft = Draft::new(PATH);
-        draft.push(state);
-        draft.push(state);
+        draft.push(&(state, &state.chunk_sizes));
+        draft.push(&(state, &state.chunk_sizes));
         let compact_at = (GROWTH * draft.end()).max(LEAST_WORTH_COMPACTING.min(segment_bytes));
         Ok(Self { segment: Segment::replace(files, draft)?, compact_at })
     }
 
     /// Makes the changes durable, all or none.
-    pub fn append(&mut self, changes: &[Change]) -> Result<()> {
-        self.segment.push(&changes);
-        self.segment.push(&changes);
+    pub fn append(&mut self, changes: &[Change], grown: &Sizes) -> Result<()> {
+        self.segment.push(&(changes, grown));
+        self.segment.push(&(changes, grown));
         self.segment.sync()
     }
 

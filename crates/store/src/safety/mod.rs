@@ -18,6 +18,7 @@ use self::journal::{Change, Journal, Kept, Loss, State};
 use crate::{
     Commit, Error, Result, Settings,
     blocks::Blocks,
+    chunks::Chunks,
     commit::OwnChange,
     disk::Files,
     format::{Draft, Series},
@@ -61,6 +62,7 @@ pub(crate) struct Safety {
     settings: Settings,
     state: RwLock<State>,
     losses: Arc<Losses>,
+    chunks: Arc<Chunks>,
     writer: Writer<Writing>,
 }
 
@@ -86,9 +88,14 @@ impl Safety {
     }
 
     /// It holds nothing until [`Self::reopen`].
-    pub fn new(files: &Files, settings: Settings, losses: Arc<Losses>) -> Self {
+    pub fn new(
+        files: &Files,
+        settings: Settings,
+        losses: Arc<Losses>,
+        chunks: Arc<Chunks>,
+    ) -> Self {
         let state = State::new(settings.owner(), None).into();
-        Self { files: files.clone(), settings, state, losses, writer: Writer::new() }
+        Self { files: files.clone(), settings, state, losses, chunks, writer: Writer::new() }
     }
 
     /// Call it last, when all other series are open.
@@ -100,7 +107,8 @@ impl Safety {
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
-            let mut state = State { was_opened: true, ..state };
+            self.chunks.compare_sizes(&state.chunk_sizes)?;
+            let mut state = State { was_opened: true, chunk_sizes: self.chunks.sizes(0), ..state };
             if log_length < state.log_length {
                 // The log may have grown after the last commit, as far as the blocks go.
                 let ordered = blocks.newest()?.map(|newest| newest.block.end_slot());
@@ -185,9 +193,14 @@ impl Safety {
         if changes.is_empty() {
             return Ok(());
         }
-        writing.journal.append(&changes)?;
-        self.state.write().apply(changes);
+        let newest = self.state.read().chunk_sizes.last_key_value().map(|(it, size)| (*it, *size));
+        let mut grown = self.chunks.sizes(newest.map_or(0, |(segment, _)| segment));
+        grown.retain(|segment, size| newest != Some((*segment, *size)));
+        writing.journal.append(&changes, &grown)?;
+        self.state.write().apply(changes, grown);
         if writing.journal.is_overgrown() {
+            let first = self.chunks.segments().start;
+            self.state.write().chunk_sizes.retain(|segment, _| u64::from(*segment) >= first);
             writing.journal = self.rewrite(&self.state.read())?;
         }
         Ok(())

@@ -1,0 +1,53 @@
+//! A folder from the release before the list of losses.
+
+use std::collections::BTreeMap;
+
+use tidelog_store::{Disk, MemoryDisk};
+
+use crate::{
+    faults::resume,
+    machine::{Machine, tidy},
+    workload::Workload,
+};
+
+/// Every file, by its path, as that release left it after the whole [`Workload`].
+const FILES: &[u8] = include_bytes!("before_the_list_of_losses.bin");
+
+fn old_machine(seed: u64) -> Machine {
+    let disk = MemoryDisk::new(seed);
+    for (path, content) in postcard::from_bytes::<BTreeMap<&str, &[u8]>>(FILES).unwrap() {
+        disk.write(path, 0, content).unwrap();
+        disk.sync(path).unwrap();
+        disk.sync_folder(path.rsplit_once('/').map_or("", |(folder, _)| folder)).unwrap();
+    }
+    Machine::with(disk, Workload::settings())
+}
+
+#[test]
+fn it_opens_with_nothing_lost_wherever_the_power_fails_in_its_upgrade() {
+    let (workload, counted) = (Workload::new(), old_machine(0));
+    assert!(counted.fsck().is_clean());
+    let before = counted.disk.changes();
+    tidy(&counted.open()).unwrap();
+    for cut in 0..=counted.disk.changes() - before {
+        let machine = old_machine(cut);
+        machine.disk.cut_power_after(cut);
+        machine.try_open().and_then(|(store, _)| tidy(&store)).ok();
+        machine.disk.power_cut();
+
+        let store = resume(&workload, &machine, workload.len());
+        tidy(&store).unwrap();
+        let health = store.health();
+        assert_eq!((store.chunk_losses(), health.lost_slots(store.log().len())), (0, 0));
+        assert!(!health.is_searching && machine.files_in("spilled/packs").is_empty());
+    }
+}
+
+#[test]
+fn spilled_chunks_that_it_lost_before_its_upgrade_are_missed() {
+    let machine = old_machine(0);
+    machine.files_in("archive/spilled").iter().for_each(|path| machine.disk.remove(path).unwrap());
+    let store = machine.open();
+    tidy(&store).unwrap();
+    assert!(store.health().lost_spilled > 0);
+}
