@@ -236,7 +236,7 @@ fn validators_that_only_vote_restore_spilled_chunks_that_they_lose_in_turn() {
                 _ => fs::write(object, "what a bad disk made of it").unwrap(),
             }
         }
-        // With no peer to ask for a chunk or to fetch from, only the scrub can find it.
+        // With no peer to ask for a chunk or to fetch from, it must find that by itself.
         cluster.start(node);
         until("it says what it lacks", || unrestored(&cluster, node) > Some(1));
         (0..3).filter(|other| *other != node).for_each(|other| cluster.start(other));
