@@ -6,13 +6,16 @@
 //! home has kept a transaction waiting. While home works, only the room that a spare's own clients
 //! leave unused counts, so in an overloaded cluster there is none, and everybody waits at home.
 //!
+//! Claims of links and room are only claims. A validator that refuses a stale transaction is not believed for
+//! a while, and a spare that has just saved something comes before one that has not.
+//!
 //! While a validator is late, a single transaction now and then goes to a spare as a *probe*. If
 //! that is saved first, the fault is the validator's and not the cluster's (`loss_detection`).
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
-use super::parameters::{HOME_WAIT, LATE, SAMPLE, THIN};
+use super::parameters::{HOME_WAIT, LATE, PROBE_EVERY, SAMPLE, THIN};
 use super::route::Route;
 use super::run::Run;
 use super::state::{HOME, State};
@@ -53,7 +56,7 @@ impl Choice {
         let at_home = (room > 0).then_some((HOME, room));
         // A stream that is still being opened has had no chance to take anything.
         let overdue = waited >= HOME_WAIT && home.window.is_some();
-        let trusted = home.is_working(now) && !home.is_banned(now);
+        let trusted = home.is_believed(now) && !home.is_banned(now);
         let due_at_home = trusted && !overdue;
         if state.is_pinned() || (due_at_home && room > 0) {
             return at_home;
@@ -64,7 +67,7 @@ impl Choice {
         let homeless = is_homeless(state, now);
         let room =
             |route: &Route| route.room(|it| if homeless { it.bytes } else { it.spare_bytes });
-        let spare = self.best_spare(state, now, run, room);
+        let spare = best_spare(state, now, run, self.thinnest_link(state, now), room);
         if spare.is_none() && !due_at_home && (at_home.is_none() || waited >= LATE) {
             self.search(state, now, waited);
         }
@@ -78,45 +81,34 @@ impl Choice {
             return None;
         }
         // It needs no room to spare, or a liar could keep its clients while the cluster is busy.
-        let room = |route: &Route| if route.is_late(now) { 0 } else { route.room(|it| it.bytes) };
-        let spare = self.best_spare(state, now, run, room);
+        // Nor does it go by claims of links, or liars that boast would get every probe.
+        let is_free = |route: &Route| !route.is_late(now) && !route.is_awaited();
+        let room = |route: &Route| if is_free(route) { route.room(|it| it.bytes) } else { 0 };
+        let spare = best_spare(state, now, run, 0, room);
         if spare.is_none() {
             self.search(state, now, LATE);
         }
         spare.map(|(rank, _)| rank)
     }
 
-    /// The spare that has the most `room` for `run`, and that room.
-    fn best_spare(
-        &mut self,
-        state: &State,
-        now: Instant,
-        run: &Run,
-        room: impl Fn(&Route) -> usize,
-    ) -> Option<(usize, usize)> {
+    /// The least that a spare's link must carry.
+    fn thinnest_link(&mut self, state: &State, now: Instant) -> u64 {
         let home = state.routes[HOME].window.filter(|_| !is_homeless(state, now));
         let at_home = home.map_or(u64::MAX, |it| it.link_bytes_per_s);
         let usual = self.usual_link(state, now) / THIN;
         // The first that it meets may be as thin as home, and as busy with its own clients.
         let is_merely_full = home.is_some() && state.routes[HOME].overtaken.is_none();
-        let least = match self.sampled {
+        match self.sampled {
             u64::MAX if is_merely_full && !needs_probe(state, now) => at_home.saturating_mul(THIN),
             _ => usual.min(at_home.saturating_mul(THIN)),
-        };
-        let spares = state.routes.iter().enumerate().skip(1).filter(|(_, route)| {
-            let thick = route.window.is_some_and(|it| it.link_bytes_per_s >= least);
-            thick && route.is_working(now) && !route.is_banned(now) && !route.owes_part_of(run)
-        });
-        let rooms = spares.map(|(rank, route)| (rank, room(route).min(route.room_on_path(now))));
-        // One with nothing to spare is busy or cut off, so even the homeless try it last.
-        let is_idle = |rank: usize| state.routes[rank].window.is_some_and(|it| it.spare_bytes > 0);
-        rooms.filter(|(_, room)| *room > 0).max_by_key(|(rank, room)| (is_idle(*rank), *room))
+        }
     }
 
     /// What over a third of the working validators claim that their links carry. If links were
     /// compared with home's alone, a home that boasted could make all others look thin.
     fn usual_link(&mut self, state: &State, now: Instant) -> u64 {
-        let working = state.routes.iter().filter(|route| route.is_working(now));
+        let working =
+            state.routes.iter().filter(|route| route.is_believed(now) && !route.is_late(now));
         let mut claims: Vec<_> =
             working.filter_map(|it| Some(it.window?.link_bytes_per_s)).collect();
         claims.sort_unstable_by_key(|claim| Reverse(*claim));
@@ -146,17 +138,39 @@ impl Choice {
     }
 }
 
+/// The best spare for `run` whose link carries at `least` so much, and its `room`.
+fn best_spare(
+    state: &State,
+    now: Instant,
+    run: &Run,
+    least: u64,
+    room: impl Fn(&Route) -> usize,
+) -> Option<(usize, usize)> {
+    let spares = state.routes.iter().enumerate().skip(1).filter(|(_, route)| {
+        let thick = route.window.is_some_and(|it| it.link_bytes_per_s >= least);
+        thick && route.is_believed(now) && !route.is_banned(now) && !route.owes_part_of(run)
+    });
+    let rooms = spares.map(|(rank, route)| (rank, room(route).min(route.room_on_path(now))));
+    // One with nothing to spare is busy or cut off, so even the homeless try it last.
+    let is_idle = |rank: usize| state.routes[rank].window.is_some_and(|it| it.spare_bytes > 0);
+    rooms
+        .filter(|(_, room)| *room > 0)
+        .max_by_key(|(rank, room)| (is_idle(*rank), state.routes[*rank].is_delivering(now), *room))
+}
+
 /// Whether there is no use in waiting for home, so that this client competes with the others' own.
 fn is_homeless(state: &State, now: Instant) -> bool {
     let home = &state.routes[HOME];
-    !home.is_working(now) || home.window.is_some_and(|it| it.bytes == 0)
+    !home.is_believed(now) || home.window.is_some_and(|it| it.bytes == 0)
 }
 
 /// Whether a validator is late, and no other has lately been given a chance to overtake it.
 pub(super) fn needs_probe(state: &State, now: Instant) -> bool {
     let suspect = |route: &Route| route.is_late(now) && route.overtaken.is_none();
     let tried = |route: &Route| {
-        !route.is_late(now) && route.used.is_some_and(|at| now - at < route.grace())
+        let is_expected = route.is_awaited() && route.is_delivering(now);
+        let patience = if is_expected { route.grace() } else { PROBE_EVERY };
+        !route.is_late(now) && route.used.is_some_and(|at| now - at < patience)
     };
     !state.is_pinned() && state.routes.iter().any(suspect) && !state.routes.iter().any(tried)
 }

@@ -8,7 +8,8 @@
 //! *abandoned*, and so sent elsewhere.
 //!
 //! Retries have a budget, which saved transactions fill. So even if all this evidence misleads,
-//! they add little to the load. Only what has waited for [`LONGEST_WAIT`] goes without it.
+//! they add little to the load. Two things go without it: what has waited for [`LONGEST_WAIT`], and what
+//! a lost validator *withholds*, by talking on and saving nothing. Or a liar could swallow more than the budget.
 
 use std::time::Instant;
 
@@ -65,9 +66,10 @@ impl LossDetection {
         if !route.lost {
             return;
         }
-        let mut overdue = Vec::new();
+        let (is_withholding, mut overdue) = (route.is_withholding(now), Vec::new());
         for (run, attempt) in route.owed.iter_mut().filter(|(_, attempt)| !attempt.abandoned) {
-            if run.bytes() <= self.budget_bytes || now - attempt.sent >= LONGEST_WAIT {
+            let is_exempt = is_withholding || now - attempt.sent >= LONGEST_WAIT;
+            if is_exempt || run.bytes() <= self.budget_bytes {
                 self.budget_bytes = self.budget_bytes.saturating_sub(run.bytes());
                 attempt.abandoned = true;
                 overdue.push(run.numbers());

@@ -49,6 +49,10 @@ pub(super) struct Route {
     pub overtaken: Option<Instant>,
     /// It has used up its grace, and the ban that followed is not over.
     pub lost: bool,
+    /// Until then its claims do not count, because it has refused a stale transaction.
+    disbelieved_until: Instant,
+    /// When it last proved something saved.
+    delivered: Option<Instant>,
     /// The bytes of `owed` that are not accepted.
     unaccepted: usize,
     /// The bytes that it had accepted by then, each fading over about a second.
@@ -71,6 +75,8 @@ impl Route {
             oldest: None,
             overtaken: None,
             lost: false,
+            disbelieved_until: now,
+            delivered: None,
             unaccepted: 0,
             accepted: (0.0, now),
             ban: (now, Duration::ZERO),
@@ -108,7 +114,32 @@ impl Route {
 
     /// Whether it can be expected to save what it is sent, sooner or later.
     pub fn is_working(&self, now: Instant) -> bool {
-        !self.lost && self.heard.is_some_and(|heard| now - heard <= LATE)
+        !self.lost && self.is_heard(now)
+    }
+
+    fn is_heard(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now - heard <= LATE)
+    }
+
+    /// Whether it has talked on one stream for a whole grace, and saved nothing.
+    pub fn is_withholding(&self, now: Instant) -> bool {
+        let has_lasted =
+            matches!(self.stream, Stream::Open { since } if now - since >= self.grace());
+        has_lasted && self.is_heard(now) && !self.is_delivering(now)
+    }
+
+    /// Whether it works, and what it says of its link and its room counts.
+    pub fn is_believed(&self, now: Instant) -> bool {
+        self.is_working(now) && now >= self.disbelieved_until
+    }
+
+    /// Whether it has saved something within its grace, which no claim can stand in for.
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        self.delivered.is_some_and(|at| now - at < self.grace())
+    }
+
+    pub fn disbelieve(&mut self, now: Instant) {
+        self.disbelieved_until = now + LONGEST_BAN;
     }
 
     /// Whether it has owed something for a suspiciously long time.
@@ -205,7 +236,7 @@ impl Route {
     pub fn saved(&mut self, now: Instant, numbers: Range<u64>) -> Vec<(Run, Attempt)> {
         let attempts = self.settle(numbers);
         self.delay = attempts.first().map_or(self.delay, |(_, attempt)| now - attempt.sent);
-        self.pause = RECONNECT.0;
+        (self.pause, self.delivered) = (RECONNECT.0, Some(now));
         attempts
     }
 

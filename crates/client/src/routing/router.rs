@@ -101,9 +101,12 @@ impl Router {
     /// `validator` will not put these transactions in the log. It is sent nothing more until its
     /// next window.
     pub fn refused(&mut self, validator: ValidatorId, numbers: Range<u64>) {
-        let Some(route) = self.state.route(validator) else { return };
+        let Some(rank) = self.state.rank(validator) else { return };
+        let route = &mut self.state.routes[rank];
         route.refusing = true;
         for (run, _) in route.settle(numbers).iter().filter(|it| !it.1.abandoned) {
+            let submitted = self.state.unsaved.get(run.numbers()).map(|(_, at)| (rank, at));
+            self.state.refusals.extend(submitted);
             self.state.requeue(run.numbers());
         }
     }
@@ -143,6 +146,7 @@ impl Router {
             self.loss_detection.review(&mut self.state, now);
             tend_streams(&mut self.state, now);
         }
+        self.state.review_refusals(now);
         self.choice.dispatch(&mut self.state, now);
         std::mem::take(&mut self.state.commands)
     }

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use tidelog_core::ValidatorId;
 
+use super::parameters::STALE;
 use super::route::Route;
 use super::run::{Run, Runs};
 
@@ -31,13 +32,15 @@ pub(super) struct State {
     /// Those of them that no validator is counted on for.
     pub waiting: Runs<Instant>,
     pub commands: Vec<Command>,
+    /// Since the last poll: who has refused transactions, and when those were submitted.
+    pub refusals: Vec<(usize, Instant)>,
 }
 
 impl State {
     pub fn new(now: Instant, validators: Vec<ValidatorId>) -> Self {
         let routes = validators.iter().map(|_| Route::new(now)).collect();
-        let (unsaved, waiting, commands) = Default::default();
-        Self { validators, routes, unsaved, waiting, commands }
+        let (unsaved, waiting, commands, refusals) = Default::default();
+        Self { validators, routes, unsaved, waiting, commands, refusals }
     }
 
     pub fn is_pinned(&self) -> bool {
@@ -55,6 +58,15 @@ impl State {
     pub fn requeue(&mut self, numbers: Range<u64>) {
         for (run, submitted) in self.unsaved.get(numbers) {
             self.waiting.insert(run, submitted);
+        }
+    }
+
+    /// Stops believing whoever has last refused a transaction that is stale by `now`.
+    pub fn review_refusals(&mut self, now: Instant) {
+        for (rank, submitted) in self.refusals.drain(..) {
+            if now - submitted >= STALE {
+                self.routes[rank].disbelieve(now);
+            }
         }
     }
 

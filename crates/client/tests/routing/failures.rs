@@ -32,6 +32,19 @@ fn a_lost_home_costs_a_few_seconds_and_gets_its_load_back_when_it_returns() {
 }
 
 #[test]
+fn three_seconds_after_a_home_is_lost_nothing_is_late() {
+    for manner in [Manner::Dead, Manner::Frozen] {
+        let mut world = World::roaming(16);
+        world.offer(5000, 10);
+        world.home().manner = manner;
+        world.offer(5000, 3);
+        let later = world.offer(5000, 60);
+        world.settle();
+        assert_eq!(world.share_within(&later, 1000), 1.0);
+    }
+}
+
+#[test]
 fn a_gateway_with_no_home_gets_its_share_of_an_overloaded_cluster() {
     let mut world = World::with_gateways(4, 4);
     world.change_all(|validator| validator.per_second = 1000);

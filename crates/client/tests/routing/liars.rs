@@ -10,16 +10,14 @@ const BOAST: Window = Window { bytes: u64::MAX, spare_bytes: u64::MAX, link_byte
 
 #[test]
 fn validators_that_drop_or_swallow_submissions_cost_time_only_once() {
-    // Those that also boast get more probes, and so more load than the retry budget covers.
-    let cases = [(Manner::Drops, None, 8000), (Manner::Swallows, Some(BOAST), 32_000)];
-    for (manner, claim, longest_ms) in cases {
+    for (manner, claim) in [(Manner::Drops, None), (Manner::Swallows, Some(BOAST))] {
         let mut world = World::roaming(16);
         world.offer(2000, 5);
         world.validators[..5].iter_mut().for_each(|it| (it.manner, it.claim) = (manner, claim));
         let at_first = world.offer(2000, 10);
         let later = world.offer(2000, 120);
         world.settle();
-        assert_eq!(world.share_within(&at_first, longest_ms), 1.0);
+        assert_eq!(world.share_within(&at_first, 8000), 1.0);
         assert!(world.share_within(&later, 1000) > 0.995);
     }
 }
@@ -50,7 +48,7 @@ fn a_backlog_far_beyond_the_budget_gets_past_a_home_that_swallows_it() {
     (world.home().manner, world.home().claim) = (Manner::Swallows, Some(BOAST));
     let backlog = 0..(0..1000).map(|_| world.submit(100).end).max().unwrap();
     world.settle();
-    assert_eq!(world.share_within(&backlog, 40_000), 1.0);
+    assert_eq!(world.share_within(&backlog, 35_000), 1.0);
 }
 
 #[test]
@@ -61,7 +59,7 @@ fn a_home_that_delivers_a_trickle_holds_only_what_it_took_at_first() {
     let later = world.offer(2000, 30);
     world.settle();
     assert_eq!(world.share_within(&at_first, 32_000), 1.0);
-    assert_eq!(world.share_within(&later, 2500), 1.0);
+    assert_eq!(world.share_within(&later, 1500), 1.0);
 }
 
 #[test]
@@ -120,4 +118,16 @@ fn a_validator_that_is_caught_lying_is_left_at_once() {
     world.settle();
     assert_eq!(world.share_within(&before, 1000), 1.0);
     assert_eq!(world.share_at_home(&after), 0.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_home_that_was_slow_from_the_start_is_found_out() {
+    let mut world = World::roaming(16);
+    world.home().delay_ms = 1700;
+    world.offer(2000, 5);
+    let load = world.offer(2000, 20);
+    world.settle();
+    let share = world.share_within(&load, 1000);
+    assert!(share >= 0.99, "known issue: a home that is under 2 s late keeps its load ({share})");
 }

@@ -1,0 +1,23 @@
+# A lying home kept payments
+
+## How it showed
+A home that boasted of its link, held a lone payment for 3.7 s and then refused it, kept it for ever. Five of 16 that boasted and swallowed held 64% of
+the load for more than 8 s. Three tests had been loosened, and one deleted.
+
+## Cause
+Beside a boast every honest link looked thin, so only liars got the load and the probes. What they swallowed exceeded the retry budget, and waited 30 s.
+
+## Fix
+A validator that refuses a transaction of 10 s is not believed for a minute. Probes ignore claims, and go out once a second until one is answered.
+The claims of a validator that is late do not count, and a spare that has just saved something comes first.
+What a lost validator withholds while it goes on talking is sent elsewhere without the budget.
+
+## Test
+`client/tests/routing/bounce.rs`, and `liars.rs` with its earlier bounds. With seven seeds for the order of spares, the bound of 8 s was missed with two in a trial.
+
+## Cost
+Twice as many probes while the cluster is stalled, and more repeats beside a validator that talks and saves nothing.
+
+## Still open
+A home that is slow from the start, by less than 2 s, keeps its load. `a_home_that_was_slow_from_the_start_is_found_out` asks that one of 1.7 s
+be left, and `a_home_that_is_only_slower_than_the_others_keeps_its_load` that one of 2.4 s be kept. No sensible rule does both, so the first is expected to fail.
