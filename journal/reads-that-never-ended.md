@@ -30,5 +30,5 @@ The first thought was that the check was too impatient. But any timeout is too s
 submit chooses its length. Finishing a dropped read in the background would have let one application's retries pile up, each
 with a look back of its own. So in `e26a59c` the gateway keeps the cursor, and the library keeps the place of the look back.
 
-**What is left.** That place is in memory. An exporter that is restarted more often than it can look back makes no progress,
-and a payee that changes its gateway begins anew.
+**What was left.** That place was in memory, so an exporter that was restarted more often than it could look back made no progress.
+[Memos](bug-look-back-begins-anew.md) have mended that.

@@ -2,6 +2,7 @@
 
 import random
 import tracemalloc
+from contextlib import suppress
 from itertools import islice, takewhile
 
 import pytest
@@ -79,6 +80,21 @@ def test_a_flood_of_payments_does_not_fill_a_readers_memory():
     finally:
         tracemalloc.stop()
     assert peak < 1_000_000, "all 40,000 take over four times that"
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: a look back begins anew at each restart")
+def test_a_reader_that_never_outlives_a_look_back_gets_through_it():
+    def read(first, until):
+        for slot in range(first, until or 101):
+            if slot == first + 50:
+                raise InterruptedError
+            yield [[Entry(slot, 0, Payment.after(0, str(slot), b"").envelope)]]
+
+    for _ in range(10):
+        with suppress(InterruptedError):
+            assert len([*counted(read, 100)]) == 1
+            return
+    pytest.fail("each of its lives read the same slots")
 
 
 def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster):

@@ -16,6 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::access::Access;
 use crate::daemon::Daemon;
+use crate::state;
 
 const MB: u64 = 1_000_000;
 /// What is stamped and not yet saved. The rest of what is pending does not age.
@@ -83,8 +84,13 @@ pub async fn run(args: Args) -> Result<()> {
 
     let cluster = args.access.load()?;
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
-    let options =
-        Options { pipeline_bytes: PIPELINE_BYTES, remembered_payments, ..Options::default() };
+    let memos = Some(args.dir.join(state::MEMOS));
+    let options = Options {
+        pipeline_bytes: PIPELINE_BYTES,
+        remembered_payments,
+        memos,
+        ..Options::default()
+    };
     let client = args.access.client(&cluster, options).await?;
     let read = |path: PathBuf| {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))

@@ -12,6 +12,7 @@ mod fsck;
 mod gateway;
 mod node;
 mod read;
+mod state;
 mod status;
 mod submit;
 mod verify;

@@ -17,8 +17,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use tidelog_core::{Deduplicator, Digest, Payment, Position, Slot, ValidatorId, Validity};
+use tidelog_core::{
+    Deduplicator, Digest, Payment, Position, Slot, ValidCopy, ValidatorId, Validity,
+};
 
+use crate::look_back::LookBack;
+use crate::memos::Memos;
 use crate::read::Scope;
 use crate::validators::Validators;
 use crate::{Error, Page, Read, Reader};
@@ -35,6 +39,8 @@ pub(crate) struct Source {
     pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
     /// Who served the last page. It has the slots before that, which home may lack.
     pub witness: Option<ValidatorId>,
+    /// They list every payment, so there are none if only some are `wanted`.
+    pub memos: Option<Memos>,
 }
 
 impl Source {
@@ -43,7 +49,7 @@ impl Source {
         self.start(from, read, Scope { first, ..Scope::default() })
     }
 
-    fn look_back(&self, from: Slot, until: Slot) -> Reader {
+    pub fn look_back(&self, from: Slot, until: Slot) -> Reader {
         let scope = Scope { until: Some(until), first: self.witness, ..Scope::default() };
         self.start(from, Read { follow: self.follow, ..Read::default() }, scope)
     }
@@ -54,7 +60,7 @@ impl Source {
     }
 
     /// The copies before `end`. A liar can send more than was asked for.
-    fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
+    pub fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
         let parse =
             |(at, bytes): (Position, &Bytes)| Some((at.slot, Payment::parse(bytes.clone())?));
         let copies = page.entries().filter(move |(at, _)| at.slot < end).filter_map(parse);
@@ -67,7 +73,7 @@ enum Stage {
     Remembering {
         start: Slot,
         known_from: Slot,
-        look_back: Option<(Slot, Reader)>,
+        look_back: Option<(Slot, LookBack)>,
     },
     /// The stretch ends before `until` so far, and no validity in it begins before `begins`.
     Collecting {
@@ -77,7 +83,7 @@ enum Stage {
     },
     Striking {
         until: Slot,
-        reader: Reader,
+        look_back: LookBack,
     },
     /// The payments that are noted have yet to count, before `until`.
     Rereading {
@@ -129,10 +135,10 @@ impl Counter {
                     // Each look at least doubles the distance, so that a liar cannot call for thousands.
                     let doubled = known_from.minus(start.0 - known_from.0);
                     let first = needed.min(doubled.max(from.minus(Validity::LONGEST.into())));
-                    *look_back = Some((first, source.look_back(first, *known_from)));
+                    *look_back = Some((first, LookBack::new(first..*known_from)));
                 }
-                Stage::Remembering { start, known_from, look_back: Some((first, reader)) } => {
-                    let Some(page) = reader.next().await.transpose()? else {
+                Stage::Remembering { start, look_back: Some((first, look_back)), .. } => {
+                    let Some(copies) = look_back.next(source).await? else {
                         self.stage = Stage::Remembering {
                             start: *start,
                             known_from: *first,
@@ -140,9 +146,8 @@ impl Counter {
                         };
                         continue;
                     };
-                    let copies = source.copies(&page, *known_from);
-                    for (slot, payment) in copies.filter(|(_, it)| it.validity().expiry >= from) {
-                        self.noted.counts(slot, &payment);
+                    for copy in copies.iter().filter(|copy| copy.expiry >= from) {
+                        self.noted.note(copy);
                     }
                 }
                 Stage::Collecting { until, begins, reader } => {
@@ -156,16 +161,12 @@ impl Counter {
                         }
                         *until = page.next;
                     } else {
-                        let reader = source.look_back(*begins, from);
-                        self.stage = Stage::Striking { until: *until, reader };
+                        let look_back = LookBack::new(*begins..from);
+                        self.stage = Stage::Striking { until: *until, look_back };
                     }
                 }
-                Stage::Striking { until, reader } => match reader.next().await.transpose()? {
-                    Some(page) => {
-                        for (slot, payment) in source.copies(&page, from) {
-                            self.noted.take(slot, &payment);
-                        }
-                    }
+                Stage::Striking { until, look_back } => match look_back.next(source).await? {
+                    Some(copies) => copies.iter().for_each(|copy| _ = self.noted.take(copy)),
                     None => self.stage = Stage::Rereading { until: *until },
                 },
                 Stage::Rereading { until } if from < *until || from == next => {
@@ -179,7 +180,9 @@ impl Counter {
     /// Whether the next copy counts, which must be in the slots that were prepared.
     pub fn counts(&mut self, slot: Slot, payment: &Payment) -> bool {
         match self.stage {
-            Stage::Rereading { .. } => self.noted.take(slot, payment),
+            Stage::Rereading { .. } => {
+                ValidCopy::of(slot, payment).is_some_and(|copy| self.noted.take(&copy))
+            }
             _ => self.noted.counts(slot, payment),
         }
     }
@@ -193,9 +196,9 @@ impl Counter {
     /// Closes the read in progress. The next `prepare` goes on where that was.
     pub fn interrupt(&mut self) {
         match &mut self.stage {
-            Stage::Remembering { look_back: Some((_, reader)), .. }
-            | Stage::Collecting { reader, .. }
-            | Stage::Striking { reader, .. } => reader.interrupt(),
+            Stage::Remembering { look_back: Some((_, look_back)), .. }
+            | Stage::Striking { look_back, .. } => look_back.interrupt(),
+            Stage::Collecting { reader, .. } => reader.interrupt(),
             Stage::Remembering { look_back: None, .. } | Stage::Rereading { .. } => {}
         }
     }

@@ -11,6 +11,7 @@ use tidelog_core::{Payment, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
 use crate::counting::{Counter, Source};
+use crate::memos::Memos;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
 
@@ -90,8 +91,10 @@ pub struct EntryReader {
 impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
         let Select { from, topic, follow, current, verify } = select;
-        let source =
-            Source { validators, topic, verify, follow, wanted: Box::new(|_| true), witness: None };
+        let memos =
+            |folder| Memos::new(folder, validators.committee.id(), topic.as_deref(), verify);
+        let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
+        let source = Source { validators, topic, verify, follow, wanted, witness: None, memos };
         Self {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
             counter: Counter::new(&source.validators, from),
@@ -109,7 +112,7 @@ impl EntryReader {
     /// They cost no memory and no look back. Its answer must depend on the payment alone.
     #[must_use]
     pub fn keep_only(mut self, wanted: impl Fn(&Payment) -> bool + Send + Sync + 'static) -> Self {
-        self.source.wanted = Box::new(wanted);
+        (self.source.wanted, self.source.memos) = (Box::new(wanted), None);
         self
     }
 

@@ -40,6 +40,8 @@ mod error;
 mod head;
 mod key;
 mod lag;
+mod look_back;
+mod memos;
 mod options;
 mod outcomes;
 mod page;

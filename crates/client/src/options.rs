@@ -1,5 +1,6 @@
 //! What a user of the library can choose.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tidelog_core::ValidatorId;
@@ -38,6 +39,9 @@ pub struct Options {
     /// them, at up to 40 bytes each. Each may also have a 64th of this, and one page. With more payments valid at
     /// once they read parts of the log several times, and so get slower.
     pub remembered_payments: usize,
+    /// A folder in which those readers keep what a long look back has found, so that a restart does not begin it
+    /// anew. It holds up to 1.2 GB, must hold nothing else, and may be shared or deleted at any time.
+    pub memos: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -50,6 +54,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             pipeline_bytes: 64 << 20,
             remembered_payments: 64_000_000,
+            memos: None,
         }
     }
 }

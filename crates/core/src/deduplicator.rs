@@ -11,6 +11,26 @@ use crate::{Digest, Hasher, Payment, Slot};
 /// Payments are forgotten together if their expiries lie in one stretch of this many slots.
 const STRETCH: u64 = 64;
 
+/// All that the rule needs to know of a copy that is valid where it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValidCopy {
+    /// Where it is.
+    pub slot: Slot,
+    /// The last slot in which another would be valid.
+    pub expiry: Slot,
+    /// The digest of the payment's bytes.
+    pub id: Digest,
+}
+
+impl ValidCopy {
+    /// A copy of `payment` in `slot`, if it is valid there.
+    pub fn of(slot: Slot, payment: &Payment) -> Option<Self> {
+        let validity = payment.validity();
+        let copy = || Self { slot, expiry: validity.expiry, id: Digest::of(payment.bytes()) };
+        validity.contains(slot).then(copy)
+    }
+}
+
 /// What a reader remembers in order to count each payment once: 20 to 40 bytes for each.
 #[derive(Clone, Debug)]
 pub struct Deduplicator {
@@ -28,24 +48,26 @@ impl Deduplicator {
     /// Takes note of a copy in `slot`, and says whether it is valid and the first valid one seen. That
     /// is whether it counts, if all earlier copies from its validity's first slot on were shown before.
     pub fn counts(&mut self, slot: Slot, payment: &Payment) -> bool {
-        let Some((stretch, hash)) = self.name(slot, payment) else { return false };
+        ValidCopy::of(slot, payment).is_some_and(|copy| self.note(&copy))
+    }
+
+    /// The same for a copy that is known to be valid.
+    pub fn note(&mut self, copy: &ValidCopy) -> bool {
+        let (stretch, hash) = self.name(copy);
         self.by_expiry.entry(stretch).or_default().insert(hash)
     }
 
-    /// Forgets the payment of a copy in `slot`, if that copy is valid, and says whether it was remembered.
-    pub fn take(&mut self, slot: Slot, payment: &Payment) -> bool {
-        let Some((stretch, hash)) = self.name(slot, payment) else { return false };
+    /// Forgets the payment of `copy`, and says whether it was remembered.
+    pub fn take(&mut self, copy: &ValidCopy) -> bool {
+        let (stretch, hash) = self.name(copy);
         self.by_expiry.get_mut(&stretch).is_some_and(|seen| seen.remove(&hash))
     }
 
-    /// Where and as what a payment is remembered, if its copy in `slot` is valid.
-    fn name(&self, slot: Slot, payment: &Payment) -> Option<(u64, u128)> {
-        let validity = payment.validity();
-        validity.contains(slot).then(|| {
-            let hash = Hasher::new(&self.salt.0).bytes(payment.bytes()).finish();
-            let half = hash.0.first_chunk().expect("a digest has 32 bytes");
-            (validity.expiry.0 / STRETCH, u128::from_be_bytes(*half))
-        })
+    /// Where and as what a payment is remembered.
+    fn name(&self, copy: &ValidCopy) -> (u64, u128) {
+        let hash = Hasher::new(&self.salt.0).digest(&copy.id).finish();
+        let half = hash.0.first_chunk().expect("a digest has 32 bytes");
+        (copy.expiry.0 / STRETCH, u128::from_be_bytes(*half))
     }
 
     /// Forgets payments that expire before `slot`. No copy from an earlier slot may be judged after this.

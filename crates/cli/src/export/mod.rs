@@ -1,6 +1,6 @@
 //! `tidelog export`: copies the verified log into PostgreSQL, with each payment once.
 //!
-//! The exporter keeps nothing of its own. It takes its position from the database each time that it
+//! The exporter needs nothing of its own. It takes its position from the database each time that it
 //! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
 //! write is under way it gathers the next. `docs/export.md` is the user's guide.
 
@@ -9,6 +9,7 @@ mod frozen;
 mod table;
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use tidelog_core::{Slot, Validity};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
+use crate::state;
 use database::{Database, is_passing};
 use table::{Names, Rows, Source, Table};
 
@@ -47,14 +49,19 @@ pub struct Args {
     /// Go on for ever and outlast failures, instead of ending with all that was saved before now
     #[arg(long)]
     follow: bool,
+    /// Where it keeps the progress of a long look back for earlier copies, which a restart would lose
+    /// [default: $XDG_STATE_HOME/tidelog, or ~/.local/state/tidelog]
+    #[arg(long, env = "TIDELOG_STATE", value_name = "DIR")]
+    state: Option<PathBuf>,
     #[command(flatten)]
     access: Access,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { database, table: names, topic, from, follow, access } = args;
+    let Args { database, table: names, topic, from, follow, state, access } = args;
     let cluster = access.load()?;
-    let options = Options { failover: access.node.is_none(), ..Options::default() };
+    let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
+    let options = Options { failover: access.node.is_none(), memos, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export =

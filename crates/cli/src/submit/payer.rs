@@ -17,6 +17,7 @@ use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 use tidelog_store::durable;
 
 use crate::access::with_remedy;
+use crate::state;
 
 /// It guards against mistakes only, so it can be short.
 type LineHash = [u8; 8];
@@ -80,9 +81,7 @@ impl Terms {
     }
 
     fn folder(&self) -> Result<PathBuf> {
-        let set = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
-        let usual = set("XDG_STATE_HOME").or_else(|| Some(set("HOME")?.join(".local/state")));
-        let folder = self.state.clone().or(usual.map(|it| it.join("tidelog")));
+        let folder = state::folder(self.state.clone());
         folder.context("there is no home folder to keep the key in\nremedy: name one with --state")
     }
 }

@@ -21,14 +21,14 @@ const SLOTS: u64 = 120;
 const PER_SLOT: usize = 6;
 const PER_PAGE: usize = 5;
 
-type Log = Arc<Vec<Vec<Payment>>>;
+pub type Log = Arc<Vec<Vec<Payment>>>;
 
 fn payment(key: u32, head: u64, lifetime: u16) -> Payment {
     Payment::new(Validity::after(Slot(head), lifetime), &key.to_be_bytes(), [""; 0], b"").unwrap()
 }
 
 /// Most payments are in it several times, and some copies are too early or too late.
-fn flood(seed: u64) -> Log {
+pub fn flood(seed: u64) -> Log {
     let mut rng = StdRng::seed_from_u64(seed);
     let draw = |key| payment(key, rng.random_range(0..SLOTS) / 2, rng.random_range(1..150));
     let payments = Vec::from_iter((0..300).map(draw));
@@ -36,7 +36,7 @@ fn flood(seed: u64) -> Log {
     Arc::new((0..SLOTS).map(slot).collect())
 }
 
-fn first_copies(log: &Log, from: u64) -> Vec<Position> {
+pub fn first_copies(log: &Log, from: u64) -> Vec<Position> {
     let (mut met, mut firsts) = (HashSet::new(), Vec::new());
     for (slot, payments) in (0..).map(Slot).zip(&log[..]) {
         for (index, payment) in (0..).zip(payments) {
@@ -49,7 +49,7 @@ fn first_copies(log: &Log, from: u64) -> Vec<Position> {
 }
 
 /// The pages of `slots` each from the request's first on, which go on past the end that it names.
-fn pages(log: &Log, request: &ReadRequest, slots: usize) -> Vec<tonic::Result<Page>> {
+pub fn pages(log: &Log, request: &ReadRequest, slots: usize) -> Vec<tonic::Result<Page>> {
     let content = |(slot, payments): (u64, &Vec<Payment>)| SlotContent {
         slot,
         header: vec![0; 32].into(),
@@ -71,11 +71,11 @@ fn client(log: &Log, remembered_payments: usize) -> Client {
         .client_with(Options { remembered_payments, ..Options::default() })
 }
 
-fn open(client: &Client, from: u64) -> EntryReader {
+pub fn open(client: &Client, from: u64) -> EntryReader {
     client.entries(Select { from: Slot(from), verify: false, ..Select::default() })
 }
 
-async fn next_positions(reader: &mut EntryReader) -> Option<Vec<Position>> {
+pub async fn next_positions(reader: &mut EntryReader) -> Option<Vec<Position>> {
     Some(reader.next().await?.unwrap().entries.iter().map(|it| it.position).collect())
 }
 

@@ -69,6 +69,24 @@ async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does
     assert_eq!(indexed().await, before);
 }
 
+/// All readers of old slots share one thread, so a few that each need the whole log indexed never catch up.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
+    // 100 MB, which is more than the validator keeps indexes for.
+    for _ in 0..4 {
+        pay(&client, 2500, 10_000).await;
+    }
+    counted(&client, Slot(0), Some("4")).await.unwrap();
+    let before = indexed().await;
+    counted(&client, Slot(0), Some("5")).await.unwrap();
+    let cost = indexed().await - before;
+    assert!(cost < 10e6, "known issue: it indexed {cost} bytes again for a late reader of 1 MB");
+}
+
 #[tokio::test]
 async fn a_follower_of_a_topic_misses_and_repeats_nothing_across_restarts() {
     let mut cluster = Cluster::start();

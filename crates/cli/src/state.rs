@@ -1,0 +1,13 @@
+//! Where client commands keep what must outlast them.
+
+use std::path::PathBuf;
+
+/// `chosen`, or else the user's usual folder, if there is one.
+pub fn folder(chosen: Option<PathBuf>) -> Option<PathBuf> {
+    let set = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+    let usual = set("XDG_STATE_HOME").or_else(|| Some(set("HOME")?.join(".local/state")));
+    chosen.or(usual.map(|it| it.join("tidelog")))
+}
+
+/// The folder in there, or in a gateway's, for the progress of long looks back.
+pub const MEMOS: &str = "memos";
