@@ -21,6 +21,8 @@ use crate::{Error, Page, Read, Reader};
 
 /// For how long whole slots are read, before the topic is tried again for the sake of a thin link.
 const WHOLE_FOR: Duration = Duration::from_secs(10);
+/// The most by which the time for a page is multiplied. Then a large batch gets through 300 kbps.
+const MOST_PATIENCE: u32 = 8;
 /// How many validators are asked at once how much of the log they have, and how long each may take.
 const ASKED_AT_ONCE: usize = 16;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -46,6 +48,8 @@ pub struct Search {
     reader: Option<Reader>,
     /// Since when whole slots are read, because the topic was late.
     whole_since: Option<Instant>,
+    /// Multiplies the time for a page. It grows when neither kind comes, since the own link may be what is slow.
+    patience: u32,
 }
 
 impl Search {
@@ -64,6 +68,7 @@ impl Search {
             until: missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head).next(),
             reader: None,
             whole_since: None,
+            patience: 1,
             validators,
             missing,
             witness,
@@ -94,13 +99,18 @@ impl Search {
         if self.whole_since.take_if(|since| since.elapsed() > WHOLE_FOR).is_some() {
             self.reader = None;
         }
+        let began = Instant::now();
         if self.topic.is_some() && self.whole_since.is_none() {
             match self.read(self.topic.clone(), ATTEMPT_TIMEOUT).await {
                 Err(Error::Unavailable { .. }) => self.whole_since = Some(Instant::now()),
                 page_or_refusal => return page_or_refusal,
             }
         }
-        self.read(None, self.validators.options.timeout).await
+        let page = self.read(None, self.validators.options.timeout).await;
+        if page.is_err() && began.elapsed() >= ATTEMPT_TIMEOUT {
+            self.patience = (2 * self.patience).min(MOST_PATIENCE);
+        }
+        page
     }
 
     /// A page with at least one slot. After a failure the next read begins anew, where it is likelier to work.
@@ -120,7 +130,8 @@ impl Search {
             }
         };
         let late = |_| Error::unavailable(witness, format!("slot {from} is not proven in time"));
-        let page = timeout(limit, advance).await.map_err(late).flatten();
+        let page =
+            timeout(limit.saturating_mul(self.patience), advance).await.map_err(late).flatten();
         self.reader = page.is_ok().then_some(reader);
         if matches!(page, Err(Error::Unavailable { .. })) {
             self.witness = far_enough(&self.validators, self.until).await.unwrap_or(witness);

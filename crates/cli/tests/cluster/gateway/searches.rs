@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_core::Validity;
 use tidelog_node::port::Tamper;
+use tokio::task::block_in_place;
 
 use super::harness::*;
 use crate::harness::Cluster;
@@ -71,6 +73,35 @@ async fn a_payment_whose_slots_cannot_be_read_holds_up_no_other() {
     withheld.store(0, Relaxed);
     app.pay("old", "", "old").await;
     assert_eq!(app.metric("searching").await, 0);
+}
+
+/// As behind a thin link: a topic's page takes longer than a search first waits, and whole slots never come.
+struct Thin;
+
+impl Tamper for Thin {
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, request: &mut ReadRequest) {
+        if request.topic.is_none() {
+            request.from = request.until;
+        }
+    }
+
+    fn page(&self, request: &ReadRequest, _: &mut Page) {
+        if request.topic.is_some() {
+            block_in_place(|| std::thread::sleep(Duration::from_secs(6)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_ends_on_a_link_that_is_too_thin_for_its_first_timeouts() {
+    let (cluster, _stop) = tampered(Thin);
+    killed_while_sending(&cluster, &["rent"], from_now(&cluster).await);
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    app.pay("rent", "", "rent").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
