@@ -11,7 +11,7 @@ use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
 use super::harness::{App, copies, position, send, start};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 
 fn payment(key: &str, data: &str) -> Payment {
     Payment { key: key.into(), data: data.to_owned().into(), topics: vec![format!("to {data}")] }
@@ -97,10 +97,9 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &["--disk-mb", "64"]);
+/// A gateway whose outbox has the key `known`, and no room for another.
+async fn start_full(cluster: &Cluster) -> (Process, App) {
+    let (gateway, app) = start(cluster, &["--disk-mb", "64"]);
     app.pay("known", "?topic=to%20alice", "alice").await;
     for key in 0.. {
         let (status, answer) = send(app.post(&key.to_string(), "", vec![b'x'; 990_000])).await;
@@ -108,6 +107,24 @@ async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
             break;
         }
     }
+    (gateway, app)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_known_key_is_answered_beside_a_new_one_in_a_full_outbox() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start_full(&cluster).await;
+    let payments = ["known", "new"].map(|key| payment(key, "alice")).into();
+    let responses = app.grpc().submit(stream::iter([SubmitRequest { payments }])).await;
+    let first = responses.unwrap().into_inner().message().await;
+    assert!(first.is_ok(), "known issue: a request is refused as a whole: {first:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start_full(&cluster).await;
     // These leave in one frame, so the gateway finds both waiting.
     let requests =
         ["known", "new"].map(|key| SubmitRequest { payments: vec![payment(key, "alice")] });
