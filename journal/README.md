@@ -57,7 +57,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [old-disks-and-full-stores](old-disks-and-full-stores.md) | Runs with random names show a roll-back at any later time, and a chunk store that liars could fill is refused. |
 | [read-errors](read-errors.md) | A failed read is an error and never damage, so nothing is given up for it. A bad sector gets a second copy. |
 | [mesh](mesh.md) | Three TCP connections a pair, raw public keys, and messages that are lost only with their connection. |
-| [transport](transport.md) | QUIC, built and measured: level on lossy links, a longer tail when links collapse, fewer packets and more processor. |
+| [transport](transport.md) | QUIC, built and measured: level on lossy links, a longer tail when links collapse at 16 but more saved at 128, fewer packets and more processor. |
 | [peer-port-admission](peer-port-admission.md) | A MAC in the first packet keeps strangers from crowding a validator's handshake out. |
 
 ## Running it
