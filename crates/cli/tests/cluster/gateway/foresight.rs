@@ -13,10 +13,12 @@ use crate::harness::Cluster;
 #[tokio::test(flavor = "multi_thread")]
 async fn somebody_who_foresees_a_payment_cannot_stop_it() {
     const LIFETIME: u16 = 100;
+    /// So many leave no room for a seal, which nobody could foresee.
+    const TOPICS: &str = "?topic=1&topic=2&topic=3&topic=4&topic=5&topic=6&topic=bob";
     let cluster = Cluster::running(4);
     let flags = ["--via", "0", "--lifetime", &LIFETIME.to_string()];
     let (gateway, app) = start(&cluster, &flags);
-    let january = proven(&committee(&cluster), &app.pay("rent-1", "?topic=bob", "pay 10").await);
+    let january = proven(&committee(&cluster), &app.pay("rent-1", TOPICS, "pay 10").await);
     drop(gateway);
 
     let stranger = direct(&cluster, 0);
@@ -28,7 +30,7 @@ async fn somebody_who_foresees_a_payment_cannot_stop_it() {
     save_all(&stranger, &Vec::from_iter((2..20).map(guess))).await;
 
     let (_gateway, app) = start(&cluster, &flags);
-    proven(&committee(&cluster), &app.pay("rent-2", "?topic=bob", "pay 10").await);
+    proven(&committee(&cluster), &app.pay("rent-2", TOPICS, "pay 10").await);
 }
 
 /// After its first receipt it orders nothing that it is sent, and gives that receipt again.
