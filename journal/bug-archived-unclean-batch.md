@@ -14,7 +14,7 @@ checkpoint takes f + 1 validators that have downloaded the slot.
 
 Where no checkpoint can be had, no voter has been released either, so the chunks still exist. A validator now recalls them
 while it waits for the checkpoint, and sends whichever it gets first (R8). Verdicts would end that search without the chunks, so it
-passes over the first 4n of them. The archive is as small as before.
+passes over the first 8n of them. The archive is as small as before.
 
 ## Test
 

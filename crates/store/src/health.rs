@@ -13,7 +13,7 @@ pub struct Health {
     pub archived_bytes: u64,
     /// Roughly where the slots begin that have not moved to the archive.
     pub thinned_below: Slot,
-    /// Below this slot, the validator owes no chunk that it cannot produce (rule S7).
+    /// Below this slot, the validator owes no chunk that it cannot produce, but for `lost_spilled` (rule S7).
     pub restored: Slot,
     /// If the whole log has lost its end, how long it may have been. Else zero.
     pub lost_up_to: Slot,

@@ -30,7 +30,7 @@ pub(crate) enum Loss {
     /// Chunks that this file held or listed. Their slots are unknown, and they may have none yet, so
     /// the validator withdraws its votes and restores every slot (rule K6).
     Chunks(String),
-    /// The spilled chunks of these slots. They are back once the slots are retrieved (rule S7).
+    /// The spilled chunks of these slots. They are made up for once the slots are retrieved (rule S7).
     Spilled(Range<u64>),
     /// These slots of the whole log. They are recalled (rule R8).
     Slots(Range<u64>),
@@ -116,6 +116,11 @@ impl Losses {
         if begins_search {
             self.save().ok();
         }
+    }
+
+    /// Lists one chunk of a loss that is known already, and so begins no search.
+    pub fn owe_chunk(&self, slot: Slot) {
+        self.known.lock().lost.spilled.insert(slot.0..slot.next().0);
     }
 
     /// Lists everything in `found`.

@@ -7,20 +7,20 @@ use parking_lot::Mutex;
 use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
-    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, Judged, OwnBatch, Result,
-    Settings, WholeLog,
+    Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
+    WholeLog,
     archive::packs::Packs,
     chunks::Chunks,
     disk::Files,
     format::note,
     losses::{Loss, Losses, Lost},
+    restored::Restored,
     safety::Safety,
     scrub::Scrub,
+    stand_ins::Wanted,
     survey::Survey,
 };
 
-/// How many leaves one piece of maintenance reads.
-const LEAVES_AT_ONCE: u64 = 4096;
 const EVIDENCE_FOLDER: &str = "evidence";
 
 /// Everything that a validator keeps. All methods block, and any thread may call them.
@@ -35,7 +35,8 @@ pub struct Store {
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
     survey: Survey,
-    restored: Mutex<Slot>,
+    restored: Restored,
+    pub(crate) wanted_stand_ins: Wanted,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
     /// start. The lock is held while such a file is written.
     accused: Mutex<BTreeMap<ValidatorId, bool>>,
@@ -88,7 +89,8 @@ impl Store {
             packs,
             scrub: Scrub::new().into(),
             survey: Survey::default(),
-            restored: Mutex::default(),
+            restored: Restored::default(),
+            wanted_stand_ins: Wanted::default(),
             accused: Mutex::new(accused),
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
@@ -225,6 +227,12 @@ impl Store {
         self.chunks.release(slots);
     }
 
+    /// Notes that it may have lost chunks of the first `slots`, so that it makes up for those of
+    /// unclean batches too (rule S7).
+    pub fn owe_chunks_below(&self, slots: Slot) {
+        self.restored.owe_below(slots);
+    }
+
     /// The longest prefix that it knows to be released.
     pub fn released(&self) -> Slot {
         self.chunks.released()
@@ -247,7 +255,9 @@ impl Store {
         let has_more = match kind {
             Maintenance::Chunks => {
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
-                let restored = self.advance_restored()? | self.chunks.strike_restored(&self.log)?;
+                let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
+                    | unless_archive(self.strike_made_up_chunks())?
+                    | unless_archive(self.make_stand_ins())?;
                 unless_archive(evicted)? | restored
             }
             Maintenance::Archive => {
@@ -261,19 +271,6 @@ impl Store {
         };
         self.losses.save()?;
         Ok(has_more)
-    }
-
-    /// Retrieving a clean batch gives its chunk back. That of an unclean one cannot be made again,
-    /// so the slot is restored only once it is released. Says whether there is more to look at.
-    fn advance_restored(&self) -> Result<bool> {
-        let retrieved = self.log.len();
-        let mut slot = (*self.restored.lock()).max(self.chunks.released()).min(retrieved);
-        let end = retrieved.min(slot.plus(LEAVES_AT_ONCE));
-        while slot < end && self.log.judged(slot)? == Some(Judged::Clean) {
-            slot = slot.next();
-        }
-        *self.restored.lock() = slot;
-        Ok(slot == end && end < retrieved)
     }
 
     /// Keeps proof that the owner of `lane` has lied, unless there is one already.
@@ -310,7 +307,8 @@ impl Store {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
-        // This comes first, since the survey lists what it has missed before its doubt ends.
+        // These come first, since each lists what it has missed before it goes on.
+        let restored = self.restored.slot(&self.losses);
         let is_archive_in_doubt = self.survey.is_in_doubt(self);
         let lost = self.losses.look(Lost::clone);
         Health {
@@ -318,7 +316,7 @@ impl Store {
             log_bytes: self.log.bytes(),
             archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
-            restored: *self.restored.lock(),
+            restored,
             lost_up_to: lost.log_end,
             damaged_slots: lost.slots.count(),
             lost_spilled: lost.spilled.count(),

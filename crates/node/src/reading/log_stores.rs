@@ -52,6 +52,9 @@ impl LogStores {
     /// Takes note of how far ordering says that a loss of chunks reaches.
     pub fn note_summary(&self, summary: &Summary) {
         self.vote_only.iter().for_each(|vote_only| vote_only.note(summary));
+        if summary.restore_to <= summary.ordered {
+            self.store.owe_chunks_below(summary.restore_to);
+        }
     }
 
     /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
@@ -91,8 +94,11 @@ impl LogStores {
                 Outcome::Served(peer, self.answer(question).unwrap_or(Answer::Nothing))
             }
             Task::LookUp(wanted) => {
-                let look_up = |(slot, header)| (slot, self.look_up(slot, &header));
-                Outcome::LookedUp(wanted.into_iter().map(look_up).collect())
+                let look_up = |(slot, header)| {
+                    let holdings = [self.look_up(slot, &header)].into_iter();
+                    holdings.chain(self.stand_in(slot, &header)).map(move |held| (slot, held))
+                };
+                Outcome::LookedUp(wanted.into_iter().flat_map(look_up).collect())
             }
             Task::Judge(gathered) => {
                 let verdicts = gathered.into_iter().map(|it| it.judge(self.me, self.thresholds));
@@ -111,8 +117,10 @@ impl LogStores {
 
     /// Tells the stores what they need to know of `event`. It waits for no disk.
     pub fn note(&self, event: &Event) {
-        if let Event::Released(slots) = event {
-            self.store.release(*slots);
+        match event {
+            Event::Released(slots) => self.store.release(*slots),
+            Event::ReleasedElsewhere(slots) => self.store.note_release_elsewhere(*slots),
+            _ => {}
         }
     }
 
@@ -147,6 +155,7 @@ impl LogStores {
                     match form {
                         _ if !cost.allows(&self.store, form, slot, &header) => None,
                         Form::Whole => self.whole(slot, &header).map(Holding::Whole),
+                        Form::StandIn(place) => self.stand_in(slot, &header).nth(place.into()),
                         _ => Some(self.chunk(form, slot, &header)),
                     }
                 };
@@ -199,6 +208,14 @@ impl LogStores {
         Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
     }
 
+    /// The chunks that it keeps in the place of its own, if that is lost (rule S7).
+    fn stand_in(&self, slot: Slot, header: &Header) -> impl Iterator<Item = Holding> + use<> {
+        let may_have = !self.store.has_chunk(header) && slot >= self.store.released();
+        let chunks =
+            if may_have { self.store.stand_in(slot).unwrap_or_default() } else { Vec::new() };
+        chunks.into_iter().map(|(owner, chunk)| Holding::StandIn(owner, chunk))
+    }
+
     /// The batch, unless it is known to be unclean.
     fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {
         match or_later(self.store.log().read(slot)) {
@@ -242,6 +259,9 @@ impl LogStores {
 
     fn repair(&self, entries: &[Entry]) {
         let log = self.store.log();
+        if !self.store.wanted_stand_ins().is_empty() {
+            self.wrote(self.store.keep_stand_ins(&Vec::from_iter(entries.iter().map(log_entry))));
+        }
         if log.first_damaged().is_none() {
             return;
         }
@@ -295,6 +315,14 @@ impl Storage for LogStores {
 
     fn first_damaged(&self) -> Option<Range<Slot>> {
         self.store.log().first_damaged()
+    }
+
+    fn released(&self) -> Slot {
+        self.store.released()
+    }
+
+    fn wanted_stand_ins(&self) -> Vec<Slot> {
+        self.store.wanted_stand_ins()
     }
 
     fn first_whole(&self) -> Slot {

@@ -21,9 +21,9 @@ use tidelog_core::{
 
 use super::judge::Material;
 
-/// A search for evidence passes over as many verdicts as everybody would give in so many rounds. It
-/// must then take them, since the chunks may be gone for good (rule C4).
-const ROUNDS_FOR_EVIDENCE: usize = 4;
+/// A search for evidence passes over as many verdicts as everybody would give in so many rounds, which
+/// include one for stand-ins. It must then take them, since the chunks may be gone for good (rule C4).
+const ROUNDS_FOR_EVIDENCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Chunks {

@@ -71,6 +71,10 @@ impl Holdings {
                 true
             }
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
+            Holding::StandIn(owner, chunk) => {
+                self.thresholds.contains(owner)
+                    && self.take_chunk_of(buffer, slot, source, owner, chunk)
+            }
             Holding::Invalid(voted) => {
                 let passed = self.take_unclean(buffer, slot, source, voted);
                 self.take_invalid(buffer, slot, peer);
@@ -87,17 +91,27 @@ impl Holdings {
         &mut self,
         buffer: &mut DownloadBuffer,
         slot: Slot,
+        source @ (peer, form): Source,
+        chunk: Chunk,
+    ) -> bool {
+        self.take_chunk_of(buffer, slot, source, form.owner(peer), chunk)
+    }
+
+    fn take_chunk_of(
+        &mut self,
+        buffer: &mut DownloadBuffer,
+        slot: Slot,
         (peer, form): Source,
+        owner: ValidatorId,
         chunk: Chunk,
     ) -> bool {
         let Some((header, chunks)) = buffer.chunks(slot) else { return true };
-        if chunks.is_unclean() && form != Form::Unclean {
+        if chunks.is_unclean() && !matches!(form, Form::Unclean | Form::StandIn(_)) {
             // It answers a request of the first pass, and so has one path only.
             return true;
         }
         // The first pass does not check the second path, which could be of any length.
         let chunk = if chunks.is_unclean() { chunk } else { chunk.without_row_path() };
-        let owner = form.owner(peer);
         let Some(chunk) = chunk.verify(self.thresholds, header, owner) else { return false };
         let material = if chunks.is_unclean() {
             let Some(chunk) = chunk.verify_row(self.thresholds, header) else { return false };

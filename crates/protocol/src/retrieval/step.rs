@@ -162,6 +162,8 @@ pub enum Event {
     Proved(CheckpointProof),
     /// A checkpoint with q signers covers this many slots, which releases their chunks (rule C4).
     Released(Slot),
+    /// f + 1 peers say that they are released from this many slots, which so need no stand-ins.
+    ReleasedElsewhere(Slot),
 }
 
 /// A checkpoint with f + 1 verified acks.
@@ -187,6 +189,16 @@ pub trait Storage {
 
     /// The oldest run of retrieved slots that is known to be damaged.
     fn first_damaged(&self) -> Option<Range<Slot>>;
+
+    /// The longest prefix that this validator has been released from, also before a restart.
+    fn released(&self) -> Slot {
+        Slot(0)
+    }
+
+    /// Some retrieved slots of unclean batches, for each of which it needs k chunks (rule S7).
+    fn wanted_stand_ins(&self) -> Vec<Slot> {
+        Vec::new()
+    }
 
     /// About where the slots begin that the whole log has not thinned.
     fn first_whole(&self) -> Slot;

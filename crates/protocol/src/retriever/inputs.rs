@@ -68,6 +68,10 @@ impl Retriever {
                 self.act();
             }
             Message::Progress => {}
+            Message::WantReleased => self.releases.handle_request(from),
+            Message::Released(slots) => {
+                self.releases.handle_claim(self.thresholds, from, slots, &mut self.step)
+            }
             Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {
                 self.checkpoints.handle_ack(from, checkpoint, signature, &mut self.step);

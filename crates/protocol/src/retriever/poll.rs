@@ -27,6 +27,7 @@ impl Retriever {
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
+        self.releases.poll(storage, &mut self.step);
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
 
@@ -87,6 +88,7 @@ impl Retriever {
             if let Some(damaged) = storage.first_damaged() {
                 self.recall(now, damaged, storage);
             }
+            self.ask_for_stand_ins(storage);
         }
         for slot in mem::take(&mut self.recalls) {
             self.recall(now, slot..self.buffer.retrieved(), storage);
@@ -95,6 +97,16 @@ impl Retriever {
             if let Some(header) = self.buffer.recall_evidence(slot, self.thresholds, storage) {
                 self.policy.want_unclean(now, slot, header);
             }
+        }
+    }
+
+    /// Asks for the chunks that make up for lost ones, and whether they are still needed (rule S7).
+    fn ask_for_stand_ins(&mut self, storage: &dyn Storage) {
+        let wanted = storage.wanted_stand_ins();
+        if !wanted.is_empty() {
+            let peers = self.thresholds.validators().filter(|id| *id != self.me);
+            peers.for_each(|peer| self.step.send(peer, Message::WantReleased));
+            self.evidence_recalls.extend(wanted);
         }
     }
 

@@ -9,7 +9,7 @@ use crate::policy::parameters::retrieval::{schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
 use crate::retrieval::{
     Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Proofs,
-    Requests, Serving, Step, Task,
+    Releases, Requests, Serving, Step, Task,
 };
 use crate::wire::Channel;
 use crate::wire::retrieval::Message;
@@ -28,9 +28,10 @@ pub struct Retriever {
     pub(super) signer: CheckpointSigner,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
+    pub(super) releases: Releases,
     /// The slots from which readers want to read on, until the next poll.
     pub(super) recalls: Vec<Slot>,
-    /// The unclean slots whose chunks readers want, until the next poll.
+    /// The unclean slots whose chunks are wanted, until the next poll.
     pub(super) evidence_recalls: Vec<Slot>,
     pub(super) inspect_at: Duration,
     /// How far all peers have been told that it has retrieved.
@@ -68,6 +69,7 @@ impl Retriever {
             signer: CheckpointSigner::new(signer),
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
+            releases: Releases::default(),
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             inspect_at: Duration::ZERO,

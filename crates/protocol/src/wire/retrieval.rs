@@ -57,6 +57,10 @@ pub enum Message {
     },
     /// The sender's checkpoint ack.
     Ack(Checkpoint, Signature),
+    /// Asks for a [`Message::Released`] (rule S7).
+    WantReleased,
+    /// The sender has had q acks on a checkpoint of so many slots.
+    Released(Slot),
 }
 
 /// Names a request among those that its sender has made since it started.
@@ -180,6 +184,8 @@ pub enum Holding {
     Invalid(Option<Chunk>),
     /// The same for a mended batch. For [`Form::Unclean`], it adds its chunk of the mended bytes.
     Mended(Option<Chunk>, Option<Box<Recoding>>),
+    /// The chunk of this validator with both paths, out of a stand-in.
+    StandIn(ValidatorId, Chunk),
 }
 
 /// The ways to be given a batch.
@@ -195,6 +201,9 @@ pub enum Form {
     /// All that a validator has of an unclean batch: the chunk that it voted for with both paths, and
     /// its chunk of the mended bytes (rule R6).
     Unclean,
+    /// The chunk at this place among the k that a validator keeps of an unclean batch, if it has lost
+    /// its own (rule S7).
+    StandIn(u16),
 }
 
 impl Form {
@@ -210,6 +219,7 @@ impl Form {
         9 + match self {
             Self::Chunk | Self::ChunkOf(_) => chunk,
             Self::Unclean => 2 * chunk + path + size_of::<Digest>() + 6,
+            Self::StandIn(_) => chunk + path + 6,
             Self::Whole => header.length as usize,
         }
     }

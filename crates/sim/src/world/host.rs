@@ -11,7 +11,7 @@ use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
 use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup, Step, Summary, VotingState};
-use tidelog_store::{FolderArchive, Found, Judged, MemoryDisk, Store};
+use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
 
 use super::holding::Holding;
 use super::{Alarm, Turn, World};
@@ -112,16 +112,6 @@ impl Host {
             summary.state == VotingState::Voting
                 && stores.unrestored(&summary, self.retrieved()) == 0
                 && stores.lost_recent_block(&summary).is_none()
-        })
-    }
-
-    /// Whether it has downloaded all that it must restore, and has come to an unclean batch that only
-    /// a release can make up for (rule S7).
-    pub fn waits_for_release(&self) -> bool {
-        self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
-            let first = stores.store().log().judged(stores.store().health().restored);
-            summary.unrestored(self.retrieved()) == 0
-                && matches!(first, Ok(Some(Judged::Mended | Judged::Invalid)))
         })
     }
 

@@ -64,6 +64,9 @@ impl World {
     }
 
     pub(super) fn maintain(&mut self, host: HostId) {
+        if let Some((summary, stores)) = self.hosts[host].summary().zip(self.hosts[host].stores()) {
+            stores.note_summary(&summary);
+        }
         let Some(process) = &self.hosts[host].process else { return };
         let [chunks, archive] = [Maintenance::Chunks, Maintenance::Archive]
             .map(|job| process.store.maintain(job).unwrap_or(false));
@@ -111,6 +114,9 @@ impl World {
             Event::Released(slots) => {
                 assert!(slots <= self.audit.ordered, "host {host} is released from {slots} slots");
                 self.hosts[host].holding.release(slots);
+            }
+            Event::ReleasedElsewhere(slots) => {
+                assert!(slots <= self.audit.ordered, "host {host} believes a false release");
             }
         }
     }

@@ -7,12 +7,10 @@ use tidelog_core::{
 };
 use tidelog_protocol::VotingState;
 use tidelog_protocol::wire::RecoveryMessage;
-use tidelog_protocol::wire::retrieval;
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Offer, Proposal,
     SignedHeader, ViewMessage,
 };
-use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Packet, Shape};
 use tidelog_store::Disk;
 
@@ -211,19 +209,6 @@ fn a_batch_is_fetched_from_the_one_validator_that_has_it_whole() {
             .run_until("it to vote", |cluster| cluster.summary(id).state == VotingState::Voting);
     }
     cluster.release().run_until_quiet().read_everything();
-}
-
-#[test]
-fn an_invalid_batch_is_not_restored_until_it_is_released() {
-    let mut cluster = Cluster::of(Shape::of(7).with_liar(LIAR));
-    let is_ack = |it: &retrieval::Message| matches!(it, retrieval::Message::Ack(..));
-    cluster.lose(move |it| it.envelope().is_some_and(|it| is_ack(&it.message)));
-    cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 1.0, batch_bytes: 100 }]);
-    cluster.run_until("an invalid batch", |it| !it.invalid_slots().is_empty()).kill(LIAR);
-
-    cluster.wipe(0).start(0).run_for(10 * SECOND).run_until_quiet().run_for(SECOND);
-    assert!(cluster.retrieved(0) >= cluster.summary(0).restore_to && !cluster.is_restored(0));
-    cluster.release().run_until("it to be restored", |cluster| cluster.is_restored(0));
 }
 
 /// `status` holds a summary that is up to 50 ms old against the store as it is now.

@@ -40,6 +40,20 @@ pub(crate) struct Stored {
     pub chunk: Chunk,
 }
 
+impl Stored {
+    /// No block has this number.
+    const STAND_IN: BlockNumber = BlockNumber(u64::MAX);
+
+    /// What a [stand-in](crate::stand_ins) begins with, in the place of a chunk.
+    pub fn stand_in(header: Header) -> Self {
+        Self { header, unordered_at: Self::STAND_IN, chunk: Chunk::default() }
+    }
+
+    fn is_chunk_of(&self, header: &Header) -> bool {
+        self.header == *header && self.unordered_at != Self::STAND_IN
+    }
+}
+
 /// What is worth remembering over a restart, though forgetting it costs only time.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
@@ -68,6 +82,8 @@ struct Index {
     /// What a refused commit is waiting for.
     wanted: u64,
     progress: Progress,
+    /// Some honest peer has been released from the slots below.
+    released_elsewhere: Slot,
 }
 
 impl Index {
@@ -218,6 +234,10 @@ impl Chunks {
     pub fn release(&self, slots: Slot) {
         let progress = &mut self.index.lock().progress;
         progress.released = progress.released.max(slots);
+    }
+
+    pub fn note_release_elsewhere(&self, slots: Slot) {
+        self.index.lock().released_elsewhere = slots;
     }
 
     pub fn released(&self) -> Slot {

@@ -2,7 +2,8 @@
 //!
 //! A validator that only votes has nearly all its chunks there. So a chunk that the
 //! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other. It
-//! is made up for once its slot is released, or is clean and in the whole log (rule S7).
+//! is made up for once its slot is released, is clean and in the whole log, or has a
+//! [stand-in](crate::stand_ins) (rule S7).
 
 use std::ops::Range;
 
@@ -21,8 +22,6 @@ use crate::{
 
 /// How many of the archive's folders one sweep looks into.
 const SWEPT_AT_ONCE: usize = 16;
-/// How many lost chunks one piece of maintenance looks for in the whole log.
-const STRUCK_AT_ONCE: usize = 4096;
 
 impl Chunks {
     /// The spilled chunk of the batch at `slot`. If there is none and should be, that is a loss.
@@ -39,7 +38,7 @@ impl Chunks {
                 self.check_pack(name, log, packs)?;
             }
         }
-        Ok(stored.filter(|stored| stored.header == *header).map(|stored| stored.chunk))
+        Ok(stored.filter(|stored| stored.is_chunk_of(header)).map(|stored| stored.chunk))
     }
 
     /// Reads the last packs that end within `left` only to detect damage, takes them off its end, and
@@ -80,28 +79,21 @@ impl Chunks {
         }
         self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
         for slot in name.slots().map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
-            if slot >= released && !log.can_encode(slot).unwrap_or(false) {
+            let is_elsewhere =
+                || matches!(packs.find::<Stored>(Section::Spilled, slot), Ok(Some(_)));
+            if slot >= released && !self.log_makes_up(slot, log).unwrap_or(false) && !is_elsewhere()
+            {
                 self.losses.add(Loss::Spilled(slot.0..slot.next().0));
             }
         }
         Ok(bytes)
     }
 
-    /// Takes the spilled chunks that have been made up for off the list of losses, and says whether
-    /// there were any.
-    pub fn strike_restored(&self, log: &WholeLog) -> Result<bool> {
-        let (released, retrieved) = (self.released(), log.len());
-        self.losses.strike(|lost| lost.spilled.remove(0..released.0));
-        let lost = self.losses.look(|lost| lost.spilled.clone());
-        let candidates = lost.iter().cloned().flatten().take_while(|slot| *slot < retrieved.0);
-        let mut struck_any = false;
-        for slot in candidates.take(STRUCK_AT_ONCE) {
-            if log.can_encode(Slot(slot))? {
-                self.losses.strike(|lost| lost.spilled.remove(slot..slot + 1));
-                struck_any = true;
-            }
-        }
-        Ok(struck_any)
+    /// Whether the whole log makes up for the chunk at `slot`. For an unclean batch its verdict does,
+    /// once q validators have signed for that (rule C4).
+    pub fn log_makes_up(&self, slot: Slot, log: &WholeLog) -> Result<bool> {
+        let released_elsewhere = self.index.lock().released_elsewhere;
+        Ok(slot < released_elsewhere.min(log.len()) || log.can_encode(slot)?)
     }
 
     /// Deletes spilled chunks that have been released since, and says whether there is more to do.

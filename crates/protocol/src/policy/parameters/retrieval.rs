@@ -41,6 +41,8 @@ pub mod search {
         (Duration::from_millis(50), Duration::from_millis(1600));
     /// Rounds in which a peer that gave its chunk is not asked for more, which it would have to code.
     pub const OWN_CHUNK_ROUNDS: u32 = 3;
+    /// One round in so many asks for stand-ins. Those are rare, and a clean batch has none.
+    pub const STAND_IN_ROUNDS: u32 = 6;
     /// The pause after no peer had a block or a leaf, or the disk did not take a write.
     pub const RETRY: Duration = Duration::from_millis(500);
     /// How long f + 1 peers get to agree on a block's hash, before a gap is filled from its end.

@@ -19,7 +19,7 @@ use crate::timer::Timer;
 use crate::wire::retrieval::Question;
 
 pub(super) struct Downloads {
-    thresholds: Thresholds,
+    pub thresholds: Thresholds,
     /// One for each slot that the download buffer is gathering.
     pub searches: BTreeMap<Slot, Search>,
     new: BTreeSet<Slot>,

@@ -113,7 +113,7 @@ impl RetrievalPolicy {
     /// The buffer has the chunk of `owner` at `slot`, which `from` gave.
     pub fn handle_chunk(&mut self, slot: Slot, from: ValidatorId, owner: ValidatorId) {
         if let Some(search) = self.downloads.searches.get_mut(&slot) {
-            search.got_chunk(from, owner);
+            search.got_chunk(self.downloads.thresholds, from, owner);
         }
     }
 

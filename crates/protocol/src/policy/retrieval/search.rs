@@ -1,5 +1,6 @@
 //! The search for one batch: who has been asked, and what to ask for next.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{Header, Thresholds, ValidatorId, ValidatorSet};
@@ -36,6 +37,8 @@ pub(super) struct Search {
     late: usize,
     whole: WholeRequest,
     is_unclean: bool,
+    /// How many chunks of its stand-in each peer has been asked for in this round.
+    stand_ins: BTreeMap<ValidatorId, u16>,
     round: u32,
     /// How often the timeouts of this round are doubled, and those of the next.
     pub patience: u32,
@@ -54,6 +57,7 @@ impl Search {
             late: 0,
             whole: WholeRequest::Possible,
             is_unclean: false,
+            stand_ins: BTreeMap::new(),
             round: 0,
             patience: 0,
             next_patience: 0,
@@ -87,6 +91,9 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
+        if self.round % STAND_IN_ROUNDS == STAND_IN_ROUNDS - 1 {
+            return Form::StandIn(self.stand_ins.get(&peer).copied().unwrap_or(0));
+        }
         if self.is_unclean {
             return Form::Unclean;
         }
@@ -107,6 +114,9 @@ impl Search {
 
     pub fn asked(&mut self, peer: ValidatorId, form: Form) {
         self.open.insert(peer);
+        if let Form::StandIn(place) = form {
+            self.stand_ins.insert(peer, place + 1);
+        }
         if form == Form::Whole {
             self.whole = WholeRequest::Awaited;
         } else {
@@ -116,10 +126,11 @@ impl Search {
     }
 
     /// `peer` has given the chunk of `owner`.
-    pub fn got_chunk(&mut self, peer: ValidatorId, owner: ValidatorId) {
+    pub fn got_chunk(&mut self, thresholds: Thresholds, peer: ValidatorId, owner: ValidatorId) {
         self.held.insert(owner);
-        // A peer that gave another's chunk has the whole batch, and can give more.
-        if owner != peer {
+        // A stand-in has k chunks. Otherwise a peer that gave another's has the whole batch.
+        let given = self.stand_ins.get(&peer);
+        if given.map_or(owner != peer, |given| usize::from(*given) < thresholds.k) {
             self.tried.remove(peer);
         }
     }
@@ -139,6 +150,7 @@ impl Search {
     pub fn next_round(&mut self) -> Duration {
         let pause =
             ROUND_PAUSE.0.saturating_mul(2u32.saturating_pow(self.round)).min(ROUND_PAUSE.1);
+        self.stand_ins.clear();
         (self.tried, self.pause) = (ValidatorSet::default(), Some(Pause::NextRound));
         (self.round, self.patience) = (self.round.saturating_add(1), self.next_patience);
         pause
