@@ -155,8 +155,13 @@ impl<'a> Validator<'a> {
         log.append(&self.history.entries(log.len().0..end.0)).ok();
     }
 
-    /// Does what ordering, retrieval and maintenance would. The peers give only what it asks for.
     fn step(&mut self) {
+        self.restore();
+        self.maintain();
+    }
+
+    /// Does what ordering and retrieval would. The peers give only what it asks for.
+    fn restore(&mut self) {
         if self.store.chunk_losses() > self.chunk_losses {
             self.withdraw();
         }
@@ -171,6 +176,9 @@ impl<'a> Validator<'a> {
             self.store.log().repair(&self.history.entries(run.start.0..run.end.0)).ok();
         }
         self.download();
+    }
+
+    fn maintain(&mut self) {
         self.store.maintain(Maintenance::Chunks).ok();
         self.store.maintain(Maintenance::Archive).ok();
     }
@@ -273,14 +281,15 @@ fn tell(
             validator.first_unserved();
         }
     }
-    for _ in 0..STEPS_TO_RESTORE {
+    // It looks between the two, since peers may be quicker than the scrub.
+    for work in [Validator::restore, Validator::maintain].repeat(STEPS_TO_RESTORE) {
         if validator.gives_the_cue() {
             return match validator.first_unserved() {
                 Some(slot) => Err(format!("it gives the cue, and no chunk of slot {slot}")),
                 None => Ok(()),
             };
         }
-        validator.step();
+        work(&mut validator);
     }
     Err(format!("it never gives the cue: {:?}", validator.store.health()))
 }
