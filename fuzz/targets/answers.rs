@@ -1,14 +1,16 @@
-//! Any bytes, as each answer of a validator. Decoding takes no more memory than `footprint_limit` allows,
-//! and as much again for lists that grow.
+//! Any bytes, as each answer of a validator. Decoding takes no more than four times `footprint_limit`,
+//! since a list reserves room for four. An allocation beyond that aborts the process.
 #![no_main]
 
+use std::alloc::System;
+
 use arbitrary::Arbitrary;
-use peak_alloc::PeakAlloc;
+use cap::Cap;
 use prost::encoding::{WireType, encode_key, encode_varint};
 use tidelog_api::{self as api, Footprint, decode_bounded, footprint_limit};
 
 #[global_allocator]
-static MEMORY: PeakAlloc = PeakAlloc;
+static HEAP: Cap<System> = Cap::new(System, usize::MAX);
 
 const LONGEST: usize = 1 << 20;
 
@@ -28,11 +30,9 @@ fn wrap(inner: Vec<u8>, number: u8) -> Vec<u8> {
 }
 
 fn decode<M: Footprint>(bytes: &bytes::Bytes) {
-    let before = MEMORY.current_usage();
-    MEMORY.reset_peak_usage();
+    HEAP.set_limit(HEAP.allocated() + 4 * footprint_limit(bytes.len())).unwrap();
     drop(decode_bounded::<M>(bytes.clone()));
-    // While a list doubles, this allocator holds the old one too.
-    assert!(MEMORY.peak_usage().saturating_sub(before) <= 3 * footprint_limit(bytes.len()));
+    HEAP.set_limit(usize::MAX).unwrap();
 }
 
 libfuzzer_sys::fuzz_target!(|answer: Answer| {

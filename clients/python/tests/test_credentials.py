@@ -3,7 +3,7 @@
 import ssl
 import subprocess
 import threading
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -71,3 +71,17 @@ def test_a_port_s_certificate_that_could_sign_for_others_is_not_trusted(tmp_path
     cluster = replace(CLUSTER, addresses=["https://acme.example", "https://mallory.example"])
     with pytest.raises(ValueError, match="can sign for other validators"):
         Client(cluster, tls=ssl.create_default_context(cafile=tmp_path / "mallory.pem"))
+
+
+@pytest.mark.xfail(
+    strict=True, reason="known issue: a context does not list its ports' certificates"
+)
+def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(tmp_path):
+    certify(tmp_path, "acme", "IP:127.0.0.1", NO_AUTHORITY)
+    greedy = certify(tmp_path, "mallory", "DNS:mallory.example,IP:127.0.0.1", NO_AUTHORITY)
+    tls, shown = ssl.create_default_context(cafile=tmp_path / "acme.pem"), []
+    tls.load_verify_locations(tmp_path / "mallory.pem")
+    with denying_port(shown, greedy) as address, suppress(Refused, TimeoutError, ValueError):
+        cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
+        Client(cluster, token="sesame", tls=tls, timeout=30).head()
+    assert not shown

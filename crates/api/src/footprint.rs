@@ -22,7 +22,7 @@ const MOST_BYTES: usize = 96 << 20;
 /// A key, a value, and their share of a tree's node.
 const MAP_ENTRY_BYTES: usize = 64;
 
-/// What the lists and texts of a message of `length` bytes may take. A growing list can reserve as much again.
+/// What the lists and texts of a message of `length` bytes may take. A list can reserve up to four times what it uses.
 pub fn footprint_limit(length: usize) -> usize {
     (FREE_BYTES + MOST_PER_BYTE * length).min(MOST_BYTES)
 }

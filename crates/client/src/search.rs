@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidelog_api::StatusRequest;
+use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, StatusRequest};
 use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
 use tokio::time::{Instant, timeout};
 
@@ -145,7 +145,8 @@ async fn far_enough(validators: &Validators, until: Slot) -> Option<ValidatorId>
     let mut candidates = validators.candidates();
     candidates.shuffle(&mut rand::rng());
     let ask = |validator| {
-        let mut stub = validators.stub(validator);
+        let mut stub =
+            validators.stub(validator).max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
         async move {
             let status = answered(validator, STATUS_TIMEOUT, stub.get_status(StatusRequest {}));
             let status = status.await.ok()?.into_inner();
