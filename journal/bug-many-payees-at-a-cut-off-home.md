@@ -12,7 +12,8 @@ The gateway keeps 64 readers, so with one payee more each poll had a new one.
 A new reader has no reason to trust home. If home has nothing for it, it asks another validator at once.
 
 ## Test
-`cut_off::so_is_a_payee_whose_reader_is_never_kept` in the node's tests.
+`cut_off::so_is_a_payee_whose_reader_is_never_kept` in the node's tests, and
+`a_new_reader_that_finds_nothing_at_home_asks_another_validator_at_once` in the client's.
 
 ## Cost
 A first read that finds nothing at home makes a second request, which takes 5 s if that validator hangs.

@@ -130,3 +130,19 @@ async fn a_search_for_earlier_copies_leaves_a_validator_that_trickles() {
     let found = timeout(Duration::from_secs(60), next_positions(&mut reader)).await;
     assert_eq!(found, Ok(Some(vec![Position { slot: Slot(999), index: 1 }])));
 }
+
+/// A gateway keeps only so many readers, so with more payees than that each poll has a new one.
+#[tokio::test]
+async fn a_new_reader_that_finds_nothing_at_home_asks_another_validator_at_once() {
+    let (log, has_asked_home) = (Arc::new(vec![vec![payment(0, 0, 9)]; 2]), AtomicBool::new(false));
+    let answer = move |request: ReadRequest| match has_asked_home.swap(true, Relaxed) {
+        false => vec![Ok(Page::default())],
+        true => pages(&log, &request, PER_PAGE),
+    };
+    let (mut reader, mut found) =
+        (open(&Script::Read(Box::new(answer)).client(true), 0), Vec::new());
+    while let Some(positions) = next_positions(&mut reader).await {
+        found.extend(positions);
+    }
+    assert_eq!(found, [Position { slot: Slot(1), index: 0 }]);
+}

@@ -24,6 +24,7 @@ pub enum Script {
     Read(Box<dyn Fn(ReadRequest) -> Vec<Result<Page>> + Send + Sync>),
     /// The same, for pages that take time.
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
+    /// Gives this for any position, and reads truly.
     Receipt(Box<Receipt>),
 }
 
@@ -81,6 +82,9 @@ impl Tidelog for Script {
         let pages = match self {
             Self::Read(pages) => stream::iter(pages(request.into_inner())).boxed(),
             Self::Stream(pages) => pages(request.into_inner()),
+            Self::Receipt(_) => {
+                stream::iter([Ok(Log::new(&[]).page(request.get_ref().from))]).boxed()
+            }
             _ => return Err(unscripted()),
         };
         // An error that is ready together with the pages before it could overtake them.
