@@ -14,6 +14,9 @@ The port went by the validator's own idea of the log's length, which a validator
 Rule O8. A slot gets 404 only after a barrier has been ordered before it. A validator that is not voting, or is downloading
 what it has lost, serves its slots and then fails where a plain read would end. A read that meets a cut-back fails too.
 
+At first any loss counted, while the validator lagged by a slot. An independent review found that one damaged slot, or an archive
+that does not answer, then failed the plain reads of a busy validator until that was mended. Now only a loss that can have shortened the prefix counts.
+
 ## Test
 
 `crates/node/tests/node/port/behind.rs`, over HTTP and gRPC.

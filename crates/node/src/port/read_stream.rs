@@ -80,7 +80,7 @@ impl ReadStream {
         let services = shared.services()?;
         require_log(&services.log)?;
         // Asked before the prefix is measured, since it could catch up in between.
-        let behind = shared.why_not_caught_up();
+        let behind = shared.why_not_caught_up(&services.log);
         let (prefix, barrier) = match request.current {
             true => catch_up(&services, &permit, request).await?,
             false => (retrieved(&services.log), None),

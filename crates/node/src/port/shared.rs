@@ -40,9 +40,10 @@ impl Shared {
     }
 
     /// Why this validator's prefix may be shorter than one that it has served before, if it may.
-    pub fn why_not_caught_up(&self) -> Option<&'static str> {
+    pub fn why_not_caught_up(&self, log: &Reader) -> Option<&'static str> {
         let status = (self.status)();
-        let is_restoring = status.unrestored_slots > 0 && status.retrieved < status.ordered;
+        let is_restoring =
+            status.retrieved < status.ordered.min(log.stores().prefix_before_loss().0);
         match status.state() {
             State::Voting => is_restoring.then_some("restoring what it has lost"),
             state => Some(state.name()),

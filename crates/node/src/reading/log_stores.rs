@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidelog_core::{
     Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Slot,
     Thresholds, ValidatorId, codec, merkle,
@@ -19,7 +20,7 @@ use tidelog_protocol::wire::retrieval::{Answer, FULL_BLOCKS_BYTES, Form, Holding
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
-use super::vote_only::VoteOnly;
+use super::vote_only;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
@@ -29,39 +30,48 @@ pub struct LogStores {
     thresholds: Thresholds,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
-    vote_only: Option<VoteOnly>,
+    /// How far ordering last said that a loss of chunks reaches.
+    restore_to: Arc<Mutex<Slot>>,
+    vote_only: bool,
 }
 
 impl LogStores {
     /// The stores of validator `me`.
     pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
-        Self { store, me, thresholds, failing: Arc::default(), vote_only: None }
+        let (failing, restore_to) = Default::default();
+        Self { store, me, thresholds, failing, restore_to, vote_only: false }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
     #[must_use]
     pub fn with_vote_only(self, vote_only: bool) -> Self {
-        Self { vote_only: vote_only.then(VoteOnly::default), ..self }
+        Self { vote_only, ..self }
     }
 
     /// Whether the validator downloads only what it must restore.
     pub fn is_vote_only(&self) -> bool {
-        self.vote_only.is_some()
+        self.vote_only
     }
 
     /// Takes note of how far ordering says that a loss of chunks reaches.
     pub fn note_summary(&self, summary: &Summary) {
-        self.vote_only.iter().for_each(|vote_only| vote_only.note(summary));
+        *self.restore_to.lock() = summary.restore_to;
         if summary.restore_to <= summary.ordered {
             self.store.owe_chunks_below(summary.restore_to);
         }
+    }
+
+    /// How long its prefix may have been before a loss (rule O8). Damage within the prefix or in the
+    /// archive does not shorten it, and may take hours to be searched for and repaired.
+    pub fn prefix_before_loss(&self) -> Slot {
+        self.store.health().lost_up_to.max(*self.restore_to.lock())
     }
 
     /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
     /// can be a moment ahead of `retrieved`, which must not fall short of what is called restored.
     pub fn unrestored(&self, summary: &Summary, retrieved: Slot) -> u64 {
         let health = self.store.health();
-        let released = self.is_vote_only() && VoteOnly::is_released(summary, &self.store);
+        let released = self.is_vote_only() && vote_only::is_released(summary, &self.store);
         let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
         // Until the search and ordering have said how far a loss reaches, it counts as one slot.
         let is_unsure = health.is_searching || self.store.chunk_losses() > summary.chunk_losses;
@@ -330,7 +340,10 @@ impl Storage for LogStores {
     }
 
     fn download_end(&self) -> Slot {
-        self.vote_only.as_ref().map_or(Slot(u64::MAX), |it| it.download_end(&self.store))
+        match self.vote_only {
+            true => vote_only::download_end(*self.restore_to.lock(), &self.store),
+            false => Slot(u64::MAX),
+        }
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {
