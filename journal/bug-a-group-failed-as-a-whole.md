@@ -13,7 +13,8 @@ The requests of a stream that have arrived go to the outbox as one group, to sha
 
 A group that is refused is tried again request by request. The stream ends only at the request that is itself refused.
 That one is still taken whole or not at all: `GetTransaction` answers for its known keys.
+A request that cannot be decoded, or has too many payments, failed those before it in the same way. It now ends its group, which is taken without it.
 
 ## Test
 
-`a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it`, in `crates/cli/tests/cluster/gateway/grpc.rs`.
+`a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it` and `a_malformed_request_does_not_fail_the_requests_before_it`, in `crates/cli/tests/cluster/gateway/grpc.rs`.

@@ -98,30 +98,50 @@ async fn take(
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
     while let Some(first) = waiting.recv().await {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
+        let mut bad_request = None;
         while let Some((request, charge)) = next {
-            let request = draft_all(payments, request).await?;
+            let request = match draft_all(payments, request).await {
+                Ok(request) => request,
+                Err(why) => {
+                    bad_request = Some(why);
+                    break;
+                }
+            };
             count += request.places();
             requests.push(request);
             charges.push(charge);
             let has_room = requests.len() < GATHERED && count < REQUEST_PAYMENTS;
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
-        let mut room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
-        let drafts = requests.iter().flat_map(|request| request.drafts.iter().cloned());
-        match payments.accept(drafts.collect(), true).await {
-            Ok(accepted) => {
-                let requests = requests.into_iter().map(|request| request.refusals).collect();
-                let _ = groups.send(Ok(Group { requests, accepted, room }));
-            }
-            Err(why) if requests.len() == 1 => return Err(why),
-            // A new key in a full outbox, say, must not fail the requests that merely came just before.
-            Err(_) => {
-                for request in requests {
-                    let room = room.split(request.places()).expect("it has the places of all");
-                    let accepted = payments.accept(request.drafts, true).await?;
-                    let _ =
-                        groups.send(Ok(Group { requests: vec![request.refusals], accepted, room }));
-                }
+        if !requests.is_empty() {
+            let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
+            accept(payments, requests, room, groups).await?;
+        }
+        bad_request.map_or(Ok(()), Err)?;
+    }
+    Ok(())
+}
+
+/// Puts `requests` in the outbox, up to the first that is refused.
+async fn accept(
+    payments: &Payments,
+    requests: Vec<Drafted>,
+    mut room: OwnedSemaphorePermit,
+    groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
+) -> Result<(), Refusal> {
+    let drafts = requests.iter().flat_map(|request| request.drafts.iter().cloned());
+    match payments.accept(drafts.collect(), true).await {
+        Ok(accepted) => {
+            let requests = requests.into_iter().map(|request| request.refusals).collect();
+            let _ = groups.send(Ok(Group { requests, accepted, room }));
+        }
+        Err(why) if requests.len() == 1 => return Err(why),
+        // A new key in a full outbox, say, must not fail the requests that merely came just before.
+        Err(_) => {
+            for request in requests {
+                let room = room.split(request.places()).expect("it has the places of all");
+                let accepted = payments.accept(request.drafts, true).await?;
+                let _ = groups.send(Ok(Group { requests: vec![request.refusals], accepted, room }));
             }
         }
     }

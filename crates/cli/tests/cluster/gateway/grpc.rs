@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
 use serde_json::Value;
 use tidelog_gateway::api::*;
 use tonic_health::pb::HealthCheckRequest;
@@ -131,4 +132,19 @@ async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
     let mut responses = app.grpc().submit(stream::iter(requests)).await.unwrap().into_inner();
     assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Saved);
     assert_eq!(responses.message().await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_malformed_request_does_not_fail_the_requests_before_it() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let valid = SubmitRequest { payments: vec![payment("1", "alice")] }.encode_to_vec();
+    let frame = |bytes: &[u8]| [&[0][..], &(bytes.len() as u32).to_be_bytes(), bytes].concat();
+    // Both are in one small body, so the gateway finds both waiting.
+    let submit = app.http.post(format!("{}/tidelog.gateway.v1.Gateway/Submit", app.address));
+    let submit = submit.header("content-type", "application/grpc");
+    let answer = submit.body([frame(&valid), frame(&[0xff])].concat()).send().await.unwrap();
+    let answer = answer.bytes().await.unwrap();
+    let first = answer.get(frame(&[]).len()..).expect("the valid request got no response");
+    assert_eq!(SubmitResponse::decode(first).unwrap().outcomes[0].state(), State::Saved);
 }
