@@ -13,6 +13,7 @@ The files were written in place and never synced, and neither were their folders
 
 Every file is written beside its place, synced and renamed, and the folders above it are synced. `finish` writes the cluster file, the genesis record, the key and
 `node.toml`, in that order, and goes on from wherever it was stopped. It writes no genesis record once the key is there, so a lost disk cannot pass for a new validator.
+A cut while the genesis record is being written can leave a data folder without one. `fsck` then calls it lost, and the validator starts by recovering.
 A damaged `founding.approved` is named, with the remedy.
 
 ## Test

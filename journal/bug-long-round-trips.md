@@ -23,4 +23,5 @@ What remains is TCP's own limit: Linux gives up on a connection attempt after ab
 
 ## Cost
 
-A second socket for each peer that does not answer.
+A second socket for each peer that does not answer. A proxy that takes connections and then swallows their bytes, without ever closing them,
+doubles the handshake's time too. After such an outage, connecting can take about as long again as the outage did.
