@@ -75,6 +75,21 @@ fn every_disk_can_be_replaced_in_turn_though_nobody_is_ever_released() {
     }
 }
 
+/// The two stand-ins are too few for a verdict, and their first chunks may be ones that it has already.
+#[test]
+fn stand_ins_serve_a_validator_that_does_not_yet_know_the_batch_to_be_unclean() {
+    let vote_only = (0..LIAR).map(ValidatorId).collect();
+    let mut cluster = Cluster::of(Shape { vote_only, ..Shape::of(7).with_liar(LIAR) });
+    cluster.lose(|it| it.to.0 == 3);
+    cluster.lie(LIAR, [Lie::BadEncoding { batches_per_s: 10.0, batch_bytes: 3000 }]);
+    cluster.run_for(5 * SECOND).kill(LIAR).release().run_until_quiet();
+    for id in [5, 4, 2] {
+        cluster.replace_disk(id);
+        assert!(!cluster.invalid_slots().is_empty());
+        assert_stands_in(&cluster, id);
+    }
+}
+
 #[test]
 fn a_stand_in_that_is_lost_is_made_again() {
     let mut cluster = after_unclean_batches(5, Some(32_000));

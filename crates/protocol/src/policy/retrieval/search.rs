@@ -37,8 +37,12 @@ pub(super) struct Search {
     late: usize,
     whole: WholeRequest,
     is_unclean: bool,
-    /// How many chunks of its stand-in each peer has been asked for in this round.
-    stand_ins: BTreeMap<ValidatorId, u16>,
+    /// The place of the next chunk in each peer's stand-in.
+    stand_in_places: BTreeMap<ValidatorId, u16>,
+    /// Whose latest request was for such a chunk.
+    asked_for_stand_in: ValidatorSet,
+    /// Who has just given one and has more. It is asked for the next, though the round may have ended.
+    giving_stand_in: ValidatorSet,
     round: u32,
     /// How often the timeouts of this round are doubled, and those of the next.
     pub patience: u32,
@@ -57,7 +61,9 @@ impl Search {
             late: 0,
             whole: WholeRequest::Possible,
             is_unclean: false,
-            stand_ins: BTreeMap::new(),
+            stand_in_places: BTreeMap::new(),
+            asked_for_stand_in: ValidatorSet::default(),
+            giving_stand_in: ValidatorSet::default(),
             round: 0,
             patience: 0,
             next_patience: 0,
@@ -91,8 +97,10 @@ impl Search {
     /// What to ask `peer` for. It is asked to code a chunk again only once stored ones have proved
     /// scarce, and for another's only once it has given its own.
     pub fn form(&self, thresholds: Thresholds, peer: ValidatorId) -> Form {
-        if self.round % STAND_IN_ROUNDS == STAND_IN_ROUNDS - 1 {
-            return Form::StandIn(self.stand_ins.get(&peer).copied().unwrap_or(0));
+        if self.round % STAND_IN_ROUNDS == STAND_IN_ROUNDS - 1
+            || self.giving_stand_in.contains(peer)
+        {
+            return Form::StandIn(self.stand_in_places.get(&peer).copied().unwrap_or(0));
         }
         if self.is_unclean {
             return Form::Unclean;
@@ -114,8 +122,10 @@ impl Search {
 
     pub fn asked(&mut self, peer: ValidatorId, form: Form) {
         self.open.insert(peer);
-        if let Form::StandIn(place) = form {
-            self.stand_ins.insert(peer, place + 1);
+        self.giving_stand_in.remove(peer);
+        match form {
+            Form::StandIn(_) => _ = self.asked_for_stand_in.insert(peer),
+            _ => self.asked_for_stand_in.remove(peer),
         }
         if form == Form::Whole {
             self.whole = WholeRequest::Awaited;
@@ -128,9 +138,17 @@ impl Search {
     /// `peer` has given the chunk of `owner`.
     pub fn got_chunk(&mut self, thresholds: Thresholds, peer: ValidatorId, owner: ValidatorId) {
         self.held.insert(owner);
-        // A stand-in has k chunks. Otherwise a peer that gave another's has the whole batch.
-        let given = self.stand_ins.get(&peer);
-        if given.map_or(owner != peer, |given| usize::from(*given) < thresholds.k) {
+        // A peer that gave another's chunk has the whole batch, and can give more.
+        let mut has_more = owner != peer;
+        if self.asked_for_stand_in.contains(peer) {
+            let place = self.stand_in_places.entry(peer).or_default();
+            *place = (*place + 1) % thresholds.k as u16;
+            has_more = *place > 0;
+            if has_more {
+                self.giving_stand_in.insert(peer);
+            }
+        }
+        if has_more {
             self.tried.remove(peer);
         }
     }
@@ -150,9 +168,30 @@ impl Search {
     pub fn next_round(&mut self) -> Duration {
         let pause =
             ROUND_PAUSE.0.saturating_mul(2u32.saturating_pow(self.round)).min(ROUND_PAUSE.1);
-        self.stand_ins.clear();
         (self.tried, self.pause) = (ValidatorSet::default(), Some(Pause::NextRound));
         (self.round, self.patience) = (self.round.saturating_add(1), self.next_patience);
         pause
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::Generation;
+
+    use super::*;
+
+    /// While peers are late a search wants more than it can ask for, and so ends each round at once.
+    #[test]
+    fn a_stand_in_is_fetched_to_its_end_though_each_round_ends_before_its_answer() {
+        let (thresholds, peer) = (Thresholds::of(7), ValidatorId(1));
+        let mut search = Search::new(Header::opening(ValidatorId(6), Generation(1)));
+        (1..STAND_IN_ROUNDS).for_each(|_| _ = search.next_round());
+        for place in 0..thresholds.k as u16 {
+            assert_eq!(search.form(thresholds, peer), Form::StandIn(place));
+            search.asked(peer, Form::StandIn(place));
+            search.next_round();
+            search.got_chunk(thresholds, peer, ValidatorId(place));
+        }
+        assert!(matches!(search.form(thresholds, peer), Form::ChunkOf(_)));
     }
 }
