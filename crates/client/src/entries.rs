@@ -10,8 +10,9 @@ use bytes::Bytes;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
-use crate::counting::{Counter, Source};
+use crate::counting::Counter;
 use crate::memos::Memos;
+use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
 

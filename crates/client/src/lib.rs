@@ -53,6 +53,7 @@ mod rotation;
 pub mod routing;
 mod saved;
 mod search;
+mod source;
 mod text;
 mod tls;
 mod trust;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidelog_core::{Slot, ValidCopy};
 use tokio::time::Instant;
 
-use crate::counting::Source;
+use crate::source::Source;
 use crate::{Error, Reader};
 
 /// How much reading a restart can undo. A shorter look back leaves no memo.

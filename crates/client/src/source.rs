@@ -1,0 +1,47 @@
+//! Where a reader of payments gets its pages, also those of earlier slots.
+
+use bytes::Bytes;
+use tidelog_core::{Payment, Position, Slot, ValidatorId};
+
+use crate::memos::Memos;
+use crate::read::Scope;
+use crate::validators::Validators;
+use crate::{Page, Read, Reader};
+
+/// The part of the log that one reader is about. Copies have the same topics, so it needs no other.
+pub(crate) struct Source {
+    pub validators: Validators,
+    pub topic: Option<Bytes>,
+    pub verify: bool,
+    pub follow: bool,
+    pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
+    /// Who served the last page. It has the slots before that, which home may lack.
+    pub witness: Option<ValidatorId>,
+    /// They list every payment, so there are none if only some are `wanted`.
+    pub memos: Option<Memos>,
+}
+
+impl Source {
+    /// Starts `read` at `from`, and asks `first` before home.
+    pub fn open(&self, from: Slot, first: Option<ValidatorId>, read: Read) -> Reader {
+        self.start(from, read, Scope { first, ..Scope::default() })
+    }
+
+    pub fn look_back(&self, from: Slot, until: Slot) -> Reader {
+        let scope = Scope { until: Some(until), first: self.witness, ..Scope::default() };
+        self.start(from, Read { follow: self.follow, ..Read::default() }, scope)
+    }
+
+    fn start(&self, from: Slot, read: Read, scope: Scope) -> Reader {
+        let read = Read { from: Position { slot: from, index: 0 }, verify: self.verify, ..read };
+        Reader::new(self.validators.clone(), read, Scope { topic: self.topic.clone(), ..scope })
+    }
+
+    /// The copies before `end`. A liar can send more than was asked for.
+    pub fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
+        let parse =
+            |(at, bytes): (Position, &Bytes)| Some((at.slot, Payment::parse(bytes.clone())?));
+        let copies = page.entries().filter(move |(at, _)| at.slot < end).filter_map(parse);
+        copies.filter(|(_, payment)| (self.wanted)(payment))
+    }
+}
