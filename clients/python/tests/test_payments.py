@@ -136,14 +136,11 @@ def test_a_late_copy_proves_nothing_and_its_payer_learns_whether_an_earlier_one_
 def test_somebody_who_foresees_a_payment_cannot_stop_it(cluster):
     client = Client(cluster, [0, 1])
     payment = Payment.after(client.head() + 20, "rent", b"10")
-    early = client.submit(payment.envelope)
+    Client(cluster, 0).submit(payment.envelope)
     with pytest.raises(ValueError, match="valid only from"):
-        client.pay(payment)
+        Client(cluster, 0).pay(payment)
     while client.head() < payment.valid_slots.start:
         pass
-    # As from a liar, or from a validator that is behind.
-    answers, submit = [early], client.submit
-    client.submit = lambda envelope: answers.pop() if answers else submit(envelope)
     assert client.pay(payment).counts
 
 

@@ -55,35 +55,38 @@ impl Client {
     /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
     pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
         let (validity, began) = (payment.validity(), Instant::now());
-        let Options { mut home, timeout: after, .. } = *self.validators.options;
-        let saved = loop {
+        let Options { mut home, timeout, .. } = *self.validators.options;
+        let (head, witness) = loop {
             let saved = self.submit_at(home, payment.bytes().clone()).await;
             let saved = saved.map_err(|error| match error {
                 Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
                 error => error,
             })?;
-            if saved.position.slot >= validity.first() {
-                break saved;
+            let slot = saved.position.slot;
+            if validity.contains(slot) {
+                return Ok(saved.receipt(0));
             }
-            // Anybody can have sent that copy, and a liar could answer with it for ever (rule E4).
-            if self.head.fresh(&self.validators).await?.0.next() < validity.first() {
+            if slot >= validity.first() {
+                break (slot, saved.validator);
+            }
+            // Anybody can have sent that copy, and its validator takes this for a retry (rule E4).
+            let (head, witness) = self.head.fresh(&self.validators).await?;
+            if head.next() < validity.first() {
                 return Err(Error::Early(validity.first()));
             }
-            if began.elapsed() > after {
-                let early = Error::unavailable(saved.validator, "it proves only an early copy");
-                return Err(Error::Unpaid { after, trouble: Some(Box::new(early)) });
-            }
             home = self.another(saved.validator);
+            if head >= validity.expiry || home == saved.validator || began.elapsed() > timeout {
+                break (head, witness);
+            }
         };
-        let slot = saved.position.slot;
-        if validity.contains(slot) {
-            return Ok(saved.receipt(0));
-        }
         let payments = std::slice::from_ref(payment);
-        match outcomes::find(&self.validators, payments, slot, saved.validator).await?[0] {
-            Outcome::Counted(position) => self.receipt_from(saved.validator, position).await,
+        match outcomes::find(&self.validators, payments, head, witness).await?[0] {
+            Outcome::Counted(position) => self.receipt_from(witness, position).await,
             Outcome::Never => Err(Error::Expired(validity.expiry)),
-            Outcome::Open => Err(Error::Early(validity.first())),
+            Outcome::Open => {
+                let early = Error::unavailable(home, "it proves only a copy that came too early");
+                Err(Error::Unpaid { after: began.elapsed(), trouble: Some(Box::new(early)) })
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_client::Saved;
-use tidelog_core::{Payment, Position, ValidatorId, Validity};
+use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
 
 use crate::outbox::{Settlement, shifted};
 
@@ -41,6 +41,14 @@ impl Copies {
             slot if slot < self.validity.first() => Timing::Early,
             slot if slot > self.validity.expiry => Timing::Late,
             _ => Timing::Valid,
+        }
+    }
+
+    /// The last slot that can matter in a search for their first valid copies.
+    pub fn last_to_search(&self) -> Slot {
+        match self.timing() {
+            Timing::Valid => self.saved.position.slot,
+            Timing::Early | Timing::Late => self.validity.expiry,
         }
     }
 

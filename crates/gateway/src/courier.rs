@@ -7,7 +7,7 @@
 //! | is valid, and was sent once | saved there |
 //! | is valid, but an earlier sending may have been ordered too | saved, where the log shows the first copy |
 //! | is past the expiry | saved if the log shows an earlier valid copy, and otherwise expired |
-//! | is before the validity | none: somebody has foreseen it, so it is sent again, elsewhere (rule E4) |
+//! | is before the validity | none: somebody has foreseen it, so it is sent elsewhere (rule E4). From its expiry on, as the row above. |
 //!
 //! The second and third need a [search](crate::searches) of the log. Until that ends the payment stays
 //! pending: an answer is final, so it must not be a guess.
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidelog_client::{Client, Saved, Saves, Sender};
-use tidelog_core::{Payment, Validity};
+use tidelog_core::{Payment, Slot, Validity};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
@@ -112,13 +112,7 @@ impl Courier {
                 return std::future::pending().await;
             }
             until_unstamped(&mut condition).await;
-            let mut has_failed = false;
-            let head = loop {
-                match self.client.head().await {
-                    Ok(head) => break head,
-                    Err(error) => pause("find the head of the log", &error, &mut has_failed).await,
-                }
-            };
+            let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
             payments = self.outbox.call(move |outbox, _| outbox.stamp(validity)).await?;
         }
@@ -143,8 +137,8 @@ impl Courier {
         }
     }
 
-    /// Sends again what was answered with an early copy. A liar would give that answer for ever, and
-    /// the pipeline sees nothing wrong with it, so each round begins at another validator.
+    /// Sends again what was answered with an early copy. Its validator gives that answer for as long as
+    /// its retry cache has it, so each round begins at another. If all do, the expiry ends this.
     async fn resend(
         &self,
         mut early: mpsc::UnboundedReceiver<Copies>,
@@ -153,7 +147,13 @@ impl Courier {
         loop {
             let mut all = Vec::new();
             early.recv_many(&mut all, usize::MAX).await;
-            let first = self.client.another(all[0].witness());
+            let head = find_head(|| self.client.fresh_head()).await;
+            for lapsed in all.extract_if(.., |copies| copies.validity.expiry <= head) {
+                drop(queues.doubtful.send(lapsed));
+            }
+            let Some(first) = all.first().map(|it| self.client.another(it.witness())) else {
+                continue;
+            };
             let envelopes = all.iter().flat_map(Copies::envelopes).cloned().collect();
             let (mut sender, mut saves) = self.client.pipeline_at(first);
             // A stopped pipeline tells `saves` why.
@@ -181,6 +181,19 @@ impl Courier {
             settlements.into_iter().try_for_each(|settlement| outbox.settle(settlement, now))
         };
         self.outbox.call(settle).await
+    }
+}
+
+async fn find_head<F>(ask: impl Fn() -> F) -> Slot
+where
+    F: Future<Output = Result<Slot, tidelog_client::Error>>,
+{
+    let mut has_failed = false;
+    loop {
+        match ask().await {
+            Ok(head) => return head,
+            Err(error) => pause("find the head of the log", &error, &mut has_failed).await,
+        }
     }
 }
 

@@ -34,7 +34,7 @@ struct Unproven {
 }
 
 impl Courier {
-    /// Settles all that comes from `doubtful`.
+    /// Settles all that comes from `doubtful`. An early copy may come only once the log has reached its expiry.
     pub async fn search(&self, doubtful: UnboundedReceiver<Copies>) -> Result<Infallible, Refusal> {
         self.metrics.searching.set(0);
         // All that is in it is pending, and so within the outbox's limit.
@@ -78,18 +78,18 @@ impl Courier {
         }
     }
 
-    /// Searches for `all`, which have one validity, up to the last of their receipts.
+    /// Searches for `all`, which have one validity, as far as any of them needs.
     async fn find_first_copies(
         &self,
         mut all: Vec<Copies>,
         unproven: &UnboundedSender<Unproven>,
     ) -> Result<(), Refusal> {
         all.sort_by_key(Copies::position);
-        let Some(last) = all.last() else { return Ok(()) };
+        let Some(last) = all.iter().max_by_key(|it| it.last_to_search()) else { return Ok(()) };
         let envelopes = all.iter().flat_map(Copies::envelopes).cloned();
         let payments = Vec::from_iter(envelopes.filter_map(Payment::parse));
         self.metrics.searched.inc_by(payments.len() as u64);
-        let mut search = self.searcher.search(&payments, last.position().slot, last.witness());
+        let mut search = self.searcher.search(&payments, last.last_to_search(), last.witness());
         drop(payments);
 
         let mut has_failed = false;
@@ -100,13 +100,13 @@ impl Courier {
                 Err(error) => pause("look for earlier copies", &error, &mut has_failed).await,
             }
         }
-        // For those with a late receipt, all slots of the validity have been searched.
+        // For those without a valid receipt, all slots of the validity have been searched.
         let expired = |copies: &Copies| {
             let missing = copies.envelopes().iter().filter(|it| search.is_missing(it));
             Some(Vec::from_iter(missing.cloned())).filter(|it| !it.is_empty())
         };
-        let late = all.iter().filter(|copies| matches!(copies.timing(), Timing::Late));
-        self.settle_searched(late.filter_map(expired).map(Settlement::expired).collect()).await
+        let invalid = all.iter().filter(|copies| !matches!(copies.timing(), Timing::Valid));
+        self.settle_searched(invalid.filter_map(expired).map(Settlement::expired).collect()).await
     }
 
     /// After a failure the slot goes to the back of `unproven`, so that it holds up no other.

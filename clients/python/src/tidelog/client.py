@@ -135,11 +135,11 @@ class Client:
         """
         first, deadline = payment.valid_slots.start, time.monotonic() + self._servers.timeout
         while (saved := self.submit(payment.envelope)).slot < first:
-            # Anybody can have sent that copy, and a liar could answer with it for ever.
-            if self.head() + 1 < first:
+            # Anybody can have sent that copy, and its validator takes this for a retry.
+            if (head := self.head()) + 1 < first:
                 raise ValueError(f"the payment is valid only from slot {first} on")
-            if time.monotonic() > deadline:
-                raise TimeoutError("the only receipt is for a copy that came too early")
+            if head >= payment.expiry or time.monotonic() > deadline:
+                break
             self._servers.leave(self._servers.choose({}))
         if saved.counts:
             return saved
@@ -148,7 +148,7 @@ class Client:
                 return self.receipt(slot, index)
             case Status(state="expired"):
                 raise Expired(410, f"no copy was ordered up to its expiry, slot {payment.expiry}")
-        raise ValueError(f"the payment is valid only from slot {payment.valid_slots.start} on")
+        raise TimeoutError("the only receipt is for a copy that is not valid")
 
     def outcome(self, payment: Payment) -> Status:
         """Where `payment` counts, or that it never will, or neither so far. It has no `receipt`.

@@ -3,6 +3,10 @@
 //! Whenever payments are stamped, the first of them gets two more topics. One is the same for all seals
 //! of the outbox, so that they can be read without its other payments. The other is the seal. Anybody
 //! can write to any topic, so it has a MAC: a stranger can only repeat a seal, which shows nothing new.
+//!
+//! The other payments of that stamping get one more topic, the salt, which is part of that MAC. So nobody can
+//! foresee an envelope, and have it ordered before it is valid. Validators would take the gateway's own
+//! sending for a retry of that (G8), and the payment would expire.
 
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
@@ -11,11 +15,14 @@ use tidelog_core::{Payment, Slot, Validity, codec};
 
 use super::identity::Identity;
 
-/// These start the two topics. No text in UTF-8 has them, so no application's topic does.
+/// These start the three topics. No text in UTF-8 has them, so no application's topic does.
 const TOPIC_OF_SEALS: u8 = 0xfe;
 const SEAL: u8 = 0xfd;
+const SALT: u8 = 0xfc;
 /// How much of its MAC a seal carries.
 const TAG_BYTES: usize = 16;
+/// A guess helps only while it is among the 400,000 transactions of a retry cache, and this leaves 2⁶⁴.
+const SALT_BYTES: usize = 8;
 /// A seal is made after a head of the log is known, so nothing that is sent then lands in slot 0.
 const NEVER_VALID: Validity = Validity { expiry: Slot(0), lifetime: 1 };
 
@@ -55,6 +62,12 @@ impl Sealer {
         let added = self.topics(seal);
         let topics = payment.topics().chain(added.iter().map(Vec::as_slice));
         Payment::new(payment.validity(), payment.key(), topics, &payment.data()).ok()
+    }
+
+    /// The topic that makes the payments which are stamped with `seal` unforeseeable.
+    pub(super) fn salt(&self, seal: Seal) -> Vec<u8> {
+        let tag = self.mac(&codec::encode(&seal)).finalize().into_bytes();
+        [&[SALT], &tag[..SALT_BYTES]].concat()
     }
 
     /// An envelope for a seal that no payment has room for. It never counts, so readers pass over it.

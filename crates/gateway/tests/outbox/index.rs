@@ -70,7 +70,7 @@ fn an_index_with_damaged_tables_is_made_anew() {
 #[test]
 fn a_table_that_drops_out_of_the_list_of_tables_makes_no_key_unknown() {
     const MANY: usize = 5_500_000;
-    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 300_000_000, ..LIMITS };
+    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 360_000_000, ..LIMITS };
     let folder = Folder::new(0);
     let mut outbox = folder.open_with(limits).unwrap();
     for first in (0..MANY).step_by(1000) {

@@ -13,8 +13,8 @@ use crate::harness::Cluster;
 #[tokio::test(flavor = "multi_thread")]
 async fn somebody_who_foresees_a_payment_cannot_stop_it() {
     const LIFETIME: u16 = 100;
-    /// So many leave no room for a seal, which nobody could foresee.
-    const TOPICS: &str = "?topic=1&topic=2&topic=3&topic=4&topic=5&topic=6&topic=bob";
+    /// So many leave no room for a seal, so only the salt makes the envelope unforeseeable.
+    const TOPICS: &str = "?topic=1&topic=2&topic=3&topic=4&topic=5&topic=bob";
     let cluster = Cluster::running(4);
     let flags = ["--via", "0", "--lifetime", &LIFETIME.to_string()];
     let (gateway, app) = start(&cluster, &flags);
@@ -84,4 +84,19 @@ async fn so_does_the_library() {
 
     let receipt = roaming(&cluster, 0).pay(&payment).await.unwrap();
     assert!(payment.validity().contains(receipt.slot));
+}
+
+/// Its only validator takes each sending for a retry (G8). Pending keys must still end (rule E4).
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_gets_only_early_copies_learns_the_outcomes_at_the_expiry() {
+    let cluster = Cluster::running(4);
+    let validity = Validity::after(direct(&cluster, 1).head().await.unwrap().plus(20), 20);
+    let payments = killed_while_sending(&cluster, &["unpaid", "paid"], validity);
+    save_all(&direct(&cluster, 0), &payments[..1]).await;
+    foresee(&cluster, &payments[1]).await;
+    let paid = direct(&cluster, 1).pay(&payments[1]).await.unwrap().position();
+
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    assert_eq!(position(&app.pay("paid", "", "paid").await), paid);
+    assert_eq!(insist(app.post("unpaid", "", "unpaid")).await.0, 410);
 }

@@ -33,7 +33,7 @@ enum Record {
     Accepted(Vec<Bytes>),
     /// How the first format stamped, with no seal.
     Stamped(Stamp),
-    /// The payment with the key `carrier` gets the seal.
+    /// The payment with the key `carrier` gets the seal, and the others its salt.
     Sealed {
         stamp: Stamp,
         seal: Seal,
@@ -154,11 +154,8 @@ impl Pending {
                 }
                 self.insert(location, open, stage);
             }
-            Record::Stamped(stamp) => drop(self.give_validity(stamp)),
-            Record::Sealed { stamp, seal, carrier } => {
-                self.give_seal(seal, carrier);
-                self.give_validity(stamp);
-            }
+            Record::Stamped(stamp) => drop(self.give_validity(stamp, |_| None)),
+            Record::Sealed { stamp, seal, carrier } => drop(self.give_seal(stamp, seal, carrier)),
             Record::Progress(progress) => (self.progress, self.has_progress) = (progress, true),
         }
         Ok(())
@@ -217,11 +214,10 @@ impl Pending {
         let stamp = Stamp { through, expiry: validity.expiry, lifetime: validity.lifetime };
         self.log.push(&Record::Sealed { stamp, seal, carrier })?;
         self.next_seal.1 += 1;
-        self.give_seal(seal, carrier);
-        Ok(self.give_validity(stamp))
+        Ok(self.give_seal(stamp, seal, carrier))
     }
 
-    fn give_seal(&mut self, seal: Seal, carrier: Option<KeyHash>) {
+    fn give_seal(&mut self, stamp: Stamp, seal: Seal, carrier: Option<KeyHash>) -> Vec<Payment> {
         self.progress.add(seal);
         self.lone_seal = carrier.is_none().then_some(seal);
         if let Some(entry) = carrier.and_then(|key| self.entries.get_mut(&key))
@@ -230,16 +226,29 @@ impl Pending {
             self.weight += weight(&sealed) - weight(&entry.payment);
             entry.payment = sealed;
         }
+        let salt = self.sealer.salt(seal);
+        self.give_validity(stamp, |key| (Some(key) != carrier).then_some(&salt))
     }
 
-    fn give_validity(&mut self, Stamp { through, expiry, lifetime }: Stamp) -> Vec<Payment> {
+    /// Each payment also gets the topic that `salt` gives for its key, if it has room for that.
+    fn give_validity<'a>(
+        &mut self,
+        Stamp { through, expiry, lifetime }: Stamp,
+        salt: impl Fn(KeyHash) -> Option<&'a [u8]>,
+    ) -> Vec<Payment> {
         let (validity, mut stamped) = (Validity { expiry, lifetime }, Vec::new());
         while let Some((_, keys)) = self.unstamped.pop_front_if(|(group, _)| *group <= through) {
             for key in keys {
                 let entry = self.entries.get_mut(&key).expect("only stamped payments are settled");
                 let draft = &entry.payment;
-                entry.payment = Payment::new(validity, draft.key(), draft.topics(), &draft.data())
+                let with = |salt: Option<&[u8]>| {
+                    Payment::new(validity, draft.key(), draft.topics().chain(salt), &draft.data())
+                };
+                let payment = with(salt(key))
+                    .or_else(|_| with(None))
                     .expect("the lifetime was checked at the start, and the rest in the draft");
+                self.weight += weight(&payment) - weight(draft);
+                entry.payment = payment;
                 entry.stage = Stage::Stamped;
                 stamped.push(entry.payment.clone());
             }

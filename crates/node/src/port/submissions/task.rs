@@ -59,8 +59,7 @@ impl Submissions {
                     Err(_) => tokio::time::sleep(READ_AGAIN).await,
                 }
             };
-            let tracker = Tracker::new(retry_cache, metrics, status.clone());
-            let barriers = Barriers::default();
+            let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
             let task = Task {
                 tracker,
                 barriers,

@@ -3,26 +3,22 @@
 //! A transaction is first *queued* in the orderer under a ticket, then in a batch of the retry
 //! cache. Wherever it is, a second submission of the same bytes waits for the same place.
 //!
-//! Only a payment that was ordered before it became valid is taken as new, once it has become so. Otherwise
-//! anybody who foresees a payment could send it early, and its payer would get no copy that counts (rule E4).
-//!
 //! Acks on a new batch come by themselves. The tracker never asks for any: it hands what is older to
 //! its session, which asks in its client's turn and stops when that client has gone.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tidelog_core::{Batch, Digest, OrderProof, Payment, Slot};
+use tidelog_core::{Batch, Digest, OrderProof, Slot};
 use tidelog_protocol::{Input, Ticket};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::notice::{Mailbox, Notice, Place, Settled};
 use super::retry_cache::{Id, RetryCache};
 use super::window::Demand;
-use crate::port::metrics::{Metrics, StatusSource};
+use crate::port::metrics::Metrics;
 use crate::port::rejection::Rejection;
 use crate::port::timing::Timing;
 
@@ -85,11 +81,10 @@ pub struct Tracker {
     /// By their roots.
     awaited: HashMap<Digest, Awaited>,
     metrics: Arc<Metrics>,
-    status: StatusSource,
 }
 
 impl Tracker {
-    pub fn new(retry_cache: RetryCache, metrics: Arc<Metrics>, status: StatusSource) -> Self {
+    pub fn new(retry_cache: RetryCache, metrics: Arc<Metrics>) -> Self {
         let (queued_ids, queued, awaited) = Default::default();
         Self {
             queued_ids,
@@ -99,7 +94,6 @@ impl Tracker {
             retry_cache,
             awaited,
             metrics,
-            status,
         }
     }
 
@@ -108,14 +102,9 @@ impl Tracker {
         let Group { mailbox, first, transactions: offered, mut room } = group;
         let (mut new, mut transactions) = (Queued::default(), Vec::new());
         let mut runs: Vec<(Location, Place)> = Vec::new();
-        let status = self.status.clone();
-        let ordered = LazyCell::new(|| Slot(status().ordered));
         for (offset, (id, transaction)) in offered.into_iter().enumerate() {
             let bytes = size(&transaction);
-            let is_spent = |(at, _): &(Location, u32)| {
-                valid_only_from(&transaction, *at).is_some_and(|first| first <= *ordered)
-            };
-            let (at, index) = self.find(&id).filter(|it| !is_spent(it)).unwrap_or_else(|| {
+            let (at, index) = self.find(&id).unwrap_or_else(|| {
                 let index = new.ids.len() as u32;
                 self.queued_ids.insert(id, (ticket, index));
                 new.ids.push(id);
@@ -257,12 +246,6 @@ impl Tracker {
         claim.announce();
         self.awaited.entry(root).or_default().claims.push(claim);
     }
-}
-
-/// The first slot in which `transaction` is valid, if it is a payment whose copy `at` was ordered before that.
-fn valid_only_from(transaction: &Bytes, at: Location) -> Option<Slot> {
-    let Location::Batch(_, Some(slot)) = at else { return None };
-    Some(Payment::parse(transaction.clone())?.validity().first()).filter(|first| slot < *first)
 }
 
 /// The places of `claims`, for each session that has any.

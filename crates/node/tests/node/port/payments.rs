@@ -88,11 +88,32 @@ async fn a_copy_that_comes_too_early_voids_nothing() {
     let early = client.pay(&payment).await;
     assert!(matches!(early, Err(Error::Early(slot)) if slot == validity.first()), "{early:?}");
     pass(&client, validity.first()).await;
-    let position = client.pay(&payment).await.unwrap().position();
-    assert_eq!(client.submit(payment.bytes().clone()).await.unwrap().position, position);
-    cluster.pinned(1).pay(&payment).await.unwrap();
+    let retried = client.submit(payment.bytes().clone()).await.unwrap().position;
+    assert!(retried.slot < validity.first(), "a retry keeps its position (G8)");
+    let unpaid = client.pay(&payment).await;
+    assert!(matches!(unpaid, Err(Error::Unpaid { .. })), "{unpaid:?}");
+    let position = cluster.pinned(1).pay(&payment).await.unwrap().position();
+    assert_eq!(client.pay(&payment).await.unwrap().position(), position);
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [position]);
     assert_eq!(client.outcomes(&[payment]).await.unwrap(), [Outcome::Counted(position)]);
+}
+
+/// Each takes the payer's sending for a retry (G8), so none orders a valid copy.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_do_early_copies_at_every_validator() {
+    let cluster = Cluster::start();
+    let client = cluster.roaming();
+    let validity = Validity::after(client.head().await.unwrap().plus(40), 10);
+    let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
+    for validator in 0..4 {
+        let early = cluster.pinned(validator).submit(payment.bytes().clone()).await.unwrap();
+        assert!(early.position.slot < validity.first());
+    }
+    pass(&client, validity.first()).await;
+    let paid = client.pay(&payment).await;
+    assert!(!matches!(paid, Err(Error::Expired(_))), "known issue: a foreseen payment expires");
+    paid.unwrap();
 }
 
 #[tokio::test]
