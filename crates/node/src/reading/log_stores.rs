@@ -68,9 +68,9 @@ impl LogStores {
     }
 
     /// For how many slots it may owe a chunk that it cannot produce (rules S7 and S8). The stores
-    /// can be a moment ahead of `retrieved`, which must not fall short of what is called restored.
+    /// can be a moment ahead of `retrieved`, or have just been cut back, so the lesser counts.
     pub fn unrestored(&self, summary: &Summary, retrieved: Slot) -> u64 {
-        let health = self.store.health();
+        let (retrieved, health) = (retrieved.min(self.store.log().len()), self.store.health());
         let released = self.is_vote_only() && vote_only::is_released(summary, &self.store);
         let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
         // Until the search and ordering have said how far a loss reaches, it counts as one slot.
@@ -321,6 +321,10 @@ impl Storage for LogStores {
 
     fn first_gap(&self) -> Option<Range<BlockNumber>> {
         self.store.blocks().first_gap()
+    }
+
+    fn durable(&self) -> Slot {
+        self.store.log().len()
     }
 
     fn first_damaged(&self) -> Option<Range<Slot>> {

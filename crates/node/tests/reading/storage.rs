@@ -3,7 +3,7 @@
 use tidelog_core::Slot;
 use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
-use tidelog_store::Disk;
+use tidelog_store::{Disk, Held};
 
 use crate::cluster::{Cluster, seconds};
 use crate::validator::{Manner, call_all_invalid};
@@ -157,4 +157,24 @@ fn a_log_that_is_cut_back_while_it_runs_counts_as_slots_to_restore() {
     assert_eq!(cluster[0].store().health().lost_slots(Slot(0)), 24, "as far as its blocks go");
     cluster.bring_back(0).run_for(seconds(10)).assert_has_log(0);
     assert_eq!(cluster[0].store().health().lost_slots(cluster.end()), 0);
+}
+
+/// No new block comes, so there is no append whose outcome could tell of it.
+#[test]
+fn a_log_that_is_cut_back_by_another_write_than_an_append_is_retrieved_again() {
+    let mut cluster = Cluster::new(4);
+    cluster.grow(3, 3_000).run_for(seconds(2));
+    let (disk, log) = (&cluster[0].disk, cluster[0].store().log());
+    let Ok(Some(Held::Whole(first))) = log.read(Slot(0)) else { panic!("it is not retrieved") };
+    disk.set_full(true);
+    assert!(log.repair(&[first]).is_err());
+    disk.set_full(false);
+    for path in disk.files().into_keys().filter(|path| path.starts_with("log/")) {
+        disk.remove(&path).unwrap();
+    }
+    log.repair(&[]).unwrap();
+    assert_eq!(log.len(), Slot(0));
+
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster[0].store().log().len(), cluster.end());
 }

@@ -187,6 +187,9 @@ pub trait Storage {
     /// The oldest run of blocks that is missing before the newest.
     fn first_gap(&self) -> Option<Range<BlockNumber>>;
 
+    /// How many slots the whole log has. That falls when it is cut back.
+    fn durable(&self) -> Slot;
+
     /// The oldest run of retrieved slots that is known to be damaged.
     fn first_damaged(&self) -> Option<Range<Slot>>;
 

@@ -73,6 +73,10 @@ impl Storage for OneBlock {
         None
     }
 
+    fn durable(&self) -> Slot {
+        Slot(0)
+    }
+
     fn first_damaged(&self) -> Option<Range<Slot>> {
         None
     }

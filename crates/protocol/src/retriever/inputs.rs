@@ -105,10 +105,6 @@ impl Retriever {
                 }
             }
             Outcome::Appended(durable) => {
-                if durable < self.buffer.retrieved() {
-                    self.policy.cancel_all(now);
-                    self.buffer.start_afresh(durable);
-                }
                 self.buffer.appended(now, ticket, durable, &mut self.step);
                 self.backlog.forget_before(self.buffer.retrieved());
             }

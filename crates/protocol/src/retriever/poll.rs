@@ -15,6 +15,7 @@ use crate::wire::retrieval::{Message, Question, RequestId};
 impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
         let timer = &mut Timer { now, next: None };
+        self.follow_cut_back(now, storage.durable());
         self.policy.advance(now);
         self.act();
         while let Some((peer, id)) = self.policy.next_answer() {
@@ -43,6 +44,14 @@ impl Retriever {
         }
         self.deadline = timer.next.map_or(self.inspect_at, |next| next.min(self.inspect_at));
         mem::take(&mut self.step)
+    }
+
+    /// Any write can find the end of the whole log damaged: a repair or a thinning as well as an append.
+    fn follow_cut_back(&mut self, now: Duration, durable: Slot) {
+        if durable < self.buffer.retrieved() {
+            self.policy.cancel_all(now);
+            self.buffer.start_afresh(durable);
+        }
     }
 
     /// Has an answer checked. Its question comes from the rules' record, not the policy's.

@@ -44,6 +44,10 @@ impl Storage for Gap {
         Some(BlockNumber(1)..BlockNumber(self.1)).filter(|gap| !gap.is_empty())
     }
 
+    fn durable(&self) -> Slot {
+        Slot(0)
+    }
+
     fn first_damaged(&self) -> Option<Range<Slot>> {
         None
     }

@@ -196,6 +196,10 @@ impl Storage for Log {
         None
     }
 
+    fn durable(&self) -> Slot {
+        Slot(self.entries.len() as u64)
+    }
+
     fn first_damaged(&self) -> Option<Range<Slot>> {
         None
     }
