@@ -11,8 +11,9 @@ The whole log grows only by retrieval, in slot order, and a slot counts as resto
 
 ## Fix
 
-None yet. The log would have to take thinned slots over from the archive, and retrieval would have to skip them. Meanwhile the bucket does
-serve peers at once, so nothing is lost but time.
+None yet. The log would have to take thinned slots over from the archive, and retrieval would have to skip them. Meanwhile the bucket serves
+peers as soon as the validator has fetched the blocks again, since it looks a chunk up by its header. That takes a quorum of the others, so it is
+not "at once". Nothing is lost but time.
 
 ## Test
 

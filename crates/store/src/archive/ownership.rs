@@ -8,6 +8,7 @@
 
 use std::io;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Archive, packs::Section};
@@ -75,7 +76,7 @@ impl Ownership {
 
     /// Fails if the archive names another owner.
     fn inspect(&self, archive: &dyn Archive) -> io::Result<Naming> {
-        let file = archive.get(NAME)?;
+        let file = get(archive, NAME)?;
         let decoded = file.as_ref().map(|file| note::decode::<Owner>(NAME, file));
         let (named, is_intact) = decoded.transpose().map_err(io::Error::other)?.unwrap_or_default();
         if let Some(other) = named.filter(|named| *named != self.owner) {
@@ -94,12 +95,21 @@ impl Ownership {
     }
 }
 
+/// Reads an object, and names it in an error. The alarm would otherwise name only the pack that was
+/// wanted, which may be sound.
+fn get(archive: &dyn Archive, name: &str) -> io::Result<Option<Bytes>> {
+    archive.get(name).map_err(|cause| {
+        io::Error::new(cause.kind(), format!("it cannot read its object `{name}`: {cause}"))
+    })
+}
+
 /// Whether the archive holds any pack. It fails if the first is of another format, as it is in an
 /// archive from before owners were named.
 pub(super) fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
     for section in [Section::Log, Section::Spilled] {
         if let Some(name) = first_pack(archive, section.name(), 2)? {
-            Scan::new(&name, &archive.get(&name)?.unwrap_or_default()).map_err(io::Error::other)?;
+            Scan::new(&name, &get(archive, &name)?.unwrap_or_default())
+                .map_err(io::Error::other)?;
             return Ok(true);
         }
     }

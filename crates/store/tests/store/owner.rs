@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidelog_core::{Digest, Slot, ValidatorId};
-use tidelog_store::{Disk, Error, MemoryDisk, Retention, Settings, Store};
+use tidelog_store::{Disk, Error, MemoryDisk, ReadFault, Retention, Settings, Store};
 
 use crate::{
     history::{History, settings},
@@ -105,4 +105,12 @@ fn of_two_validators_that_claim_an_archive_at_once_the_loser_stops_writing() {
     tidy(&store).unwrap();
     assert_eq!(machine.files_in("archive/log"), packs);
     assert!(store.health().archive_alarm.unwrap().contains("it belongs to validator 3"));
+}
+
+#[test]
+fn the_alarm_names_an_owner_that_cannot_be_read_and_not_only_a_sound_pack() {
+    let (machine, _) = thinned(Retention::Thin);
+    machine.disk.fail_reads(Some(ReadFault::BadSector("archive/owner".into(), 0..1)));
+    let alarm = alarm_of(machine.settings, &machine);
+    assert!(alarm.contains("cannot read its object `owner`"), "{alarm}");
 }
