@@ -80,13 +80,19 @@ async fn memos_mislead_no_reader_wherever_it_starts_and_however_they_are_damaged
     for from in [20, 40, 70] {
         assert_eq!(read(&client, from).await, first_copies(&log, from), "from {from}");
     }
-    for (number, path) in files(folder.path()).enumerate() {
-        let mut bytes = std::fs::read(&path).unwrap();
+    let paths = Vec::from_iter(files(folder.path()));
+    let sound = Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()));
+    for (number, path) in paths.iter().enumerate() {
+        let mut bytes = std::fs::read(path).unwrap();
         match number % 2 {
             0 => bytes.truncate(32),
             _ => bytes.iter_mut().skip(32).step_by(20).for_each(|byte| *byte ^= 1),
         }
         std::fs::write(path, bytes).unwrap();
+    }
+    assert_eq!(read(&client, FROM).await, first_copies(&log, FROM));
+    for (path, of_other_slots) in paths.iter().zip(sound.iter().cycle().skip(1)) {
+        std::fs::write(path, of_other_slots).unwrap();
     }
     assert_eq!(read(&client, FROM).await, first_copies(&log, FROM));
 }
