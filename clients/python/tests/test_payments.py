@@ -144,6 +144,16 @@ def test_somebody_who_foresees_a_payment_cannot_stop_it(cluster):
     assert client.pay(payment).counts
 
 
+def test_a_payer_that_gets_only_early_receipts_learns_the_outcome_at_the_expiry(cluster):
+    client = Client(cluster, 0, timeout=120)
+    payment = Payment.after(client.head() + 20, "lease", b"10", lifetime=5)
+    assert client.submit(payment.envelope).slot < payment.valid_slots.start
+    while client.head() < payment.valid_slots.start:
+        pass
+    with pytest.raises(Expired):
+        client.pay(payment)
+
+
 def test_payments_that_fail_over_from_a_validator_that_has_them_count_once(local):
     """The dead validator has accepted some, and gets them ordered when it is back."""
     client = Client(local.cluster, [0, 1], timeout=120)
