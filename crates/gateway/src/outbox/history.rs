@@ -37,6 +37,8 @@ pub struct History {
     /// The synced keys of the segment after those, and the time of its latest record.
     recent: HashMap<KeyHash, Place>,
     recent_time: u64,
+    /// The last segment that has a key with an alias. Most outboxes have none, and need not look for one.
+    last_with_aliases: Option<u32>,
     unsynced: Vec<(Location, Record)>,
     /// A retry of a group asks for one record many times.
     last_read: Option<(Location, Arc<Settlement>)>,
@@ -64,11 +66,17 @@ impl History {
             closed_bytes: 0,
             recent: HashMap::new(),
             recent_time: 0,
+            last_with_aliases: None,
             unsynced: Vec::new(),
             last_read: None,
         };
         for segment in first..=last {
-            if let Some(end_time) = history.index.end_time(segment)? {
+            if let Some(end_time) = history.index.end_time(segment)?
+                && let Some(has_aliases) = history.index.has_aliases(segment)?
+            {
+                if has_aliases {
+                    history.last_with_aliases = Some(segment);
+                }
                 history.count_closed(end_time)?;
                 continue;
             }
@@ -85,6 +93,14 @@ impl History {
     /// Where the payment with `key` is, if its settlement is synced.
     pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
         self.recent.get(&key).map_or_else(|| self.index.place(key), |place| Ok(Some(*place)))
+    }
+
+    /// The same for the latest payment whose key is `key` with outer white space.
+    pub fn place_of_padded(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
+        if self.last_with_aliases < Some(self.first_segment()) {
+            return Ok(None);
+        }
+        self.place(key.padded())
     }
 
     pub fn read(&mut self, location: Location) -> Result<Arc<Settlement>, Error> {
@@ -119,9 +135,16 @@ impl History {
     /// Returns the keys of `record`.
     fn remember(&mut self, location: Location, record: &Record) -> Vec<KeyHash> {
         let payments = record.settlement.envelopes.iter().cloned().map_while(Payment::parse);
-        let keys: Vec<_> = payments.map(|payment| KeyHash::of(payment.key())).collect();
-        let places = (0..).map(|offset| Place { record: location, offset });
-        self.recent.extend(keys.iter().copied().zip(places));
+        let mut keys = Vec::new();
+        for (payment, offset) in payments.zip(0..) {
+            let (key, place) = (KeyHash::of(payment.key()), Place { record: location, offset });
+            keys.push(key);
+            self.recent.insert(key, place);
+            if let Some(alias) = KeyHash::alias_of(payment.key()) {
+                self.recent.insert(alias, place);
+                self.last_with_aliases = Some(location.segment);
+            }
+        }
         self.recent_time = self.recent_time.max(record.time);
         keys
     }
@@ -132,7 +155,8 @@ impl History {
 
     fn close_recent(&mut self) -> Result<(), Error> {
         let (segment, end_time) = (self.recent_segment(), std::mem::take(&mut self.recent_time));
-        self.index.add(segment, end_time, self.recent.drain())?;
+        let has_aliases = self.last_with_aliases == Some(segment);
+        self.index.add(segment, end_time, has_aliases, self.recent.drain())?;
         self.count_closed(end_time)
     }
 

@@ -51,6 +51,7 @@ impl Draft {
     /// that this names.
     pub(super) fn repeats(&self, earlier: &Payment) -> bool {
         let has = |topic| earlier.topics().any(|it| it == topic);
-        self.0.key() == earlier.key() && self.0.data() == earlier.data() && self.0.topics().all(has)
+        let is_same_key = self.0.key().trim_ascii() == earlier.key().trim_ascii();
+        is_same_key && self.0.data() == earlier.data() && self.0.topics().all(has)
     }
 }

@@ -38,6 +38,19 @@ impl KeyHash {
     pub fn of(key: &[u8]) -> Self {
         Self(*Digest::of(key).0.first_chunk().expect("a digest is longer"))
     }
+
+    /// A second name for a key with outer white space, which only earlier versions took. HTTP trims
+    /// a header, so that is how a retry of its payment finds it.
+    pub fn alias_of(key: &[u8]) -> Option<Self> {
+        let trimmed = key.trim_ascii();
+        (trimmed != key).then(|| Self::of(trimmed).padded())
+    }
+
+    /// The alias of the keys that are this one with outer white space. It is next to it in the index.
+    pub fn padded(mut self) -> Self {
+        self.0[15] ^= 1;
+        self
+    }
 }
 
 /// A settlement in the history, and a payment's offset in it.
@@ -48,8 +61,8 @@ pub struct Place {
 }
 
 pub struct Index {
-    /// Under a key's hash its place, and under a segment's number the time of its last record. Each
-    /// value starts with the number of the segment that it is about.
+    /// Under a key's hash or alias its place, and under a segment's number the time of its last record
+    /// and whether it has aliases. Each value starts with the number of the segment that it is about.
     tree: Keyspace,
     _database: Database,
     floor: Floor,
@@ -75,6 +88,11 @@ impl Index {
         self.get(&segment.to_be_bytes())
     }
 
+    /// Whether `segment` has a key with an alias. `None` if an earlier version has indexed it, or none.
+    pub fn has_aliases(&mut self, segment: u32) -> Result<Option<bool>, Error> {
+        self.get(&name_of_alias_flag(segment))
+    }
+
     fn get<T: DeserializeOwned>(&mut self, name: &[u8]) -> Result<Option<T>, Error> {
         let stored = self.folder.watch(self.tree.get(name))?;
         let stored = stored.filter(|stored| self.floor.keeps(stored));
@@ -82,17 +100,19 @@ impl Index {
         self.folder.watch(value.transpose().map_err(|error| io::Error::other(error).into()))
     }
 
-    /// Durably adds all keys of a closed segment.
+    /// Durably adds all keys of a closed segment, and their aliases.
     pub fn add(
         &mut self,
         segment: u32,
         end_time: u64,
+        has_aliases: bool,
         places: impl Iterator<Item = (KeyHash, Place)>,
     ) -> Result<(), Error> {
         let number = segment.to_be_bytes();
         let keys = places.map(|(key, place)| (key.0.into(), codec::encode(&place)));
         let marker = (number.into(), codec::encode(&end_time));
-        let entries: BTreeMap<fjall::Slice, _> = keys.chain([marker]).collect();
+        let flag = (name_of_alias_flag(segment).into(), codec::encode(&has_aliases));
+        let entries: BTreeMap<fjall::Slice, _> = keys.chain([marker, flag]).collect();
         let ingest = || {
             let mut ingestion = self.tree.start_ingestion()?;
             for (name, value) in entries {
@@ -107,6 +127,10 @@ impl Index {
     pub fn forget_before(&self, segment: u32) {
         self.floor.0.store(segment, Relaxed);
     }
+}
+
+fn name_of_alias_flag(segment: u32) -> Vec<u8> {
+    [&segment.to_be_bytes()[..], b"aliases"].concat()
 }
 
 /// fjall writes down the checksum of each tree's list of tables, and never compares it. A table that

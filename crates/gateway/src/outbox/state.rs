@@ -172,6 +172,10 @@ impl Outbox {
                         Answer::Conflict
                     })
                 }
+                // It is pending with outer spaces, maybe in several ways. Which one answers is not yet known.
+                Some(Known::Pending) if self.pending.get(*key).is_none() => {
+                    return Err(Refusal::Busy);
+                }
                 _ => None,
             });
         }
@@ -216,7 +220,8 @@ impl Outbox {
         Ok(false)
     }
 
-    /// What has become of the payment with `key`, if there is one.
+    /// What has become of the payment with `key`, if there is one. If there is none, one that an earlier
+    /// version took under `key` with outer white space stands for it, here and in [`accept`](Self::accept).
     pub fn status(&mut self, key: &str) -> Result<Option<Known>, Refusal> {
         self.find(KeyHash::of(key.as_bytes()))
     }
@@ -232,7 +237,13 @@ impl Outbox {
                 _ => Ok(Some(Known::Pending)),
             };
         }
-        let place = self.history.place(key);
+        let mut place = self.history.place(key);
+        if let Ok(None) = place {
+            if let Some(padded) = self.pending.padded(key) {
+                return self.find(padded);
+            }
+            place = self.history.place_of_padded(key);
+        }
         let Some(place) = self.or_halt(place)? else {
             return standing.doubt().map_or(Ok(None), Err);
         };

@@ -88,12 +88,12 @@ async fn an_odd_key_that_an_earlier_version_has_taken_is_still_answered() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_padded_key_of_an_earlier_version_is_not_paid_again_by_post() {
     let (cluster, key) = (Cluster::running(4), "INV-1   ");
     take_on_unchecked(&cluster, key);
     let (_gateway, app) = start(&cluster, &[]);
-    assert_eq!(pay_by_grpc(&app, key).await.state(), State::Saved);
-    insist(app.post(key, "", "10")).await;
-    assert_eq!(copies(&cluster, 0).await.len(), 1, "known issue: the header arrives trimmed");
+    let paid = pay_by_grpc(&app, key).await;
+    assert_eq!(paid.state(), State::Saved);
+    assert_eq!(app.pay(key, "", "10").await["slot"], paid.slot);
+    assert!(copies(&cluster, 0).await.keys().eq([key]));
 }

@@ -89,6 +89,8 @@ impl Drop for Entry {
 pub struct Pending {
     log: RecordLog,
     entries: HashMap<KeyHash, Entry>,
+    /// The keys that have each alias, some of which may be settled by now. Only earlier versions took any.
+    aliases: HashMap<KeyHash, Vec<KeyHash>>,
     unstamped: VecDeque<(Location, Vec<KeyHash>)>,
     /// How many entries each segment has, if any.
     in_segment: BTreeMap<u32, usize>,
@@ -116,6 +118,7 @@ impl Pending {
         let mut pending = Self {
             log: RecordLog::open(disk, FOLDER, segment_bytes)?,
             entries: HashMap::new(),
+            aliases: HashMap::new(),
             unstamped: VecDeque::new(),
             in_segment: BTreeMap::new(),
             settled_in: BTreeMap::new(),
@@ -165,6 +168,11 @@ impl Pending {
         self.entries.get(&key).map(|entry| (&entry.payment, &entry.promise))
     }
 
+    /// A pending key that is `key` with outer white space.
+    pub fn padded(&self, key: KeyHash) -> Option<KeyHash> {
+        self.aliases.get(&key.padded())?.iter().copied().find(|it| self.entries.contains_key(it))
+    }
+
     /// Adds payments whose keys are new, and differ from each other.
     pub fn accept(&mut self, drafts: Vec<(KeyHash, Draft)>) -> Result<(), Error> {
         if !drafts.is_empty() {
@@ -188,6 +196,9 @@ impl Pending {
                 }
                 _ => (stage, Promise::default()),
             };
+            if let Some(alias) = KeyHash::alias_of(payment.key()) {
+                self.aliases.entry(alias).or_default().push(key);
+            }
             self.weight += weight(&payment);
             *self.in_segment.entry(group.segment).or_default() += 1;
             let entry = Entry { payment, stage, group, place, promise };
