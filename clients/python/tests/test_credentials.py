@@ -62,7 +62,7 @@ def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
     for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
         with denying_port(shown, served) as address, pytest.raises(outcome):
             cluster = replace(CLUSTER, addresses=[address])
-            Client(cluster, token="sesame", tls=tls, timeout=timeout).head()
+            Client(cluster, token="sesame", tls={0: tls}, timeout=timeout).head()
     assert shown == ["Bearer sesame"]
 
 
@@ -73,9 +73,6 @@ def test_a_port_s_certificate_that_could_sign_for_others_is_not_trusted(tmp_path
         Client(cluster, tls=ssl.create_default_context(cafile=tmp_path / "mallory.pem"))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="known issue: a context does not list its ports' certificates"
-)
 def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(tmp_path):
     certify(tmp_path, "acme", "IP:127.0.0.1", NO_AUTHORITY)
     greedy = certify(tmp_path, "mallory", "DNS:mallory.example,IP:127.0.0.1", NO_AUTHORITY)
@@ -85,3 +82,20 @@ def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(t
         cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
         Client(cluster, token="sesame", tls=tls, timeout=30).head()
     assert not shown
+
+
+def test_a_validator_s_own_context_vouches_for_it_alone(tmp_path):
+    acme = certify(tmp_path, "acme", "IP:127.0.0.1", NO_AUTHORITY)
+    greedy = certify(tmp_path, "mallory", "DNS:mallory.example,IP:127.0.0.1", NO_AUTHORITY)
+    trusted = [tmp_path / "acme.pem", tmp_path / "mallory.pem"]
+    tls = {node: ssl.create_default_context(cafile=it) for node, it in enumerate(trusted)}
+    at_home, elsewhere = [], []
+    with denying_port(at_home, greedy) as home, denying_port(elsewhere, greedy) as other:
+        cluster = replace(CLUSTER, addresses=[home, other])
+        while not elsewhere:
+            with pytest.raises(TimeoutError):
+                Client(cluster, [0, 1], token="sesame", tls=tls, timeout=2).head()
+    assert not at_home and not any(elsewhere)
+    with denying_port(at_home, acme) as home, pytest.raises(Refused):
+        Client(replace(CLUSTER, addresses=[home]), token="sesame", tls=tls[0]).head()
+    assert at_home == ["Bearer sesame"]

@@ -3,7 +3,7 @@
 import math
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from ssl import SSLContext
 from typing import Any
@@ -29,8 +29,8 @@ class Client:
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
-    or a client certificate. `token` goes only to the first validator that is named. Threads may share
-    a client.
+    or a client certificate: in one context, or in one for each validator by its number. `token` goes only
+    to the first validator that is named. Threads may share a client.
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
@@ -43,17 +43,21 @@ class Client:
         node: int | Sequence[int] = 0,
         *,
         token: str | None = None,
-        tls: SSLContext | None = None,
+        tls: SSLContext | Mapping[int, SSLContext] | None = None,
         timeout: float = 60,
     ):
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
-        if tls:
+        if isinstance(tls, SSLContext):
             _refuse_ports_that_can_sign(tls, cluster)
+            if token:
+                _refuse_ports_that_can_pose(tls, nodes[0])
+            tls = dict.fromkeys(nodes, tls)
+        contexts = {cluster.addresses[it].rstrip("/"): own for it, own in (tls or {}).items()}
         self._cluster = cluster
         self._head = -math.inf, 0
-        self._servers = Servers([cluster.addresses[it] for it in nodes], token, tls, timeout)
+        self._servers = Servers([cluster.addresses[it] for it in nodes], token, contexts, timeout)
 
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
@@ -169,3 +173,13 @@ def _refuse_ports_that_can_sign(tls: SSLContext, cluster: Cluster) -> None:
                 f"the trusted certificate of {named.pop()} can sign for other validators too; "
                 "ask its operator for one with basicConstraints=critical,CA:FALSE"
             )
+
+
+def _refuse_ports_that_can_pose(tls: SSLContext, home: int) -> None:
+    """A firm can list another's host in its own certificate, and a context does not show its names."""
+    counts = tls.cert_store_stats()
+    if counts["x509"] > max(counts["x509_ca"], 1):
+        raise ValueError(
+            "`tls` trusts a port's certificate among others, and any of them may name the host that "
+            f"gets the token; give each validator a context of its own, as in tls={{{home}: context}}"
+        )

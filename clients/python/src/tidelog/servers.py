@@ -29,13 +29,13 @@ class Servers:
         self,
         addresses: Sequence[str],
         token: str | None,
-        tls: SSLContext | None,
+        tls: SSLContext | Mapping[str, SSLContext] | None,
         timeout: float,
         parse: Callable[[bytearray], Any] = parse,
     ):
         self._parse = parse
         self._token = token
-        self.tls, self.timeout = tls, timeout
+        self._tls, self.timeout = tls, timeout
         self.addresses = [address.rstrip("/") for address in addresses]
         self._present = 0
 
@@ -43,6 +43,10 @@ class Servers:
         """The headers for `address`. Whoever has seen a token can use it, so only the first gets it."""
         is_for_it = self._token and address == self.addresses[0]
         return {"authorization": f"Bearer {self._token}"} if is_for_it else {}
+
+    def tls(self, address: str) -> SSLContext | None:
+        """What `address` is trusted by. `None` stands for the system's authorities."""
+        return self._tls.get(address) if isinstance(self._tls, Mapping) else self._tls
 
     def choose(self, excluded: Mapping[str, Exception]) -> str:
         """The first from the present one on that is not excluded. With none, raises why."""
@@ -93,7 +97,7 @@ class Servers:
             for name, raw in (headers or {}).items():
                 request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
-                text = self._fetch(request, min(left, allowed))
+                text = self._fetch(request, min(left, allowed), self.tls(address))
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
@@ -113,8 +117,8 @@ class Servers:
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
 
-    def _fetch(self, request: Request, seconds: float) -> bytearray:
-        answer, body = exchange(request, seconds, self.tls)
+    def _fetch(self, request: Request, seconds: float, tls: SSLContext | None) -> bytearray:
+        answer, body = exchange(request, seconds, tls)
         if answer.status == 200:
             return body
         detail = answer.reason

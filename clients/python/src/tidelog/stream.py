@@ -206,7 +206,7 @@ class Driver:
     async def _session(self, address: str) -> None:
         url = urlsplit(address)
         secure = url.scheme == "https"
-        tls = (self._servers.tls or ssl.create_default_context()) if secure else None
+        tls = (self._servers.tls(address) or ssl.create_default_context()) if secure else None
         port = url.port or (443 if secure else 80)
         async with Channel(url.hostname, port, ssl=tls, codec=BoundedCodec()) as channel:
             types = Cardinality.STREAM_STREAM, wire.SubmitRequest, wire.SubmitResponse
