@@ -10,8 +10,11 @@ With failover a whole page had 20 s at most, and each attempt began it anew.
 An attempt that runs out while the page still arrives, at 4 KB a second or more, counts against nobody, and the next is longer: by 30 s in
 Rust (`client/src/page_timer.rs`), and by 20 s in Python.
 
+An independent review found two more. A search for first copies had a limit of its own on a whole page; it now limits only the time in which
+nothing arrives. And a reader that only home admits ended with the others' denials after the first attempt; those no longer count then.
+
 ## Test
-`a_page_that_takes_longer_than_any_silence_may_last_arrives`, and `test_a_page_that_is_still_arriving_gets_more_time`.
+`a_page_that_takes_longer_than_any_silence_may_last_arrives`, the two tests after it, and `test_a_page_that_is_still_arriving_gets_more_time`.
 
 ## Cost
-Liars that are asked one after another can each hold a reader for longer than the one before.
+Liars that are asked one after another can each hold a reader, or a search, for longer than the one before.

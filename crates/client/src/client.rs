@@ -198,7 +198,8 @@ impl Client {
     /// the batch, so it is the way to prove many of them. With failover it asks validator `first` before home.
     pub async fn saved_slot(&self, first: ValidatorId, position: Position) -> Result<Saved, Error> {
         let read = Read { from: Position { index: 0, ..position }, ..Read::default() };
-        let scope = Scope { until: Some(position.slot.next()), first: Some(first), topic: None };
+        let scope =
+            Scope { until: Some(position.slot.next()), first: Some(first), ..Scope::default() };
         let mut reader = Reader::new(self.validators.clone(), read, scope);
         let content = async {
             loop {

@@ -73,6 +73,8 @@ pub(crate) struct Scope {
     pub until: Option<Slot>,
     /// Whom to ask before home.
     pub first: Option<ValidatorId>,
+    /// The read fails once no page has been on its way for this long, whoever is left to ask.
+    pub longest_lull: Option<Duration>,
 }
 
 /// One request to one validator.
@@ -133,6 +135,7 @@ impl Reader {
 
     /// The next page, or `None` at the end and after an error. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Option<Result<Page, Error>> {
+        let mut lull_began = Instant::now();
         while !self.ended {
             let error = match self.receive().await {
                 Ok(page) => {
@@ -141,16 +144,22 @@ impl Reader {
                 }
                 Err(Interruption::Failed(error)) => error,
                 Err(Interruption::CutOff) => {
-                    self.answer = None;
-                    self.rotation.pass();
+                    (self.answer, lull_began) = (None, Instant::now());
+                    self.rotation.cut_off();
                     continue;
                 }
             };
             tracing::debug!(%error, "a read was interrupted");
             let advanced = self.answer.take().is_some_and(|answer| answer.from < self.next);
+            let asked = self.rotation.present();
             if !self.rotation.fail(&error, advanced) {
                 self.ended = true;
                 return Some(Err(error));
+            }
+            if self.scope.longest_lull.is_some_and(|it| lull_began.elapsed() >= it) {
+                self.ended = true;
+                let why = format!("slot {} is not proven in time", self.next);
+                return Some(Err(Error::unavailable(asked, why)));
             }
             if matches!(error, Error::VoteOnly { .. }) {
                 continue;
@@ -183,6 +192,7 @@ impl Reader {
             (false, true) => Duration::MAX,
             (false, false) => self.validators.options.timeout,
         };
+        let limit = limit.min(self.scope.longest_lull.unwrap_or(limit));
         let answer = match &mut self.answer {
             Some(answer) => answer,
             None => {

@@ -1,7 +1,8 @@
 //! Whom a reader asks next, and when it gives up.
 //!
 //! A reader that follows gives up only when every validator has denied it or lied to it. Any other gives up
-//! once f + 1 have failed it with no progress between, since one of those is honest.
+//! once f + 1 have failed it with no progress between, since one of those is honest. But once a page was
+//! cut off, denials do not count: the read must get back to the few validators that may admit it.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,8 @@ pub struct Rotation {
     /// Since the last slot was received: the failures that count, and who last denied or lied.
     failures: usize,
     hopeless: BTreeSet<ValidatorId>,
+    /// Whether an attempt was cut off since then.
+    was_cut_off: bool,
     /// Those that were given a turn while another was still serving.
     stand_ins: BTreeSet<ValidatorId>,
 }
@@ -30,6 +33,7 @@ impl Rotation {
             tries,
             failures: 0,
             hopeless: BTreeSet::new(),
+            was_cut_off: false,
             stand_ins: BTreeSet::new(),
         }
     }
@@ -39,7 +43,7 @@ impl Rotation {
     }
 
     pub fn forget_failures(&mut self) {
-        self.failures = 0;
+        (self.failures, self.was_cut_off) = (0, false);
         self.hopeless.clear();
     }
 
@@ -54,6 +58,7 @@ impl Rotation {
                 self.candidates.remove(0);
                 return true;
             }
+            Error::Denied { .. } if self.was_cut_off => _ = self.hopeless.insert(failed),
             Error::Denied { .. } | Error::FalseAnswer { .. } => {
                 self.hopeless.insert(failed);
                 self.failures += 1;
@@ -63,15 +68,15 @@ impl Rotation {
                 self.failures += usize::from(!advanced);
             }
         }
-        self.pass();
-        match self.tries {
-            Some(tries) => self.failures < tries,
-            None => !self.candidates.iter().all(|it| self.hopeless.contains(it)),
-        }
+        self.candidates.rotate_left(1);
+        self.tries.is_none_or(|tries| self.failures < tries)
+            && !self.candidates.iter().all(|it| self.hopeless.contains(it))
     }
 
     /// Moves on, with no blame.
-    pub fn pass(&mut self) {
+    pub fn cut_off(&mut self) {
+        self.was_cut_off = true;
+        self.hopeless.remove(&self.present());
         self.candidates.rotate_left(1);
     }
 

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use tidelog_api::{MAX_SMALL_RESPONSE_BYTES, StatusRequest};
 use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::read::Scope;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
@@ -21,7 +21,7 @@ use crate::{Error, Page, Read, Reader};
 
 /// For how long whole slots are read, before the topic is tried again for the sake of a thin link.
 const WHOLE_FOR: Duration = Duration::from_secs(10);
-/// The most by which the time for a page is multiplied. Then a large batch gets through 300 kbps.
+/// The most by which the wait for a page to begin is multiplied.
 const MOST_PATIENCE: u32 = 8;
 /// How many validators are asked at once how much of the log they have, and how long each may take.
 const ASKED_AT_ONCE: usize = 16;
@@ -48,7 +48,7 @@ pub struct Search {
     reader: Option<Reader>,
     /// Since when whole slots are read, because the topic was late.
     whole_since: Option<Instant>,
-    /// Multiplies the time for a page. It grows when neither kind comes, since the own link may be what is slow.
+    /// Multiplies the wait for a page to begin. It grows when neither kind comes, since the own link may be what is slow.
     patience: u32,
 }
 
@@ -113,25 +113,23 @@ impl Search {
         page
     }
 
-    /// A page with at least one slot. After a failure the next read begins anew, where it is likelier to work.
+    /// A page with at least one slot. `limit` is for the wait, and not for a page that is arriving, which can
+    /// take minutes on a thin link. After a failure the next read begins anew, where it is likelier to work.
     async fn read(&mut self, topic: Option<Bytes>, limit: Duration) -> Result<Page, Error> {
         let (from, witness) = (self.next, self.witness);
         let mut reader = self.reader.take().unwrap_or_else(|| {
             let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
-            let scope = Scope { topic, until: Some(self.until), first: Some(witness) };
+            let longest_lull = Some(limit.saturating_mul(self.patience));
+            let scope =
+                Scope { topic, until: Some(self.until), first: Some(witness), longest_lull };
             Reader::new(self.validators.clone(), read, scope)
         });
-        let advance = async {
-            loop {
-                let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
-                if page.next > from {
-                    return Ok(page);
-                }
+        let page = loop {
+            match reader.next().await.unwrap_or(Err(Error::Stopped)) {
+                Ok(page) if page.next <= from => {}
+                page_or_error => break page_or_error,
             }
         };
-        let late = |_| Error::unavailable(witness, format!("slot {from} is not proven in time"));
-        let page =
-            timeout(limit.saturating_mul(self.patience), advance).await.map_err(late).flatten();
         self.reader = page.is_ok().then_some(reader);
         if matches!(page, Err(Error::Unavailable { .. })) {
             self.witness = far_enough(&self.validators, self.until).await.unwrap_or(witness);

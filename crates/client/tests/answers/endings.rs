@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{Page, ReadRequest, SlotContent};
 use tidelog_client::{Client, Options, Read, Select};
+use tidelog_core::{Payment, Slot, ValidatorId, Validity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -43,6 +44,10 @@ fn beside_honest_ones(script: Script) -> Client {
     Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap()
 }
 
+fn locked_port() -> String {
+    Script::Read(Box::new(|_| vec![Err(Status::unauthenticated("who are you?"))])).serve()
+}
+
 async fn read_to_end(client: Client, read: Read) {
     let mut reader = client.read(read);
     let all = async {
@@ -74,8 +79,7 @@ async fn a_follower_outlasts_the_denials_of_all_but_its_home() {
         ..3 => vec![Err(Status::unavailable("it is starting"))],
         _ => vec![Ok(Log::new(&[]).page(request.from))],
     };
-    let locked = Script::Read(Box::new(|_| vec![Err(Status::unauthenticated("who are you?"))]));
-    let mut addresses = vec![locked.serve(); 4];
+    let mut addresses = vec![locked_port(); 4];
     addresses[0] = Script::Read(Box::new(home)).serve();
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     let page = client.read(Read { follow: true, ..Read::default() }).next().await;
@@ -143,14 +147,42 @@ async fn thin_link(port: String) -> String {
     address
 }
 
+/// The address of a port behind a thin link. It proves no topic, and answers any other read with
+/// `page`, padded so that it takes at least `seconds`.
+async fn slow_port(mut page: Page, seconds: usize) -> String {
+    page.slots[0].transactions = vec![vec![0; 100_000].into(); seconds];
+    let answer = move |request: ReadRequest| match request.topic {
+        Some(_) => vec![Err(Status::unavailable("too few have downloaded it"))],
+        None => vec![Ok(page.clone())],
+    };
+    thin_link(Script::Read(Box::new(answer)).serve()).await
+}
+
 #[tokio::test]
 async fn a_page_that_takes_longer_than_any_silence_may_last_arrives() {
-    let answer = |_| {
-        let mut page = raw_page(0..1);
-        page.slots[0].transactions = vec![vec![0; 700_000].into(); 3];
-        vec![Ok(page)]
-    };
-    let link = thin_link(Script::Read(Box::new(answer)).serve()).await;
-    let client = Client::new(COMMITTEE.clone(), vec![link; 4], Options::default()).unwrap();
+    let addresses = vec![slow_port(raw_page(0..1), 21).await; 4];
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     read_to_end(client, raw()).await;
+}
+
+#[tokio::test]
+async fn a_slow_page_arrives_if_only_home_admits_the_reader() {
+    let mut addresses = vec![locked_port(); 4];
+    addresses[0] = slow_port(raw_page(0..1), 7).await;
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    read_to_end(client, raw()).await;
+}
+
+#[tokio::test]
+async fn a_search_waits_for_a_page_that_is_arriving() {
+    let search = async |failover| {
+        let addresses = vec![slow_port(Log::new(&[]).page(0), 12).await; 4];
+        let options = Options { failover, timeout: Duration::from_secs(10), ..Options::default() };
+        let client = Client::new(COMMITTEE.clone(), addresses, options).unwrap();
+        let validity = Validity { expiry: Slot(1), lifetime: 2 };
+        let payment = Payment::new(validity, b"rent", [b""; 0], b"10").unwrap();
+        let mut search = client.search(&[payment], Slot(1), ValidatorId(0));
+        assert!(search.next().await.unwrap().is_some());
+    };
+    timeout(DEADLINE, async { tokio::join!(search(false), search(true)) }).await.unwrap();
 }
