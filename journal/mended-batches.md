@@ -68,3 +68,6 @@ batches could be mended. All promises held and all expectations were met.
 
 `liar-and-peak-128` was not run. It needs 0.5 invalid batches a second, and earlier runs had 0.58 and 0.91. So
 `bad-encoding` now makes only one in sixteen mendable, and the simulator's `miscode` tries every other flaw.
+
+That made the liar milder only so that a scenario would pass, and it was undone: one in eight is mendable again.
+`liar-and-peak-128` has still not been run with it.

@@ -16,6 +16,10 @@ use crate::lies::Lie;
 use crate::network::{Fate, ObstacleId};
 use crate::{Cluster, Foresight};
 
+/// A flood can queue an hour's worth of messages at a throttle. Once the faults have ended they take
+/// this long at most, which leaves the cluster a third of its time to converge.
+const LONGEST_QUEUE: Duration = Duration::from_secs(120);
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,
@@ -318,7 +322,7 @@ impl<'a> Nemesis<'a> {
         for (_, remedy) in std::mem::take(&mut self.remedies) {
             self.apply(remedy);
         }
-        self.cluster.release();
+        self.cluster.release().world.drain_queues(LONGEST_QUEUE);
         if self.rng.random_ratio(2, 3) {
             tracing::info!("the liars fall silent");
             self.liars().into_iter().for_each(|liar| _ = self.cluster.cut_power(liar));

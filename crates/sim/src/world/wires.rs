@@ -1,6 +1,8 @@
 //! Packets on their way from one host's state machine to another's.
 
+use std::cmp::Reverse;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tidelog_core::{ValidatorId, ValidatorSet, codec};
 use tidelog_protocol::wire::Message;
@@ -78,6 +80,19 @@ impl World {
                 self.tell_retriever(host, retrieval::Input::Message { from, envelope });
             }
         }
+    }
+
+    /// Has all that is under way arrive `within` this time, in the order in which it was sent.
+    pub fn drain_queues(&mut self, within: Duration) {
+        let latest = self.now + within;
+        let mut agenda = std::mem::take(&mut self.agenda).into_vec();
+        for Reverse((nanos, _, place)) in &mut agenda {
+            if matches!(self.happenings[*place], Some(Happening::Arrival(_))) {
+                *nanos = (*nanos).min(latest.as_nanos() as u64);
+            }
+        }
+        self.agenda = agenda.into();
+        self.network.drain_by(latest);
     }
 
     /// Gives two hosts a new connection. Whatever was under way on the old one is lost.

@@ -68,7 +68,7 @@ fn when_every_quorum_needs_a_slow_peer_the_owners_spread_over_all_of_them() {
     let offers: Vec<_> = (10..16).map(offers_to).collect();
     let fair = |count: &usize| (offers_to(0) / 8..offers_to(0) / 2).contains(count);
     assert!(offers.iter().all(fair), "{offers:?} of {}", offers_to(0));
-    assert!(unsaved < 250, "{unsaved} wait, which is more than 2.5 seconds' worth");
+    assert!(unsaved < 90, "{unsaved} wait, at 100 a second");
 }
 
 #[test]

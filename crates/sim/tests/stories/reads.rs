@@ -73,6 +73,8 @@ fn validators_that_never_catch_up_with_each_other_still_sign_the_same_checkpoint
         cluster.ask_for_proofs(0, cluster.retrieved(0)).run_for(MOMENT / 5);
     }
     assert!(checkpoints.len() > 30, "fewer than one a second: {checkpoints:?}");
+    let (certified, retrieved) = (cluster.certified(0), cluster.retrieved(0));
+    assert!(certified.plus(30) > retrieved, "{certified} of {retrieved}");
 }
 
 #[test]

@@ -54,6 +54,12 @@ fn a_bad_day_of_128_validators_keeps_every_promise() {
     assert!(history.highest_view >= View(2) && history.troubles.len() >= 3, "{history:?}");
 }
 
+/// A validator restarts behind a throttle at which a liar has queued an hour's worth of chunks.
+#[test]
+fn a_lifted_throttle_holds_up_nothing_beyond_the_end_of_the_faults() {
+    play(7_087_135, None);
+}
+
 #[test]
 fn one_seed_gives_one_history() {
     for seed in 0..20 {
