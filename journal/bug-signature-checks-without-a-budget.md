@@ -15,6 +15,9 @@ the coin of a view that was left, repeated offers and conflicts had no budget at
 True aggregates that bring nothing are charged to a budget of their sender's, of which f together get 160 a second (M5). A false
 late coin gets its sender ignored. Offers beyond those that get a vote, and conflicts, count as requests. Late offers and known shares are not verified.
 
+At first that could starve an honest proposer. A fence spoils the certificates that it shows for a voter who is a block ahead, and
+it was charged for each if its first answer fell short. So its first proposal and full cut in a view are free, and the voter's second question names all that it needs.
+
 ## Test
 
 `signature_checks.rs` in `protocol` counts the checks for each kind of message. `check_budget.rs` tests the sum for up to 1,000 validators.

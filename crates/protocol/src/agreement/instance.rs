@@ -235,7 +235,9 @@ impl Instance {
         // be verified if this validator's own allows the same.
         let dictated = proposal.new_view.as_ref().and_then(ViewChangeCertificate::dictated);
         if dictated != self.dictated() {
-            if !cx.may_verify_for(proposer) {
+            // Only a proposal that waits for its vote can bring the same work again.
+            let is_repeat = self.current.voter.keeps_waiting(proposer);
+            if is_repeat && !cx.may_verify_for(proposer) {
                 return;
             }
             let opens =
@@ -243,8 +245,7 @@ impl Instance {
             if !proposal.new_view.as_ref().is_some_and(opens) {
                 return cx.env.ignore(proposer, "a false view-change certificate");
             }
-            // A dictated cut gets its one vote at once. A fresh one may wait, and be sent again.
-            cx.verified_in_vain(proposer, dictated.is_none().into());
+            cx.verified_in_vain(proposer, is_repeat.into());
         }
         let (voter, records) = (&mut self.current.voter, &mut self.records);
         match (dictated, proposal.compact) {

@@ -25,6 +25,8 @@ pub(super) struct Voter {
     waiting: BTreeMap<ValidatorId, Waiting>,
     /// The version of the lanes at which those were last tried.
     tried_at: u64,
+    /// The proposers that have sent a full cut.
+    answered: ValidatorSet,
 }
 
 struct Waiting {
@@ -111,7 +113,13 @@ impl Voter {
         }
     }
 
-    /// Takes a proposer's answer to `WantCut`.
+    /// Whether a proposal of this proposer waits for its vote.
+    pub fn keeps_waiting(&self, proposer: ValidatorId) -> bool {
+        self.waiting.contains_key(&proposer)
+    }
+
+    /// Takes a proposer's answer to `WantCut`. The first is free of charge (rule M5): an honest one
+    /// can fall short, since the question named only the tips that were unknown.
     pub fn on_full_cut(
         &mut self,
         cx: &mut Context,
@@ -121,16 +129,26 @@ impl Voter {
         (cut, certificates): (Cut, Vec<AvailabilityCertificate>),
     ) {
         let Some(proposal) = self.waiting.get_mut(&proposer) else { return };
-        let ballot = proposal.ballot;
-        if !cx.may_verify_for(proposer) || cut.digest() != ballot.cut {
+        let (ballot, is_repeat) = (proposal.ballot, !self.answered.insert(proposer));
+        if (is_repeat && !cx.may_verify_for(proposer)) || cut.digest() != ballot.cut {
             return;
         }
-        let Some(lacking) = lanes.unvouched(cx, &ballot, &cut.tips, &certificates) else {
+        let Some((lacking, not_kept)) =
+            lanes.unvouched(cx, ballot.instance, &cut.tips, &certificates)
+        else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
         if lacking.is_empty() {
-            self.vote(cx, records, ballot, Some(cut));
-        } else if proposal.cut.replace(cut).is_none() {
+            return self.vote(cx, records, ballot, Some(cut));
+        }
+        if is_repeat {
+            cx.verified_in_vain(proposer, not_kept);
+        }
+        // The next answer must be enough by itself, so it asks also for what it could not keep.
+        if proposal.cut.is_none()
+            && let Some((lacking, _)) = lanes.unvouched(cx, ballot.instance, &cut.tips, &[])
+        {
+            proposal.cut = Some(cut);
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
     }
@@ -165,7 +183,7 @@ impl Voter {
         let Waiting { ballot, compact, cut, .. } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
-            Some(cut) => lanes.unvouched(cx, ballot, &cut.tips, &[])?,
+            Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?.0,
             None => {
                 let unknown =
                     compact.tips.iter().filter(|it| lanes.likely_tip(it.0, it.1).is_none());

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
-    Ballot, BatchId, BlockNumber, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
+    BatchId, BlockNumber, Fences, FullBlock, Header, Height, Tip, ValidatorId, ValidatorSet,
 };
 
 use super::certificates::{Certificates, unordered_parent};
@@ -229,15 +229,15 @@ impl Lanes {
     }
 
     /// The lanes in which it cannot vouch for every batch between its ordered tip and the one in
-    /// `tips` (rule A2), even with the certificates that the `ballot`'s proposer has `shown`. `None` if
-    /// one of those is false, or does not count in its instance.
+    /// `tips` (rule A2), even with the `shown` certificates, and how many of those it has verified and
+    /// could not keep. `None` if one of them is false, or does not count in `instance`.
     pub fn unvouched(
         &mut self,
         cx: &mut Context,
-        ballot: &Ballot,
+        instance: BlockNumber,
         tips: &[Tip],
         shown: &[AvailabilityCertificate],
-    ) -> Option<ValidatorSet> {
+    ) -> Option<(ValidatorSet, usize)> {
         let claimed =
             |tip: &Tip| Some(self.lanes[tip.lane.index()].certificates.of(tip)?.certificate.header);
         let relied_on = tips.iter().flat_map(|tip| self.not_voted_for(tip, claimed).0).collect();
@@ -260,20 +260,18 @@ impl Lanes {
             }
         }
         // Everybody who takes part in the instance has this block, though some have newer ones.
-        let (_, fences) = self.fences.range(ballot.instance.minus(cx.env.window())..).next()?;
+        let (_, fences) = self.fences.range(instance.minus(cx.env.window())..).next()?;
         AvailabilityCertificate::verify_all(&*cx.verifier, fences, used.iter().copied())
             .then_some(())?;
+        let mut not_kept = 0;
         for certificate in used {
             let counts = certificate.counts(cx.thresholds(), self.head().1);
             let certificates = &mut self.lanes[certificate.header.lane.index()].certificates;
             self.version += u64::from(counts && certificates.add(certificate.clone(), true));
-            // Until the cut gets its vote, each repeat would have it verify again what it does not keep.
             let is_kept = certificates.of(&certificate.header.tip()).is_some_and(|it| it.verified);
-            if !is_kept && !unvouched.is_empty() {
-                cx.verified_in_vain(ballot.proposer, 1);
-            }
+            not_kept += usize::from(!is_kept);
         }
-        Some(unvouched)
+        Some((unvouched, not_kept))
     }
 
     /// Follows parents from `tip` down to what is ordered. Returns the batches on that path which

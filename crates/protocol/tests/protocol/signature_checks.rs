@@ -12,6 +12,8 @@ use crate::harness::*;
 
 /// How many checks of BLS signatures a peer may cause in vain at once, and the one that overdraws that.
 const BURST: usize = 32 + 1;
+/// A proposer's first message of each kind in a view is bounded by the views, and not charged.
+const FIRST_IN_VIEW: usize = 1;
 
 /// How many signatures it verifies for the `messages`, which come in turn with no time between.
 fn checks_for(solo: &mut Solo, from: u16, messages: &[Message]) -> usize {
@@ -51,7 +53,10 @@ fn certificates_that_are_shown_with_a_cut_and_not_kept_are_charged_unless_it_get
     };
     solo.propose_in(fifth.0, 1, &cut_at(&tips));
 
-    assert_eq!(checks_for(&mut solo, 1, &[in_view(fifth, 0, show(&tips, &tips[..1]))]), BURST);
+    assert_eq!(
+        checks_for(&mut solo, 1, &[in_view(fifth, 0, show(&tips, &tips[..1]))]),
+        FIRST_IN_VIEW + BURST
+    );
     solo.wait(MOMENT);
     assert!(solo.say_in(fifth.0, 1, show(&tips, &tips)).has_lock_vote());
 }
@@ -72,7 +77,7 @@ fn the_view_change_certificate_of_a_proposal_that_waits_is_charged() {
     let (cut, compact) = (unknown.digest(), Some(unknown.compact()));
     let proposal = Proposal { cut, compact, new_view: Some(new_view(1, None)) };
     let waiting = in_view(FIRST, 1, ViewMessage::Propose(Box::new(proposal)));
-    assert_eq!(checks_for(&mut solo, 2, &[waiting]), BURST);
+    assert_eq!(checks_for(&mut solo, 2, &[waiting]), FIRST_IN_VIEW + BURST);
 }
 
 #[test]
@@ -116,4 +121,20 @@ fn certificates_that_it_has_no_need_to_verify_cost_an_honest_proposer_nothing() 
     };
     assert_eq!(checks_for(&mut solo, 3, &[show(&tips[..1])]), 0);
     assert!(solo.tell(3, show(&tips)).has_lock_vote());
+}
+
+/// Its first question was about the lanes that it did not know at all, so one answer was not enough.
+#[test]
+fn an_honest_proposer_whose_certificates_a_later_fence_has_spoilt_still_gets_its_vote() {
+    let mut solo = Solo::with(with_leaders());
+    (1..=2).for_each(|generation| _ = solo.order(&[opening(3, generation)]));
+    let (spoilt, other) = (chain(1, 1, 2 * BURST), opening(2, 1));
+    let cut = cut_at(&[spoilt[spoilt.len() - 1], other]);
+    let mut certificates = Vec::from_iter(spoilt.iter().copied().map(certificate));
+    solo.propose_in(5, 1, &cut);
+    let answers = solo.say_in(5, 1, ViewMessage::Cut(cut.clone(), certificates.clone()));
+    let question = in_view(BlockNumber(5), 0, ViewMessage::WantCut(set(&[1, 2])));
+    assert!(answers.sent().any(|it| it.message == question));
+    certificates.push(certificate(other));
+    assert!(solo.say_in(5, 1, ViewMessage::Cut(cut, certificates)).has_lock_vote());
 }
