@@ -16,7 +16,13 @@ The block store remembers which of the newest blocks it found damaged, until the
 those blocks in memory, and writes them again at its next poll, which comes within 4 s. Until then `status` says
 "it is repairing block N". A peer's copy can no longer be written over one with a proof that was stored a moment before.
 
+That left the damage that only a start finds: two of four validators with one bad bit each still halted the log. Such a start has forgotten no vote.
+So it now keeps its journal, and fetches its last W blocks as a fast-forward would before it takes part (K2). It recovers only if
+q others take part and none sends them.
+
 ## Test
 
 `repaired_blocks.rs` among the simulator's stories damages each of the last five blocks and an old one, and restarts each
 validator at the moment at which it says that it is sound.
+Another story damages two stopped validators at once.
+`lost_head.rs` in `protocol` shows that such a start gives no vote early, and contradicts none afterwards.

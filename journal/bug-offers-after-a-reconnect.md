@@ -14,10 +14,15 @@ reconnecting. The control connection used that up before the one for chunks was 
 Every further connection brings the offers again too (A10). Those repeats wait behind all offers that a quorum needs, and hold up no new batch.
 Each peer gets them once in 2 s, or four times at once.
 
+Its receipts were still late, because its questions for slots and acks were repeated by timers alone. Each new connection now gets them too.
+
 ## Test
 
-`a_validator_that_is_connected_only_now_and_then_offers_its_batch_each_time`, among the simulator's stories.
+`a_validator_that_is_connected_only_now_and_then_offers_its_batch_each_time` and `…_gives_receipts`, among the simulator's stories.
 
 ## Cost
 
 A liar that withholds its vote can be sent its chunk of each uncertified batch once in 2 s, out of the uplink's spare time.
+
+On real links a second is often too short for TCP to come back and a fast-forward to end. In one run that happened in three of the first fifteen
+spells, so such a validator's receipts can still take minutes.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Ack, BlockNumber, FullBlock, Signature, Slot, ValidatorId};
+use tidelog_core::{Ack, BlockNumber, FullBlock, Signature, Slot, ValidatorId, ValidatorSet};
 
 use crate::backoff::Backoff;
 use crate::context::Context;
@@ -23,6 +23,8 @@ pub(super) struct Acks {
     newest: Vec<BlockNumber>,
     /// The same, highest first.
     ranked: Vec<BlockNumber>,
+    /// Those that have named one since the start, this validator included.
+    pub heard: ValidatorSet,
     nearby: BTreeMap<BlockNumber, BTreeMap<ValidatorId, Signature>>,
     wanted: BTreeMap<BlockNumber, Wanted>,
     /// Until when the peers send their acks on all new blocks, since it has asked them for one.
@@ -51,8 +53,8 @@ impl Wanted {
 impl Acks {
     pub fn new(cx: &Context) -> Self {
         let newest = vec![BlockNumber(0); cx.thresholds().n];
-        let (nearby, wanted, subscribed_until) = Default::default();
-        Self { ranked: newest.clone(), newest, nearby, wanted, subscribed_until }
+        let (heard, nearby, wanted, subscribed_until) = Default::default();
+        Self { ranked: newest.clone(), newest, heard, nearby, wanted, subscribed_until }
     }
 
     /// The newest block that `count` validators say they have reached.
@@ -65,6 +67,7 @@ impl Acks {
     }
 
     pub fn on_newest(&mut self, from: ValidatorId, number: BlockNumber) {
+        self.heard.insert(from);
         let before = std::mem::replace(&mut self.newest[from.index()], number);
         self.ranked.remove(self.ranked.partition_point(|other| *other > before));
         self.ranked.insert(self.ranked.partition_point(|other| *other > number), number);
@@ -112,6 +115,15 @@ impl Acks {
         wanted.slots.insert(slot);
         if self.wanted.len() > MOST_WANTED {
             self.wanted.pop_first();
+        }
+    }
+
+    /// Asks a `peer` with a new connection for the acks that it still waits for.
+    pub fn ask(&self, cx: &mut Context, peer: ValidatorId) {
+        for (number, wanted) in &self.wanted {
+            if wanted.acks.iter().all(|ack| ack.signer != peer) {
+                cx.send_now([peer], LedgerMessage::WantAck(*number));
+            }
         }
     }
 

@@ -36,12 +36,12 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     /// Opens at the block that the records name, or at the genesis if the disk has lost one of the
-    /// last W blocks. Also returns whether those blocks were intact.
+    /// last W blocks. In that case it also returns the head that it has lost.
     pub fn new(
         cx: &Context,
         records: &[Record],
         storage: Box<dyn Storage>,
-    ) -> Result<(Self, bool), Unreadable> {
+    ) -> Result<(Self, Option<BlockNumber>), Unreadable> {
         let head = records.iter().find_map(|record| match record {
             Record::Head(number) => Some(*number),
             _ => None,
@@ -53,7 +53,7 @@ impl Ledger {
                     .filter(|it| Decision::of_consistent(it, cx.thresholds()).is_some()))
             })
             .collect::<Result<_, _>>()?;
-        let intact = found.is_some();
+        let lost_head = head.filter(|_| found.is_none());
         let genesis = || [Arc::new(FullBlock::genesis(cx.thresholds()))].into();
         let mut ledger = Self {
             storage,
@@ -64,7 +64,7 @@ impl Ledger {
             own_slots: OwnSlots::default(),
         };
         ledger.acks.on_newest(cx.me(), ledger.number());
-        Ok((ledger, intact))
+        Ok((ledger, lost_head))
     }
 
     pub fn storage(&self) -> &dyn Storage {
@@ -106,6 +106,11 @@ impl Ledger {
         self.acks.newest()
     }
 
+    /// Whether q others have named their newest block, which only those do that take part.
+    pub fn hears_a_quorum_of_others(&self, cx: &Context) -> bool {
+        self.acks.heard.len() > cx.thresholds().q
+    }
+
     pub fn is_behind_a_peer(&self) -> bool {
         self.acks.reached_by(1) > self.number()
     }
@@ -137,6 +142,12 @@ impl Ledger {
             let block = &self.head().block;
             cx.send_to(to, LedgerMessage::Newest(block.number, cx.signer.sign(&block.statement())));
         }
+    }
+
+    /// Puts the questions that receipts wait for to a `peer` that may have missed them (rule A10).
+    pub fn ask(&self, cx: &mut Context, peer: ValidatorId) {
+        self.acks.ask(cx, peer);
+        self.own_slots.ask(cx, peer);
     }
 
     pub fn handle(

@@ -25,6 +25,8 @@ pub(crate) struct OwnSlots(BTreeMap<BatchId, Wanted>);
 
 struct Wanted {
     header: Header,
+    /// It is in no block up to this one.
+    searched: BlockNumber,
     ask_at: Duration,
     /// Each peer's answer without its ack, and that ack, which is verified.
     answers: BTreeMap<ValidatorId, (OrderProof, Ack)>,
@@ -51,6 +53,13 @@ impl OwnSlots {
         }
     }
 
+    /// Asks a `peer` with a new connection at once. That may break again before the next round.
+    pub(super) fn ask(&self, cx: &mut Context, peer: ValidatorId) {
+        for (id, wanted) in self.0.iter().filter(|it| !it.1.answers.contains_key(&peer)) {
+            cx.send_now([peer], LedgerMessage::WantSlot(*id, wanted.searched));
+        }
+    }
+
     /// Goes on asking about the batches `in_doubt`, each of which is in no block up to the one that
     /// comes with it. Forgets all others, and returns the proofs that are complete.
     pub fn drive(
@@ -61,7 +70,7 @@ impl OwnSlots {
         let (mut earlier, mut proofs) = (std::mem::take(&mut self.0), Vec::new());
         for (header, searched) in in_doubt.take(MOST_WANTED) {
             let ask_at = cx.now() + ASK_AFTER;
-            let new = || Wanted { header, ask_at, answers: BTreeMap::new(), proof: None };
+            let new = || Wanted { header, searched, ask_at, answers: BTreeMap::new(), proof: None };
             let mut wanted = earlier.remove(&header.id()).unwrap_or_else(new);
             if let Some(proof) = wanted.proof.take() {
                 proofs.push(proof);

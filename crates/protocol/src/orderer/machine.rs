@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, FullBlock, Signer, ValidatorId, ValidatorSet, Verifier, codec};
 
-use super::catch_up::catch_up;
+use super::catch_up::{ask_for_lost_head, catch_up};
 use super::own_lane::OwnLane;
 use super::views::Views;
 use crate::agreement::Agreement;
@@ -55,6 +55,8 @@ pub struct Orderer {
     lanes: Lanes,
     agreement: Agreement,
     ledger: Ledger,
+    /// The records of a start that has lost its head, to take up agreement from once that is back.
+    records: Vec<Record>,
     resend_ack: Backoff,
     resend_certificates: Backoff,
     /// When it last applied a block or had nothing to order.
@@ -82,15 +84,16 @@ impl Orderer {
         let decoded: Vec<_> = records.into_iter().map(decode).collect();
         let records_intact = decoded.iter().all(Option::is_some);
         let records: Vec<_> = decoded.into_iter().flatten().collect();
-        let (ledger, blocks_intact) = Ledger::new(&cx, &records, storage)?;
+        let (ledger, lost_head) = Ledger::new(&cx, &records, storage)?;
         let recent = ledger.recent();
         Ok(Self {
             policy: Policy::new(&cx.env, setup.tuning),
             owner: Owner::new(&mut cx, &records, ledger.head(), ledger.storage())?,
-            recovery: Recovery::new(&mut cx, &records, records_intact && blocks_intact),
+            recovery: Recovery::new(&mut cx, &records, records_intact, lost_head),
             lanes: Lanes::new(&cx, &records, &recent),
             agreement: Agreement::new(&cx, &records, &recent),
             ledger,
+            records: if lost_head.is_some() { records } else { Vec::new() },
             resend_ack: Backoff::new(now, RESEND_AFTER),
             resend_certificates: Backoff::new(now, RESEND_AFTER),
             unstalled_at: now,
@@ -122,6 +125,11 @@ impl Orderer {
         match message {
             Message::Recovery(message) => self.on_recovery_message(from, message),
             Message::Link(message) => self.on_link_message(from, message),
+            Message::Ledger(it @ (LedgerMessage::Newest(..) | LedgerMessage::RecentBlock(_)))
+                if recovery.lost_head().is_some() =>
+            {
+                ledger.handle(cx, lanes, agreement, from, it)
+            }
             // Until it knows its horizon, it takes no part in anything else (rule K4). An ack on a
             // stored block is true on any disk, and the survivors of a halted log need it (rule O3).
             _ if recovery.horizon().is_none() && !message.is_about_an_old_ack() => {}
@@ -186,6 +194,7 @@ impl Orderer {
             // A validator that has just begun asks this of itself, and then tells everybody.
             let to = if peer == cx.me() { cx.env.everyone() } else { to };
             self.ledger.send_newest(cx, to.clone());
+            self.ledger.ask(cx, peer);
             self.lanes.resend(cx, to.clone());
             self.agreement.resend(cx, &to);
             self.policy.on_offers_lost(&cx.env, &self.owner.disperser, peer);
@@ -202,7 +211,23 @@ impl Orderer {
         }
     }
 
+    /// Goes on fetching the recent blocks that end with a lost head (rule K2).
+    fn fetch_lost_head(&mut self) {
+        let Self { cx, policy, recovery, lanes, agreement, ledger, .. } = self;
+        let Some(head) = recovery.lost_head() else { return };
+        let blocks = ledger.advance(cx, lanes, agreement, |_, _| None);
+        if blocks.is_empty() {
+            return ask_for_lost_head(cx, policy, ledger, recovery, head);
+        }
+        blocks.iter().for_each(|block| self.on_block(block));
+        // The leaders of the instances that it has voted in are named by those blocks.
+        let records = std::mem::take(&mut self.records);
+        self.agreement = Agreement::new(&self.cx, &records, &self.ledger.recent());
+        self.recovery.on_head_fetched(&mut self.cx);
+    }
+
     fn drive(&mut self) {
+        self.fetch_lost_head();
         self.recovery.drive(&mut self.cx, &mut self.lanes, &self.ledger);
         let Some(horizon) = self.recovery.horizon() else { return self.ledger.drive(&mut self.cx) };
         self.apply_blocks();

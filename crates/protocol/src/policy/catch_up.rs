@@ -115,15 +115,31 @@ impl CatchUp {
     ) -> Option<(BlockNumber, Vec<ValidatorId>)> {
         let stuck = self.behind.is_some_and(|it| it.attempts > ATTEMPTS_BEFORE_FAST_FORWARD);
         let target = lag.cluster_block;
-        if target <= lag.head.plus(if stuck { 0 } else { LedgerMessage::DECISIONS })
-            || self.fast_forward.as_ref().is_some_and(|last| !env.reached(last.give_up_at))
-        {
+        if target <= lag.head.plus(if stuck { 0 } else { LedgerMessage::DECISIONS }) {
+            return None;
+        }
+        Some((target, self.sources_of_recent_blocks(env, links, lag, target)?))
+    }
+
+    /// Whom to ask for the recent blocks that end with `target`, unless an attempt is under way.
+    pub fn sources_of_recent_blocks(
+        &mut self,
+        env: &mut Env,
+        links: &Links,
+        lag: &Lag,
+        target: BlockNumber,
+    ) -> Option<Vec<ValidatorId>> {
+        if self.fast_forward.as_ref().is_some_and(|last| !env.reached(last.give_up_at)) {
             return None;
         }
         let number = self.fast_forward.as_ref().map_or(0, |last| last.number.saturating_add(1));
         let give_up_at = env.now + FAST_FORWARD_TIMEOUT.saturating_mul(number.saturating_add(1));
         self.fast_forward = Some(Attempt { target, number, give_up_at });
-        Some((target, pick(env, links, lag.holders(target), 1 + number.min(2) as usize)))
+        Some(pick(env, links, lag.holders(target), 1 + number.min(2) as usize))
+    }
+
+    pub fn fast_forwards_in_vain(&self) -> bool {
+        self.fast_forward.as_ref().is_some_and(|last| last.number >= ATTEMPTS_BEFORE_RECOVERY)
     }
 }
 

@@ -345,4 +345,19 @@ impl Policy {
     ) -> Option<(BlockNumber, Vec<ValidatorId>)> {
         self.catch_up.fast_forward(env, &self.links, lag)
     }
+
+    /// Whom to ask now for the recent blocks that end with `target`, if anybody.
+    pub fn sources_of_recent_blocks(
+        &mut self,
+        env: &mut Env,
+        lag: &Lag,
+        target: BlockNumber,
+    ) -> Option<Vec<ValidatorId>> {
+        self.catch_up.sources_of_recent_blocks(env, &self.links, lag, target)
+    }
+
+    /// Whether several attempts in a row have brought no recent blocks.
+    pub fn fast_forwards_in_vain(&self) -> bool {
+        self.catch_up.fast_forwards_in_vain()
+    }
 }

@@ -20,6 +20,9 @@ pub(crate) struct Recovery {
     counter: Counter,
     peer_stamps: PeerStamps,
     restoration: Restoration,
+    /// The head that its records belong to, while it fetches the recent blocks that end with that.
+    /// It has forgotten no vote, but stays in `Phase::Checking`, since its parts are at the genesis.
+    lost_head: Option<BlockNumber>,
     /// The chunk store's count of losses when the lane votes were last checked against the store.
     chunk_losses: Option<u64>,
     ask_again: Backoff,
@@ -59,7 +62,12 @@ fn horizon_from(cx: &Context, block: BlockNumber) -> BlockNumber {
 }
 
 impl Recovery {
-    pub fn new(cx: &mut Context, records: &[Record], blocks_intact: bool) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        records: &[Record],
+        records_intact: bool,
+        lost_head: Option<BlockNumber>,
+    ) -> Self {
         let (mut horizon, mut restoration) = (None, Restoration::NONE);
         for record in records {
             match *record {
@@ -73,12 +81,15 @@ impl Recovery {
             counter: Counter::new(cx, records),
             peer_stamps: PeerStamps::new(cx, records),
             restoration,
+            lost_head,
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
             disk_was_old: 0,
         };
-        if horizon.is_none() || !blocks_intact {
+        if horizon.is_none() || !records_intact {
             recovery.recover(cx, "its disk is empty or damaged");
+        } else if let Some(head) = lost_head {
+            tracing::warn!(%head, "a recent block is damaged, and must be fetched before this validator votes");
         }
         recovery
     }
@@ -89,6 +100,16 @@ impl Recovery {
             Phase::Beyond(horizon) => Some(horizon),
             _ => None,
         }
+    }
+
+    /// The head that it must fetch before it takes part (rule K2).
+    pub fn lost_head(&self) -> Option<BlockNumber> {
+        self.lost_head
+    }
+
+    pub fn on_head_fetched(&mut self, cx: &mut Context) {
+        self.lost_head = None;
+        self.end_checking(cx);
     }
 
     pub fn state(&self, head: BlockNumber) -> VotingState {
@@ -146,8 +167,9 @@ impl Recovery {
 
     /// "Recovering" is durable before the counter moves, or a second restart could find a counter
     /// that is high enough on a disk that is still old (rule K3).
-    fn recover(&mut self, cx: &mut Context, why: &str) {
+    pub fn recover(&mut self, cx: &mut Context, why: &str) {
         tracing::warn!("this validator is recovering from its peers: {why}");
+        self.lost_head = None;
         cx.store(&Record::Horizon(None));
         self.phase = Phase::Asking(Inquiry {
             nonce: cx.env.rng.random(),
@@ -216,11 +238,10 @@ impl Recovery {
             return None;
         }
         match self.phase {
-            Phase::Checking(horizon) if self.counter.heard.len() >= cx.thresholds().q => {
-                self.begin(cx, horizon);
+            Phase::Checking(_) | Phase::Asking(_) => {
+                self.end_checking(cx);
                 None
             }
-            Phase::Checking(_) | Phase::Asking(_) => None,
             Phase::Beyond(_) => {
                 // The votes for it were held back until now, so both sides must send again.
                 cx.send(from, RecoveryMessage::Resend);
@@ -283,6 +304,15 @@ impl Recovery {
         Some(Change::Recovered { horizon, generation })
     }
 
+    fn end_checking(&mut self, cx: &mut Context) {
+        if let Phase::Checking(horizon) = self.phase
+            && self.counter.heard.len() >= cx.thresholds().q
+            && self.lost_head.is_none()
+        {
+            self.begin(cx, horizon);
+        }
+    }
+
     fn begin(&mut self, cx: &mut Context, horizon: BlockNumber) {
         self.phase = Phase::Beyond(horizon);
         cx.broadcast(RecoveryMessage::Resend);
@@ -309,7 +339,10 @@ impl Recovery {
     }
 
     pub fn drive(&mut self, cx: &mut Context, lanes: &mut Lanes, ledger: &Ledger) {
-        self.check_chunks(cx, lanes, ledger);
+        // A loss is dated by the head. Dated at the genesis, an old fence would seem to make up for it.
+        if self.lost_head.is_none() {
+            self.check_chunks(cx, lanes, ledger);
+        }
         let has_questions = self.horizon().is_none() || self.counter.heard != cx.env.everyone();
         if has_questions && self.ask_again.due(&mut cx.env) {
             self.ask(cx, &cx.env.everyone());

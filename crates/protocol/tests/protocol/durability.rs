@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, View};
+use tidelog_core::View;
 use tidelog_protocol::wire::{
     AgreementMessage, DispersalMessage, LedgerMessage, Message, Proposal, RecoveryMessage,
     ViewMessage,
@@ -121,7 +121,7 @@ fn a_failed_read_stops_a_start_and_is_not_taken_for_damage() {
 }
 
 #[test]
-fn a_damaged_record_or_recent_block_starts_a_recovery_and_an_older_block_does_not() {
+fn a_damaged_record_starts_a_recovery_and_an_older_block_does_not() {
     let recovers = |damage: &dyn Fn(&Solo)| {
         let mut solo = Solo::with(with_leaders());
         (0..5).for_each(|_| _ = solo.order(&[]));
@@ -129,7 +129,6 @@ fn a_damaged_record_or_recent_block_starts_a_recovery_and_an_older_block_does_no
         any!(solo.reboot().unwrap().recovery(), RecoveryMessage::WantNewest(_))
     };
     assert!(recovers(&|solo| _ = solo.disk.contents().records.insert(vec![99], "garbage".into())));
-    assert!(recovers(&|solo| _ = solo.disk.contents().blocks.remove(&BlockNumber(2))));
     assert!(!recovers(&|solo| _ = solo.disk.contents().blocks.remove(&FIRST)));
 }
 

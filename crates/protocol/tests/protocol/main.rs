@@ -16,6 +16,7 @@ mod harness;
 mod judging;
 mod lane_votes;
 mod leaders;
+mod lost_head;
 mod own_lane;
 mod own_slots;
 mod proposing;

@@ -73,3 +73,23 @@ fn a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the
     cluster.release().run_until_quiet();
     assert!(payments.iter().all(|it| cluster.positions_of(*it).len() == 1));
 }
+
+/// It has a link for 1 s in every 10, and the others make 10 blocks a second.
+#[test]
+fn a_validator_that_is_connected_only_now_and_then_gives_receipts() {
+    let mut cluster = Cluster::new(4);
+    let (near, far) = ([0, 0, 0, 100], [100, 100, 100, 0]);
+    cluster.set_regions([near, near, near, far]).run_for_blocks(3, 1).run_until_quiet();
+    let mut payments = Vec::new();
+    for tick in 0..1200 {
+        match tick % 100 {
+            0 => payments.push(cluster.cut_off(3).submit_any(3, 100)),
+            90 => _ = cluster.release(),
+            _ => {}
+        }
+        cluster.submit_any(tick % 3, 100);
+        cluster.run_for(SECOND / 10);
+    }
+    let saved = Vec::from_iter(payments.iter().map(|it| cluster.is_saved(*it)));
+    assert!(!saved[..saved.len() - 4].contains(&false), "some have waited for 50 s: {saved:?}");
+}

@@ -3,6 +3,7 @@
 use tidelog_core::BlockNumber;
 use tidelog_protocol::VotingState;
 use tidelog_sim::Cluster;
+use tidelog_store::Disk;
 
 /// The size of a row in the index of the blocks.
 const ROW_BITS: u64 = 32 * 8;
@@ -53,4 +54,27 @@ fn nor_does_a_recent_one() {
 #[test]
 fn nor_does_the_newest() {
     story(0);
+}
+
+/// Two of four would be too many to recover, but they have forgotten no vote.
+#[test]
+fn a_recent_block_that_only_the_start_finds_damaged_is_fetched() {
+    for age in 0..4 {
+        let mut cluster = idle_after_80_blocks();
+        let damaged = cluster.stores(2).store().blocks().get(cluster.newest_block().minus(age));
+        let root = damaged.unwrap().expect("it has the block").block.slots_root;
+        for id in [2, 3] {
+            let disk = cluster.kill(id).disk(id);
+            let mut segments = disk.files().into_iter().filter(|it| it.0.starts_with("blocks/0"));
+            let found = segments.find_map(|(path, size)| {
+                let bytes = disk.read(&path, 0, size as usize).unwrap();
+                Some((path, bytes.windows(32).position(|it| it == root.0)?))
+            });
+            let (path, place) = found.expect("the block is in a segment");
+            disk.flip_bit(&path, 8 * place as u64);
+        }
+        (0..4).for_each(|id| _ = cluster.restart(id));
+        cluster.run_until_quiet().kill(0).run_for_blocks(2, 10).run_for_blocks(3, 1);
+        cluster.start(0).run_until_quiet().read_everything();
+    }
 }

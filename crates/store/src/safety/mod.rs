@@ -44,7 +44,7 @@ pub enum Found {
     Intact(BTreeMap<Vec<u8>, Bytes>),
     /// No genesis record: the disk is new, but the validator is not.
     Empty,
-    /// A record, an unordered own batch or the newest block was lost. No records are left.
+    /// A record or an unordered own batch was lost, or both the newest block and the end of the log. No records are left.
     Damaged,
 }
 
@@ -103,7 +103,7 @@ impl Safety {
         self.writer.reset(|| {
             let own = open_own(&self.files, &self.settings)?;
             let state = match State::read(&self.files)? {
-                Ok(state) if self.is_backed(&state, blocks)? => state,
+                Ok(state) if self.is_backed(&state, blocks, log_length)? => state,
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
@@ -129,15 +129,16 @@ impl Safety {
         })
     }
 
-    /// Whether the disk has what `state` refers to: the newest block, and each unordered batch.
-    fn is_backed(&self, state: &State, blocks: &Blocks) -> Result<bool> {
+    /// Whether the disk has each unordered batch that `state` refers to. Ordering fetches a lost newest
+    /// block again (rule K2), but if the log was cut too, nothing would tell how much of that is lost.
+    fn is_backed(&self, state: &State, blocks: &Blocks, log_length: Slot) -> Result<bool> {
         for (root, kept) in state.own.iter().filter(|(_, kept)| kept.slot.is_none()) {
             if self.read_own(root, kept)?.is_none() {
                 return Ok(false);
             }
         }
         let newest = blocks.newest()?.map_or(BlockNumber(0), |newest| newest.block.number);
-        Ok(newest >= state.newest_block)
+        Ok(newest >= state.newest_block || log_length >= state.log_length)
     }
 
     /// Sets the journal aside, and returns the state that takes its place.

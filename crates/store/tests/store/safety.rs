@@ -87,15 +87,20 @@ fn a_flipped_bit_in_the_last_commit_heals_even_if_a_power_cut_took_its_mark() {
 }
 
 #[test]
-fn losing_the_newest_block_is_as_bad_as_losing_a_record() {
+fn losing_the_newest_block_is_as_bad_as_losing_a_record_if_the_log_is_lost_too() {
     let (machine, history) = (Machine::new(settings()), History::of(2, 50));
     let store = machine.open();
-    history.blocks[1..].iter().for_each(|block| store.commit(&decide(block)).unwrap());
+    store.commit(&decide(&history.blocks[1])).unwrap();
+    store.log().append(&history.entries(0..1)).unwrap();
+    store.commit(&decide(&history.blocks[2])).unwrap();
 
-    let older_lost = machine.snapshot();
-    older_lost.corrupt("blocks", &history.blocks[1].block.slots_root.0);
-    assert_eq!(older_lost.found(), intact([]));
+    for block in &history.blocks[1..] {
+        let one_lost = machine.snapshot();
+        one_lost.corrupt("blocks", &block.block.slots_root.0);
+        assert_eq!(one_lost.found(), intact([]));
+    }
     machine.corrupt("blocks", &history.blocks[2].block.slots_root.0);
+    machine.files_in("log/").iter().for_each(|path| machine.disk.remove(path).unwrap());
     assert_eq!(machine.found(), Found::Damaged);
 }
 
