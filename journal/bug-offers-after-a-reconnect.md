@@ -24,5 +24,5 @@ Its receipts were still late, because its questions for slots and acks were repe
 
 A liar that withholds its vote can be sent its chunk of each uncertified batch once in 2 s, out of the uplink's spare time.
 
-On real links a second is often too short for TCP to come back and a fast-forward to end. In one run that happened in three of the first fifteen
-spells, so such a validator's receipts can still take minutes.
+On real links the connections do not come back in every such second. In one run the validator heard a quorum in three of the first fifteen
+spells, so its receipts can still take minutes (p99 145 s in that run).

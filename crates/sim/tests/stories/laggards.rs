@@ -74,9 +74,10 @@ fn a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the
     assert!(payments.iter().all(|it| cluster.positions_of(*it).len() == 1));
 }
 
-/// It has a link for 1 s in every 10, and the others make 10 blocks a second.
-#[test]
-fn a_validator_that_is_connected_only_now_and_then_gives_receipts() {
+/// Validator 3 takes a payment in each of twelve cuts, and is connected for so many `tenths` of a second in
+/// every 10 s. The others make 10 blocks a second. For how many of those spells has the oldest
+/// payment with no receipt waited?
+fn spells_without_a_receipt(tenths: u16) -> usize {
     let mut cluster = Cluster::new(4);
     let (near, far) = ([0, 0, 0, 100], [100, 100, 100, 0]);
     cluster.set_regions([near, near, near, far]).run_for_blocks(3, 1).run_until_quiet();
@@ -84,12 +85,17 @@ fn a_validator_that_is_connected_only_now_and_then_gives_receipts() {
     for tick in 0..1200 {
         match tick % 100 {
             0 => payments.push(cluster.cut_off(3).submit_any(3, 100)),
-            90 => _ = cluster.release(),
+            it if it == 100 - tenths => _ = cluster.release(),
             _ => {}
         }
         cluster.submit_any(tick % 3, 100);
         cluster.run_for(SECOND / 10);
     }
-    let saved = Vec::from_iter(payments.iter().map(|it| cluster.is_saved(*it)));
-    assert!(!saved[..saved.len() - 4].contains(&false), "some have waited for 50 s: {saved:?}");
+    payments.iter().skip_while(|it| cluster.is_saved(**it)).count()
+}
+
+#[test]
+fn a_validator_that_is_connected_only_now_and_then_gives_receipts() {
+    let spells = [10, 2].map(spells_without_a_receipt);
+    assert!(spells.iter().all(|it| *it <= 2), "payments have waited for {spells:?} spells");
 }
