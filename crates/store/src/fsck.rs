@@ -184,11 +184,10 @@ impl Inspector<'_> {
 
     /// Reads every pack of chunks that the archive must hold, which lists what they have lost.
     fn spilled(&self) -> Result<()> {
-        let (Store { chunks, packs, .. }, log) = (self.store, self.store.log());
         while self.try_read(self.store.strike_made_up_chunks())? == Some(true) {}
         let mut left = 0..u64::MAX;
         while !left.is_empty() {
-            self.try_read(chunks.scrub_spilled(&mut left, log, packs))?;
+            self.try_read(self.store.chunks.scrub_spilled(&mut left, self.store))?;
         }
         Ok(())
     }

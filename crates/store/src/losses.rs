@@ -51,6 +51,8 @@ pub(crate) struct Lost {
     pub log_end: Slot,
     pub blocks: Runs,
     pub unknown: bool,
+    /// No loss yet: the whole log has been this long. See [`Losses::note_log_length`].
+    pub log_length: Slot,
 }
 
 pub(crate) struct Losses {
@@ -123,9 +125,16 @@ impl Losses {
         self.known.lock().lost.spilled.insert(slot.0..slot.next().0);
     }
 
+    /// Has a start miss the first `slots` of the whole log if they are gone, even if all of its files
+    /// are put back together. The journal does the same, but learns the length only with a commit.
+    pub fn note_log_length(&self, slots: Slot) {
+        let lost = &mut self.known.lock().lost;
+        lost.log_length = lost.log_length.max(slots);
+    }
+
     /// Lists everything in `found`.
     pub fn add_all(&self, found: Lost) {
-        let Lost { chunks, spilled, slots, log_end, blocks, unknown } = found;
+        let Lost { chunks, spilled, slots, log_end, blocks, unknown, log_length: _ } = found;
         let losses = chunks.map(Loss::Chunks).into_iter().chain([Loss::LogEnd(log_end)]);
         losses
             .chain(spilled.iter().cloned().map(Loss::Spilled))

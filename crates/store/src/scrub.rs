@@ -81,7 +81,7 @@ impl Scrub {
         if packs.is_readable() {
             let read = each(|slot| log.scrub_archived(Slot(slot)));
             self.thinned.step(share, || afresh(log.archived_below().0), read);
-            let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, log, packs);
+            let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, store);
             self.spilled.step(share, || afresh(u64::MAX), read);
         }
 

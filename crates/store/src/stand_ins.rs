@@ -82,7 +82,7 @@ impl Store {
     }
 
     /// Takes the lost chunks that have been made up for off the list of losses, and says whether there
-    /// were any. It notes the stand-ins that are still wanted, and writes nothing.
+    /// were any. It notes the stand-ins that are still wanted.
     pub(crate) fn strike_made_up_chunks(&self) -> Result<bool> {
         let (log, released) = (self.log(), self.released());
         self.losses.strike(|lost| lost.spilled.remove(0..released.0));
@@ -107,14 +107,15 @@ impl Store {
         Ok(struck_any)
     }
 
-    /// Whether it has its own chunk of the unclean batch at `slot`, or a stand-in, or needs neither.
-    fn is_covered(&self, slot: Slot) -> Result<bool> {
+    /// Whether it keeps its own chunk of the batch at `slot`, or a stand-in, or needs neither.
+    pub(crate) fn is_covered(&self, slot: Slot) -> Result<bool> {
+        if self.packs.rely_on_spilled(slot)? {
+            return Ok(true);
+        }
         let block = self.blocks().containing(slot)?;
         let Some(header) = block.and_then(|full| full.header(slot).copied()) else {
             return Ok(false);
         };
-        Ok(header.length == 0
-            || !self.stand_in(slot)?.is_empty()
-            || self.chunk(&header, slot)?.is_some())
+        Ok(header.length == 0 || self.chunks.get(&header.digest())?.is_some())
     }
 }

@@ -37,6 +37,8 @@ pub struct Store {
     survey: Survey,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
+    /// How long the whole log was when maintenance last looked.
+    earlier_log_length: Mutex<Slot>,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
     /// start. The lock is held while such a file is written.
     accused: Mutex<BTreeMap<ValidatorId, bool>>,
@@ -91,13 +93,16 @@ impl Store {
             survey: Survey::default(),
             restored: Restored::default(),
             wanted_stand_ins: Wanted::default(),
+            earlier_log_length: Mutex::default(),
             accused: Mutex::new(accused),
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
-        if store.losses.look(|lost| lost.log_end) <= store.log.len() {
-            store.losses.strike(|lost| lost.log_end = Slot(0));
+        match store.losses.look(|lost| lost.log_end.max(lost.log_length)) {
+            end if end > store.log.len() => store.losses.add(Loss::LogEnd(end)),
+            _ => store.losses.strike(|lost| lost.log_end = Slot(0)),
         }
         let found = store.reopen()?;
+        store.packs.spills.compare_edition(store.chunks.needed_edition())?;
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }
@@ -204,7 +209,7 @@ impl Store {
     /// It fails only if no place has the chunk and some place could not be read.
     pub fn chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
         let stored = || self.chunks.get(&header.digest());
-        let spilled = || self.chunks.spilled(header, slot, &self.log, &self.packs);
+        let spilled = || self.chunks.spilled(header, slot, self);
         let thinned = || self.log.archived_chunk(header, slot);
         let mut outcome = Ok(None);
         for look in [&stored as &dyn Fn() -> Result<Option<Chunk>>, &spilled, &thinned] {
@@ -254,6 +259,7 @@ impl Store {
         };
         let has_more = match kind {
             Maintenance::Chunks => {
+                self.note_log_length();
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
                 let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
                     | unless_archive(self.strike_made_up_chunks())?
@@ -271,6 +277,15 @@ impl Store {
         };
         self.losses.save()?;
         Ok(has_more)
+    }
+
+    /// Notes the log's length if no commit has come to do so. Under load one has, and nothing is written.
+    fn note_log_length(&self) {
+        let length = self.log.len();
+        let earlier = std::mem::replace(&mut *self.earlier_log_length.lock(), length);
+        if self.safety.log_length() < earlier {
+            self.losses.note_log_length(length);
+        }
     }
 
     /// Keeps proof that the owner of `lane` has lied, unless there is one already.

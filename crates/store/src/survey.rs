@@ -67,7 +67,7 @@ fn look(Progress { has_been_round, next, .. }: Progress, store: &Store) -> Resul
     }
     for folder in folders {
         log.survey(folder)?;
-        store.chunks.survey_spilled(folder, log, packs)?;
+        store.chunks.survey_spilled(folder, store)?;
     }
     let next = Some(next + 1).filter(|next| Some(*next) <= last_folder(store));
     let has_been_round = has_been_round || next.is_none();

@@ -3,18 +3,23 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::{Archive, ownership::has_packs};
 use crate::disk::{Disk, if_present, read_whole, replace};
 
 /// An [`Archive`] in a folder. It goes through [`Disk`], so that its objects are synced before the
 /// originals are deleted, and so that the simulator can cut its power too.
-pub struct FolderArchive(Arc<dyn Disk>);
+pub struct FolderArchive {
+    disk: Arc<dyn Disk>,
+    /// Held throughout a put, since all objects of a folder are written through one draft.
+    putting: Mutex<()>,
+}
 
 impl FolderArchive {
     /// The archive in the folder `archive` of `disk`.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self(disk)
+        Self { disk, putting: Mutex::default() }
     }
 
     /// Whether it holds any chunk or batch.
@@ -29,7 +34,8 @@ fn path(name: &str) -> String {
 
 impl Archive for FolderArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        replace(&*self.0, &path(name), &bytes)
+        let _alone = self.putting.lock();
+        replace(&*self.disk, &path(name), &bytes)
     }
 
     /// Nobody can come between the look and the put, since one process holds the disk.
@@ -38,14 +44,14 @@ impl Archive for FolderArchive {
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        Ok(read_whole(&*self.0, &path(name))?.map(Bytes::from))
+        Ok(read_whole(&*self.disk, &path(name))?.map(Bytes::from))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.0.list(&path(folder))
+        self.disk.list(&path(folder))
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        if_present(self.0.remove(&path(name))).map(drop)
+        if_present(self.disk.remove(&path(name))).map(drop)
     }
 }

@@ -172,6 +172,18 @@ impl Packs {
         Ok((pack.frames.keys().copied().collect(), pack.memory))
     }
 
+    /// Whether a spilled pack holds `slot`. That pack is then in the catalogue, even if it has
+    /// outlived the disk that put it there.
+    pub fn rely_on_spilled(&self, slot: Slot) -> Result<bool> {
+        let listing = self.listing(Section::Spilled.folder(slot))?;
+        for (name, path) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
+            if self.pack(path)?.frames.contains_key(&slot) {
+                return self.spills.add(&[*name]).map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Has the catalogue list all spilled packs that the archive holds, if it may lack some.
     pub fn complete_spills(&self) -> Result<()> {
         if self.spills.is_partial() {

@@ -3,8 +3,15 @@
 //! Votes promised those chunks, and a validator does not vote for every batch. So only this can tell
 //! a pack that the archive has lost from one that it never had. Each folder of the archive has a note
 //! here with the names of its packs, and an index says which notes must exist.
+//!
+//! An old copy of any of these files would be flawless by itself. So each addition makes a new
+//! **edition**. The index knows the edition of each note, and the chunk store's manifest knows that of
+//! the index as of the last eviction.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,12 +31,25 @@ pub(crate) const INDEX: &str = "spilled/index";
 struct Index {
     /// Packs that end below this slot may have been deleted.
     released: Slot,
-    folders: BTreeSet<u64>,
+    edition: u64,
+    /// The edition of each folder's note.
+    folders: BTreeMap<u64, u64>,
     /// Whether the archive may hold packs that should be listed, and are not.
     is_partial: bool,
     /// Whether a release is still to be written.
     #[serde(skip)]
     is_behind: bool,
+}
+
+impl Index {
+    fn last_folder(&self) -> Option<u64> {
+        self.folders.keys().next_back().copied()
+    }
+
+    /// The folders whose slots all lie below `slot`.
+    fn folders_below(&self, slot: Slot) -> impl Iterator<Item = u64> {
+        self.folders.range(..slot.0 / FOLDER_SLOTS).map(|(folder, _)| *folder)
+    }
 }
 
 type Names = BTreeSet<PackName>;
@@ -57,7 +77,7 @@ impl Spills {
         let index = found.unwrap_or(Index { is_partial: is_lost, ..Index::default() });
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         note::write(files, INDEX, &index)?;
-        let last_folder = index.folders.last().copied().into();
+        let last_folder = index.last_folder().into();
         Ok(Self { files: files.clone(), losses, last_folder, index: index.into() })
     }
 
@@ -67,19 +87,40 @@ impl Spills {
         for group in packs.chunk_by(|this, next| this.folder() == next.folder()) {
             let folder = group[0].folder();
             let mut names = self.load(&mut index, folder)?;
-            names.extend(group);
-            note::write(&self.files, &path(folder), &names)?;
-            if !index.folders.contains(&folder) {
-                self.change(&mut index, |index| _ = index.folders.insert(folder))?;
+            if group.iter().all(|name| names.contains(name) || name.last < index.released) {
+                continue;
             }
+            names.extend(group);
+            let edition = index.edition + 1;
+            note::write(&self.files, &path(folder), &(edition, &names))?;
+            self.change(&mut index, |index| {
+                index.edition = edition;
+                index.folders.insert(folder, edition);
+            })?;
         }
         Ok(())
+    }
+
+    pub fn edition(&self) -> u64 {
+        self.index.lock().edition
+    }
+
+    /// Lists a loss if the index is older than an `edition` that it is known to have had.
+    pub fn compare_edition(&self, edition: u64) -> Result<()> {
+        let mut index = self.index.lock();
+        if index.edition >= edition {
+            return Ok(());
+        }
+        self.files.report_damage(INDEX);
+        self.losses.add(Loss::Chunks(INDEX.into()));
+        self.losses.save()?;
+        self.change(&mut index, |index| (index.edition, index.is_partial) = (edition, true))
     }
 
     /// Takes the packs below `released` off the list, before any of them is deleted.
     pub fn release(&self, released: Slot) -> Result<()> {
         let mut index = self.index.lock();
-        let spent = Vec::from_iter(index.folders.range(..released.0 / FOLDER_SLOTS).copied());
+        let spent = Vec::from_iter(index.folders_below(released));
         index.is_behind = true;
         self.change(&mut index, |index| {
             (index.released, index.is_behind) = (index.released.max(released), false);
@@ -91,7 +132,7 @@ impl Spills {
     /// Whether [`Self::release`] has work to do even if no pack is to be deleted.
     pub fn is_behind(&self, released: Slot) -> bool {
         let index = self.index.lock();
-        index.is_behind || index.folders.range(..released.0 / FOLDER_SLOTS).next().is_some()
+        index.is_behind || index.folders_below(released).next().is_some()
     }
 
     pub fn is_partial(&self) -> bool {
@@ -122,7 +163,7 @@ impl Spills {
     pub fn last_below(&self, end: Slot) -> Result<Vec<PackName>> {
         let mut index = self.index.lock();
         let mut folders = ..=end.0 / FOLDER_SLOTS;
-        while let Some(folder) = index.folders.range(folders).next_back().copied() {
+        while let Some((&folder, _)) = index.folders.range(folders).next_back() {
             let mut names = self.load(&mut index, folder)?;
             let last = names.iter().map(|name| name.last).filter(|last| *last < end).max();
             names.retain(|name| Some(name.last) == last);
@@ -134,14 +175,13 @@ impl Spills {
         Ok(Vec::new())
     }
 
-    /// The packs of `folder`. If its note is lost, nothing says any more which chunks were there.
+    /// The packs of `folder`. If its note is lost or old, nothing says any more which chunks were there.
     fn load(&self, index: &mut Index, folder: u64) -> Result<Names> {
-        if !index.folders.contains(&folder) {
-            return Ok(Names::new());
-        }
+        let Some(&edition) = index.folders.get(&folder) else { return Ok(Names::new()) };
         let path = path(folder);
         let file = self.files.read_whole(&path)?.unwrap_or_default();
-        let (found, is_intact) = note::decode::<Names>(&path, &file)?;
+        let (found, is_intact) = note::decode::<(u64, Names)>(&path, &file)?;
+        let found = found.filter(|(found, _)| *found >= edition).map(|(_, names)| names);
         if found.is_none() {
             self.losses.add(Loss::Chunks(path.clone()));
             self.losses.save()?;
@@ -151,7 +191,7 @@ impl Spills {
         let mut names = found.unwrap_or_default();
         if needs_writing {
             self.files.report_damage(&path);
-            note::write(&self.files, &path, &names)?;
+            note::write(&self.files, &path, &(edition, &names))?;
         }
         names.retain(|name| name.last >= index.released);
         Ok(names)
@@ -161,7 +201,7 @@ impl Spills {
         let mut changed = index.clone();
         edit(&mut changed);
         note::write(&self.files, INDEX, &changed)?;
-        *self.last_folder.lock() = changed.folders.last().copied();
+        *self.last_folder.lock() = changed.last_folder();
         *index = changed;
         Ok(())
     }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
 use self::budget::Budget;
@@ -54,13 +54,21 @@ impl Stored {
     }
 }
 
-/// What is worth remembering over a restart, though forgetting it costs only time.
+/// What the manifest remembers as of the last eviction.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Progress {
     /// A checkpoint with q signers covers the slots below.
     released: Slot,
     /// The archive has no spilled chunks in the folders below.
     swept: Slot,
+    /// The edition of the [catalogue](crate::archive::spills) that lists all that was evicted.
+    #[serde(deserialize_with = "zero_if_absent")]
+    edition: u64,
+}
+
+/// A manifest from before the catalogue ends early.
+fn zero_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(rest).unwrap_or(0))
 }
 
 pub(crate) struct Chunks {
@@ -238,6 +246,11 @@ impl Chunks {
 
     pub fn note_release_elsewhere(&self, slots: Slot) {
         self.index.lock().released_elsewhere = slots;
+    }
+
+    /// The oldest edition of the catalogue that can be believed.
+    pub fn needed_edition(&self) -> u64 {
+        self.index.lock().progress.edition
     }
 
     pub fn released(&self) -> Slot {

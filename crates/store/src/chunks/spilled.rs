@@ -11,7 +11,7 @@ use tidelog_core::{Chunk, Header, Slot};
 
 use super::{Chunks, Progress, Stored};
 use crate::{
-    Result,
+    Result, Store,
     archive::{
         name::{FOLDER_SLOTS, PackName},
         packs::{Packs, Section},
@@ -25,17 +25,12 @@ const SWEPT_AT_ONCE: usize = 16;
 
 impl Chunks {
     /// The spilled chunk of the batch at `slot`. If there is none and should be, that is a loss.
-    pub fn spilled(
-        &self,
-        header: &Header,
-        slot: Slot,
-        log: &WholeLog,
-        packs: &Packs,
-    ) -> Result<Option<Chunk>> {
+    pub fn spilled(&self, header: &Header, slot: Slot, store: &Store) -> Result<Option<Chunk>> {
+        let packs = &store.packs;
         let stored = packs.find::<Stored>(Section::Spilled, slot)?;
         if stored.is_none() && slot >= self.released() {
             for name in packs.spills.covering(slot)? {
-                self.check_pack(name, log, packs)?;
+                self.check_pack(name, store)?;
             }
         }
         Ok(stored.filter(|stored| stored.is_chunk_of(header)).map(|stored| stored.chunk))
@@ -43,26 +38,22 @@ impl Chunks {
 
     /// Reads the last packs that end within `left` only to detect damage, takes them off its end, and
     /// says how many bytes that took.
-    pub fn scrub_spilled(
-        &self,
-        left: &mut Range<u64>,
-        log: &WholeLog,
-        packs: &Packs,
-    ) -> Result<u64> {
-        let end = Slot(std::mem::take(&mut left.end));
+    pub fn scrub_spilled(&self, left: &mut Range<u64>, store: &Store) -> Result<u64> {
+        let (end, packs) = (Slot(std::mem::take(&mut left.end)), &store.packs);
         packs.complete_spills()?;
         let names = packs.spills.last_below(end)?;
         left.end = names.first().map_or(0, |name| name.last.0);
-        names.into_iter().map(|name| self.check_pack(name, log, packs)).sum()
+        names.into_iter().map(|name| self.check_pack(name, store)).sum()
     }
 
     /// Lists as lost the chunks of the packs that this `folder` of the archive should have, and has not.
-    pub fn survey_spilled(&self, folder: u64, log: &WholeLog, packs: &Packs) -> Result<()> {
+    pub fn survey_spilled(&self, folder: u64, store: &Store) -> Result<()> {
+        let packs = &store.packs;
         // This comes first, since an eviction may add a pack at any moment.
         let owed = packs.spills.in_folder(folder)?;
         if !owed.is_empty() {
             for name in owed.difference(&packs.list_afresh(Section::Spilled, folder)?) {
-                self.check_pack(*name, log, packs)?;
+                self.check_pack(*name, store)?;
             }
         }
         Ok(())
@@ -70,8 +61,8 @@ impl Chunks {
 
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
     /// slots, but not which, so each that it lacks between the first and the last counts.
-    fn check_pack(&self, name: PackName, log: &WholeLog, packs: &Packs) -> Result<u64> {
-        let (held, bytes) = packs.slots_in(Section::Spilled, name)?;
+    fn check_pack(&self, name: PackName, store: &Store) -> Result<u64> {
+        let (held, bytes) = store.packs.slots_in(Section::Spilled, name)?;
         // A pack that was swept meanwhile is released by now.
         let released = self.released();
         if PackName::of(&held) == Some(name) || name.last < released {
@@ -79,10 +70,12 @@ impl Chunks {
         }
         self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
         for slot in name.slots().map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
-            let is_elsewhere =
-                || matches!(packs.find::<Stored>(Section::Spilled, slot), Ok(Some(_)));
-            if slot >= released && !self.log_makes_up(slot, log).unwrap_or(false) && !is_elsewhere()
-            {
+            // Whatever takes a slot off the list must also keep it off, or the search would never end.
+            let is_made_up = || {
+                self.log_makes_up(slot, store.log()).unwrap_or(false)
+                    || store.is_covered(slot).unwrap_or(false)
+            };
+            if slot >= released && !is_made_up() {
                 self.losses.add(Loss::Spilled(slot.0..slot.next().0));
             }
         }
@@ -98,7 +91,7 @@ impl Chunks {
 
     /// Deletes spilled chunks that have been released since, and says whether there is more to do.
     pub fn sweep(&self, packs: &Packs) -> Result<bool> {
-        let Progress { released, swept } = self.index.lock().progress;
+        let Progress { released, swept, .. } = self.index.lock().progress;
         let mut folders = (swept.0..released.0).step_by(FOLDER_SLOTS as usize).map(Slot);
         for folder in folders.by_ref().take(SWEPT_AT_ONCE) {
             packs.sweep(folder, released)?;

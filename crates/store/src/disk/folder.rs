@@ -58,9 +58,7 @@ impl FolderDisk {
     /// Fails if the folder that was locked is no longer at its path, as when its volume was
     /// unmounted. Every file then seems to be missing, though none is lost.
     fn check_in_place(&self) -> io::Result<()> {
-        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
-        let found = if_present(fs::metadata(&self.root))?.map(identity);
-        if found == Some(identity(self.lock.metadata()?)) {
+        if is_at(&self.lock, &self.root)? {
             return Ok(());
         }
         Err(io::Error::other("the data folder was moved, unmounted or deleted while in use"))
@@ -75,12 +73,18 @@ impl FolderDisk {
     }
 
     fn writable(&self, path: &str) -> io::Result<Arc<File>> {
-        if let Some(file) = self.written.lock().get(path) {
-            return Ok(file.clone());
+        let (full, open) = (self.root.join(path), self.written.lock().get(path).cloned());
+        if let Some(file) = open {
+            if is_at(&file, &full)? {
+                return Ok(file);
+            }
+            // An open file outlives its name, and nobody could ever read what is written to it now.
+            self.close(path);
+            self.check_in_place()?;
+            return Err(io::Error::other("it was moved, replaced or deleted while in use"));
         }
         // Opening and closing can wait for the disk, so neither happens under the lock.
         self.check_in_place()?;
-        let full = self.root.join(path);
         self.create_folder(folder_of(path))?;
         let file = Arc::new(File::options().write(true).create(true).truncate(false).open(full)?);
         let evicted = self.written.lock().push(path.to_owned(), file.clone());
@@ -107,6 +111,12 @@ impl FolderDisk {
         let file = self.written.lock().pop(path);
         drop(file);
     }
+}
+
+/// Whether `path` still names the open `file`.
+fn is_at(file: &File, path: &Path) -> io::Result<bool> {
+    let identity = |found: fs::Metadata| (found.dev(), found.ino());
+    Ok(if_present(fs::metadata(path))?.map(identity) == Some(identity(file.metadata()?)))
 }
 
 impl Drop for FolderDisk {

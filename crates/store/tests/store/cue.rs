@@ -5,25 +5,18 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::Slot;
-use tidelog_store::{Commit, Disk, Found, Maintenance, Settings, Store, rebuild};
+use tidelog_store::{Disk, Settings, rebuild};
 
 use crate::{
-    history::{History, decide, record, settings, vote},
-    machine::{Machine, produce, tidy},
+    history::{History, settings},
+    machine::{Machine, tidy},
+    validator::{Role, Validator},
 };
 
 const BLOCKS: usize = 56;
 /// More steps of maintenance than the longest rest of the scrub and a pass take for so small a store.
 const STEPS_TO_SCRUB: usize = 620;
 const STEPS_TO_RESTORE: usize = 100;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Role {
-    Downloads,
-    Thins,
-    OnlyVotes,
-}
 
 #[derive(Clone, Debug)]
 enum Harm {
@@ -55,165 +48,6 @@ const STORIES: [Story; 6] = [
     Story::StoppedAndAsked,
     Story::StoppedAndRebuilt,
 ];
-
-/// A store, with as much of ordering and retrieval around it as it takes to restore.
-struct Validator<'a> {
-    machine: &'a Machine,
-    history: &'a History,
-    role: Role,
-    store: Store,
-    /// How many blocks the cluster has decided.
-    decided: usize,
-    /// How many losses of chunks ordering has acted on.
-    chunk_losses: u64,
-    /// How far its safety records say that it must restore (rule K6).
-    restore_to: Slot,
-}
-
-impl<'a> Validator<'a> {
-    fn start(machine: &'a Machine, history: &'a History, role: Role, decided: usize) -> Self {
-        let (store, found) = machine.try_open().unwrap();
-        let (chunk_losses, restore_to) = (0, Slot(0));
-        let mut it = Self { machine, history, role, store, decided, chunk_losses, restore_to };
-        it.begin_ordering(found);
-        it
-    }
-
-    fn restart(self) -> Self {
-        let Self { machine, history, role, store, decided, .. } = self;
-        drop(store);
-        machine.disk.power_cut();
-        Self::start(machine, history, role, decided)
-    }
-
-    fn end(&self) -> Slot {
-        self.history.blocks[self.decided].block.end_slot()
-    }
-
-    fn begin_ordering(&mut self, found: Found) {
-        self.chunk_losses = 0;
-        match found {
-            Found::Intact(records) => {
-                let restore_to = records.get(&b"restore"[..]).map(|it| str::from_utf8(it).unwrap());
-                self.restore_to = Slot(restore_to.map_or(0, |it| it.parse().unwrap()));
-            }
-            Found::Empty | Found::Damaged => self.withdraw(),
-        }
-        if self.decided > 0 {
-            self.store.commit(&decide(&self.history.blocks[self.decided])).unwrap();
-        }
-    }
-
-    fn withdraw(&mut self) {
-        (self.chunk_losses, self.restore_to) = (self.store.chunk_losses(), self.end());
-        let mut commit = record("restore", &self.restore_to.0.to_string());
-        commit.take_over_chunk_losses(self.chunk_losses);
-        self.commit(&commit);
-    }
-
-    /// It was offered no chunk of one batch in five.
-    fn has_voted_for(slot: u64) -> bool {
-        slot % 5 != 4
-    }
-
-    fn take_part_in_a_block(&mut self) {
-        self.decided += 1;
-        let full = &self.history.blocks[self.decided];
-        let voted = full.slots().map(|(slot, _)| slot.0).filter(|slot| Self::has_voted_for(*slot));
-        let batches = Vec::from_iter(voted.map(|slot| self.history.slots[slot as usize].clone()));
-        let mut commit = vote(&batches);
-        commit.put_own_batch(batches[0].header.root, batches[0].bytes.clone());
-        commit.put_record("votes", self.decided.to_string());
-        self.commit(&commit);
-        let mut commit = decide(full);
-        full.slots().for_each(|(slot, header)| commit.retire_own_batch(header.root, slot));
-        self.commit(&commit);
-        self.step();
-        tidy(&self.store).ok();
-    }
-
-    /// A write can fail because its file is gone. Ordering then begins anew.
-    fn commit(&mut self, commit: &Commit) {
-        if self.store.commit(commit).is_err() {
-            self.reopen();
-            self.store.commit(commit).unwrap();
-        }
-    }
-
-    fn reopen(&mut self) {
-        let found = self.store.reopen().unwrap();
-        self.begin_ordering(found);
-    }
-
-    fn download(&self) {
-        let end = match self.role {
-            Role::OnlyVotes => self.restore_to.max(self.store.lost_up_to()),
-            Role::Downloads | Role::Thins => self.end(),
-        };
-        let log = self.store.log();
-        // After an error the log is opened again and may be shorter, so the next try begins there.
-        log.append(&self.history.entries(log.len().0..end.0)).ok();
-    }
-
-    fn step(&mut self) {
-        self.restore();
-        self.maintain();
-    }
-
-    /// Does what ordering and retrieval would. The peers give only what it asks for.
-    fn restore(&mut self) {
-        if self.store.chunk_losses() > self.chunk_losses {
-            self.withdraw();
-        }
-        for number in self.store.blocks().lost_decisions() {
-            self.commit(&decide(&self.history.blocks[number.0 as usize]));
-        }
-        if let Some(gap) = self.store.blocks().first_gap() {
-            let blocks = &self.history.blocks[gap.start.0 as usize..gap.end.0 as usize];
-            self.store.blocks().backfill(blocks).ok();
-        }
-        if let Some(run) = self.store.log().first_damaged() {
-            self.store.log().repair(&self.history.entries(run.start.0..run.end.0)).ok();
-        }
-        self.download();
-    }
-
-    fn maintain(&mut self) {
-        self.store.maintain(Maintenance::Chunks).ok();
-        self.store.maintain(Maintenance::Archive).ok();
-    }
-
-    /// What `status` makes of the stores.
-    fn gives_the_cue(&self) -> bool {
-        let (health, log) = (self.store.health(), self.store.log());
-        self.store.chunk_losses() == self.chunk_losses
-            && health.restored >= self.restore_to
-            && health.lost_slots(log.len()) == 0
-            && !health.is_searching
-            && self.store.blocks().first_gap().is_none()
-            && log.first_damaged().is_none()
-    }
-
-    /// Asks for the chunks that it owes as peers would, and stops at the first that it cannot serve.
-    fn first_unserved(&self) -> Option<u64> {
-        let is_owed = |slot: &u64| self.role != Role::OnlyVotes || Self::has_voted_for(*slot);
-        (0..self.end().0).filter(is_owed).find(|slot| {
-            let batch = &self.history.slots[*slot as usize];
-            self.store.blocks().containing(Slot(*slot)).unwrap().is_none()
-                || produce(&self.store, batch, *slot).as_ref() != Some(&batch.chunk)
-        })
-    }
-
-    fn fail_a_write(&mut self) {
-        self.machine.disk.set_full(true);
-        self.store.commit(&record("any", "thing")).unwrap_err();
-        let skipping = self.history.entry(self.store.log().len().0 + 1);
-        self.store.log().append(&[skipping]).unwrap_err();
-        self.machine.disk.set_full(false);
-        self.reopen();
-        self.download();
-    }
-}
 
 /// A machine halfway through the history, and each content that each of its files has had.
 fn aged(role: Role, history: &History) -> (Machine, BTreeMap<String, Vec<Vec<u8>>>) {
@@ -281,6 +115,10 @@ fn tell(
             validator.first_unserved();
         }
     }
+    await_the_cue(validator)
+}
+
+fn await_the_cue(mut validator: Validator) -> Result<(), String> {
     // It looks between the two, since peers may be quicker than the scrub.
     for work in [Validator::restore, Validator::maintain].repeat(STEPS_TO_RESTORE) {
         if validator.gives_the_cue() {
@@ -294,9 +132,16 @@ fn tell(
     Err(format!("it never gives the cue: {:?}", validator.store.health()))
 }
 
-fn walk(role: Role, folders: &[&str]) {
-    let history = History::of(2 * BLOCKS + 1, 300);
-    let (aged, contents) = aged(role, &history);
+fn clean() -> History {
+    History::of(2 * BLOCKS + 1, 300)
+}
+
+fn partly_unclean() -> History {
+    History::partly_unclean(2 * BLOCKS + 1, 300)
+}
+
+fn walk(role: Role, history: &History, folders: &[&str]) {
+    let (aged, contents) = aged(role, history);
     for folder in folders {
         assert_ne!(aged.files_in(folder), [""; 0], "it has nothing in {folder}");
     }
@@ -307,7 +152,7 @@ fn walk(role: Role, folders: &[&str]) {
         let harms = [Harm::Flipped, Harm::Emptied, Harm::Deleted].into_iter();
         for (which, harm) in harms.chain(earlier.cloned().map(Harm::PutBack)).enumerate() {
             for way in STORIES.into_iter().flat_map(|story| [(story, false), (story, true)]) {
-                if let Err(why) = tell((&aged, &history, role), (&path, &harm), way) {
+                if let Err(why) = tell((&aged, history, role), (&path, &harm), way) {
                     failures.push(format!("{path}, harm {which}, {way:?}: {why}"));
                 }
             }
@@ -318,15 +163,93 @@ fn walk(role: Role, folders: &[&str]) {
 
 #[test]
 fn a_validator_that_downloads_gives_the_cue_only_when_it_can_serve_every_chunk() {
-    walk(Role::Downloads, &["chunks/", "blocks/0000000001", "log/0000000001", "own/"]);
+    walk(Role::Downloads, &clean(), &["chunks/", "blocks/0000000001", "log/0000000001", "own/"]);
 }
 
 #[test]
 fn a_validator_that_thins_gives_the_cue_only_when_it_can_serve_every_chunk() {
-    walk(Role::Thins, &["archive/log/"]);
+    walk(Role::Thins, &clean(), &["archive/log/"]);
 }
 
 #[test]
 fn a_validator_that_only_votes_gives_the_cue_only_when_it_can_serve_every_chunk() {
-    walk(Role::OnlyVotes, &["archive/spilled/", "spilled/0"]);
+    walk(Role::OnlyVotes, &clean(), &["archive/spilled/", "spilled/0"]);
+}
+
+#[test]
+fn unclean_batches_do_not_falsify_the_cue_of_a_validator_that_downloads() {
+    walk(Role::Downloads, &partly_unclean(), &["chunks/"]);
+}
+
+#[test]
+fn unclean_batches_do_not_falsify_the_cue_of_a_validator_that_thins() {
+    walk(Role::Thins, &partly_unclean(), &["archive/log/"]);
+}
+
+#[test]
+fn unclean_batches_do_not_falsify_the_cue_of_a_validator_that_only_votes() {
+    walk(Role::OnlyVotes, &partly_unclean(), &["archive/spilled/"]);
+}
+
+/// Starts, meets the damage and restores, with power for so many `writes`. Says whether that was enough.
+fn restores_within(writes: u64, machine: &Machine, history: &History, role: Role) -> bool {
+    let end = machine.disk.changes() + writes;
+    machine.disk.cut_power_after(writes);
+    let Ok(mut validator) = Validator::try_start(machine, history, role, BLOCKS) else {
+        return false;
+    };
+    for _ in 0..STEPS_TO_RESTORE {
+        validator.maintain();
+        if validator.try_restore().is_err() || machine.disk.changes() >= end {
+            return false;
+        } else if validator.gives_the_cue() {
+            return true;
+        }
+    }
+    panic!("it never gives the cue: {:?}", validator.store.health());
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_a_restoration_does_not_falsify_the_cue() {
+    let (history, mut failures) = (partly_unclean(), Vec::new());
+    for role in [Role::Thins, Role::OnlyVotes] {
+        let (aged, _) = aged(role, &history);
+        for folder in ["archive/", "chunks/", "log/", "losses/", "spilled/"] {
+            let harmed = aged.snapshot();
+            aged.files_in(folder).iter().for_each(|path| inflict(&harmed, path, &Harm::Deleted));
+            for cut in 0.. {
+                let machine = harmed.snapshot();
+                let is_done = restores_within(cut, &machine, &history, role);
+                machine.disk.power_cut();
+                if let Err(why) = await_the_cue(Validator::start(&machine, &history, role, BLOCKS))
+                {
+                    failures.push(format!("{role:?}, {folder}, write {cut}: {why}"));
+                }
+                if is_done {
+                    break;
+                }
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// Each of those files is flawless by itself, and together they agree.
+#[test]
+fn a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost() {
+    let (history, role) = (clean(), Role::OnlyVotes);
+    let (machine, _) = aged(role, &history);
+    let backup = machine.snapshot();
+    let mut validator = Validator::start(&machine, &history, role, BLOCKS);
+    (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
+    drop(validator);
+    for put_back in ["spilled/0", "spilled/"] {
+        let machine = machine.snapshot();
+        for path in [put_back, "archive/"].map(|folder| machine.files_in(folder)).concat() {
+            let content = backup.disk.read(&path, 0, usize::MAX);
+            inflict(&machine, &path, &content.map_or(Harm::Deleted, Harm::PutBack));
+        }
+        assert!(machine.fsck().has_losses(), "{put_back}");
+        await_the_cue(Validator::start(&machine, &history, role, 2 * BLOCKS)).unwrap();
+    }
 }

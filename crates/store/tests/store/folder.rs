@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use tidelog_store::{Disk, FolderArchive, FolderDisk, Store, fsck};
+use tidelog_core::{BlockNumber, Slot};
+use tidelog_store::{Archive, Disk, FolderArchive, FolderDisk, Held, Store, fsck};
 
-use crate::workload::Workload;
+use crate::{
+    history::{History, settings},
+    workload::Workload,
+};
 
 #[test]
 fn a_folder_is_held_by_one_at_a_time() {
@@ -55,4 +59,44 @@ fn a_folder_that_vanishes_while_in_use_is_not_taken_for_an_empty_one() {
 
     std::fs::rename(&away, &data).unwrap();
     assert_eq!(disk.read("blocks/index", 0, 4).unwrap(), b"rows");
+}
+
+/// A file that is open for writing outlives its name, and readers go by the name.
+#[test]
+fn what_is_repaired_after_a_file_was_deleted_while_in_use_can_be_read() {
+    let history = History::of(2, 100);
+    for path in ["log/index", "blocks/index"] {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FolderDisk::open(folder.path()).unwrap());
+        let archive = Arc::new(FolderArchive::new(disk.clone()));
+        let (store, _) = Store::open(disk, archive, settings()).unwrap();
+        let write = || {
+            store.blocks().backfill(&history.blocks[1..])?;
+            store.log().append(&history.entries(0..2))?;
+            store.log().repair(&history.entries(0..2))
+        };
+        write().unwrap();
+
+        std::fs::remove_file(folder.path().join(path)).unwrap();
+        write().or_else(|_| write()).unwrap();
+        assert!(matches!(store.log().read(Slot(0)).unwrap(), Some(Held::Whole(_))), "{path}");
+        assert!(store.blocks().get(BlockNumber(1)).unwrap().is_some(), "{path}");
+    }
+}
+
+/// An eviction and a repair both put packs among the spilled chunks, each on a thread of its own.
+#[test]
+fn objects_that_are_put_into_one_folder_at_once_keep_their_own_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = FolderArchive::new(Arc::new(FolderDisk::open(folder.path()).unwrap()));
+    let put_and_get = |name: &'static str| {
+        for _ in 0..50 {
+            archive.put(name, name.into()).unwrap();
+            assert_eq!(archive.get(name).unwrap().unwrap(), name);
+        }
+    };
+    std::thread::scope(|threads| {
+        threads.spawn(|| put_and_get("spilled/chunks"));
+        put_and_get("spilled/stand-ins");
+    });
 }

@@ -52,6 +52,17 @@ impl History {
         history
     }
 
+    /// Like [`Self::of`], but one batch in three is mended or invalid.
+    pub fn partly_unclean(blocks: usize, size: usize) -> Self {
+        let mut history = Self::new();
+        let ways = [Self::disperse, Self::disperse_mended, Self::disperse_invalid];
+        for disperse in ways.into_iter().cycle().take(blocks) {
+            let batches = [history.disperse(0, size), disperse(&mut history, 1, size)];
+            history.order(&batches);
+        }
+        history
+    }
+
     pub fn disperse(&mut self, lane: usize, size: usize) -> Dispersed {
         let parent = self.proposed[lane];
         let transaction: Vec<u8> = parent.digest.0.into_iter().cycle().take(size).collect();
@@ -117,6 +128,12 @@ impl History {
             chunks: Vec::new(),
             bytes: verdict.unwrap_or_default().bytes().clone(),
         }
+    }
+
+    /// An entry with as many chunks as a stand-in takes. They prove nothing.
+    pub fn entry_with_chunks(&self, slot: u64) -> LogEntry {
+        let chunks = vec![(ME, self.slots[slot as usize].chunk.clone()); thresholds().k];
+        LogEntry { chunks, ..self.entry(slot) }
     }
 
     pub fn entries(&self, slots: std::ops::Range<u64>) -> Vec<LogEntry> {

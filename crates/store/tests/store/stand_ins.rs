@@ -1,0 +1,80 @@
+//! The chunks of unclean batches, which no download gives back, beside damaged disks and archives.
+
+use tidelog_core::Slot;
+use tidelog_store::{Disk, Maintenance, Settings, Store};
+
+use crate::{
+    history::{History, decide, settings, vote},
+    machine::{Machine, tidy},
+};
+
+const BLOCKS: usize = 40;
+/// The first invalid batch of [`History::partly_unclean`].
+const INVALID: usize = 5;
+
+/// A validator that has spilled its older chunks. It got that of the slot `late` after all others.
+fn spilled(late: Option<usize>) -> (Machine, Store, History) {
+    let machine = Machine::new(Settings { chunk_budget: 32_000, ..settings() });
+    let (store, history) = (machine.open(), History::partly_unclean(BLOCKS, 300));
+    for full in &history.blocks[1..] {
+        let slots = full.slots().map(|(slot, _)| slot.0 as usize).filter(|it| Some(*it) != late);
+        store.commit(&vote(&Vec::from_iter(slots.map(|it| history.slots[it].clone())))).unwrap();
+        store.commit(&decide(full)).unwrap();
+        tidy(&store).unwrap();
+    }
+    late.into_iter().for_each(|slot| store.commit(&vote(&history.slots[slot..=slot])).unwrap());
+    (machine, store, history)
+}
+
+fn delete(machine: &Machine, paths: impl IntoIterator<Item = String>) {
+    paths.into_iter().for_each(|path| machine.disk.remove(&path).unwrap());
+}
+
+/// Downloads the log, and gives the store the stand-ins that it wants for as long as a search may take.
+fn restore(store: &Store, history: &History) {
+    store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
+    for _ in 0..100 {
+        store.maintain(Maintenance::Chunks).unwrap();
+        store.maintain(Maintenance::Archive).unwrap();
+        let recalled =
+            store.wanted_stand_ins().into_iter().map(|it| history.entry_with_chunks(it.0));
+        store.keep_stand_ins(&Vec::from_iter(recalled)).unwrap();
+    }
+}
+
+fn is_restored(store: &Store) -> bool {
+    let health = store.health();
+    !health.is_searching && health.lost_slots(store.log().len()) == 0
+}
+
+/// The name of a lost pack does not say which of the slots between its first and its last it held.
+#[test]
+fn the_search_ends_though_a_lost_pack_spans_an_unclean_chunk_that_is_still_on_the_disk() {
+    let (machine, store, history) = spilled(Some(INVALID));
+    drop(store);
+    delete(&machine, machine.files_in("archive/spilled/"));
+    let store = machine.open();
+    restore(&store, &history);
+    assert!(store.has_chunk(&history.slots[INVALID].header));
+    assert!(is_restored(&store), "{:?}", store.health());
+}
+
+#[test]
+fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_loses_it() {
+    let (machine, store, history) = spilled(None);
+    drop(store);
+    delete(&machine, machine.files_in("").into_iter().filter(|it| !it.starts_with("archive/")));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.owe_chunks_below(Slot(history.slots.len() as u64));
+    let kept = machine.files_in("archive/spilled/");
+    restore(&store, &history);
+    let (header, slot) = (&history.slots[INVALID].header, Slot(INVALID as u64));
+    assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_some());
+
+    delete(&machine, kept);
+    // The scrub rests for 600 steps.
+    (0..7).for_each(|_| restore(&store, &history));
+    assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_none());
+    assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+}

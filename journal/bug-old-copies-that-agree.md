@@ -1,0 +1,28 @@
+# Old copies of several files hid a loss from each other
+
+## How it showed
+
+An independent review put `spilled/` and the archive back from one backup. The validator had lost every chunk that it had spilled
+since, and `fsck` and `status` found nothing. It also put all of `log/` back after a download in an idle cluster, with the same result.
+
+## Cause
+
+An old catalogue agrees with an old archive. The journal learns the length of the log only with a commit, and an idle cluster has none.
+
+## Fix
+
+Each addition to the catalogue makes a new edition. Its index knows the edition of each note, and the manifest of the chunks, which
+every eviction writes anyway, knows that of the index. An old edition is a loss of chunks (K6).
+
+The list of losses learns the log's length before each eviction, and whenever a step of maintenance has passed without a commit.
+Slots that were retrieved in the last two steps before a stop, which is 0.2 s, can still go unnoticed.
+
+## Test
+
+`a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost` in `store/tests/store/cue.rs`, and the two tests
+`a_log_that_is_put_back_is_missed_though_…` in `forgotten.rs`, of which the second is expected to fail.
+
+## Cost
+
+One more note is written for each spilled pack, for each eviction, and after each download that no commit follows.
+The manifest of the chunks ends with one more number, which the earlier release overlooks.
