@@ -39,8 +39,10 @@ fn every_validator_runs_out_of_descriptors_for_a_while_and_nothing_is_lost() {
     };
     (0..4).for_each(|node| set_limit(node, |_| Some(0)));
     ask(&mut client, "POST", "/v1/transactions?receipt=pages", "during");
+    // Maintenance may fail to write a new file for the same reason, which raises no such alarm.
+    let alarm = "Too many open files (os error 24); nothing is given up";
     for node in 0..4 {
-        until("a read fails", || cluster.logged(node).contains("Too many open files"));
+        until("a read fails", || cluster.logged(node).contains(alarm));
     }
     (0..4).for_each(|node| set_limit(node, |maximum| maximum));
 

@@ -91,7 +91,7 @@ impl Spills {
                 continue;
             }
             names.extend(group);
-            let edition = index.edition + 1;
+            let edition = index.edition.saturating_add(1);
             note::write(&self.files, &path(folder), &(edition, &names))?;
             self.change(&mut index, |index| {
                 index.edition = edition;
