@@ -15,11 +15,15 @@ inode or birth time first reads its seals up to the head, once before it takes a
 serial number, or a backup could hide the original's seals by making as many. Seals ride on payments, so that they are saved with them and readers see nothing new.
 A backup that is put back in place looks like a restart, so it can pay before it has read the first seal. One from before this change has no secret, and never notices.
 
+An independent review of this found two more faults. A moved folder read its seals only by topic, so it never paid again where fewer than f + 1 validators download. It now turns to whole slots,
+as a search does. And a seal that no payment had room for went in a stream of its own, so a payment could be answered while its seal was lost, and a backup then paid it again in silence.
+It now goes ahead of its payments in their stream. A sending of which only a part without the seal is ever saved still leaves no evidence.
+
 ## Test
 
-`crates/cli/tests/cluster/gateway/folders.rs`, and `standing.rs` and `first_format.rs` in `crates/gateway/tests/outbox`. Those two limits have tests that are expected to fail.
+`crates/cli/tests/cluster/gateway/folders.rs`, and `standing.rs`, `false_alarms.rs` and `first_format.rs` in `crates/gateway/tests/outbox`. Those three limits have tests that are expected to fail.
 
 ## Cost
 
 The outbox has format 2: an older one is converted at its first start, and an older release then refuses it. One payment of each stamping has two more topics. Each gateway
-follows a topic, so its validator indexes the whole log for it. A moved gateway pays nothing until f + 1 validators have downloaded, and it has read, all slots since it last ran.
+follows a topic, so its validator indexes the whole log for it. A moved gateway pays nothing until one validator has downloaded, and it has read, all slots since it last followed that topic.

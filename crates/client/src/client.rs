@@ -1,5 +1,6 @@
 //! The handle from which everything starts.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use crate::head::Head;
 use crate::read::Scope;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
-    EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Search, Select, Sender,
+    EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Scan, Search, Select, Sender,
     Traffic, audit, outcomes, pipeline, text,
 };
 
@@ -153,6 +154,12 @@ impl Client {
             Read { from: Position { slot: from, index: 0 }, follow: true, ..Read::default() };
         let scope = Scope { topic: Some(topic), until, ..Scope::default() };
         Reader::new(self.validators.clone(), read, scope)
+    }
+
+    /// Starts a verified read of `slots` that misses no copy under `topic`. While the proof of the topic
+    /// is late it reads them whole, so it needs only one validator that has downloaded them.
+    pub fn scan(&self, topic: &[u8], slots: Range<Slot>) -> Scan {
+        Scan::new(self.validators.clone(), Some(topic), slots, self.validators.options.home)
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.

@@ -71,6 +71,6 @@ pub use page::{Page, SlotContent};
 pub use pipeline::{Saves, Sender};
 pub use read::{Read, Reader};
 pub use saved::Saved;
-pub use search::{FirstCopies, Search};
+pub use search::{FirstCopies, Scan, Search};
 pub use tidelog_api::{Overview, RETRY_ADVICE, State, Status};
 pub use tls::Identity;

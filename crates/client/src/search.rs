@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::future::ready;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,9 +38,14 @@ pub struct FirstCopies {
 
 /// A search in progress.
 pub struct Search {
+    missing: HashMap<Bytes, Validity>,
+    scan: Scan,
+}
+
+/// A read of some slots, whose pages have at least every copy that is listed under a topic.
+pub struct Scan {
     validators: Validators,
     topic: Option<Bytes>,
-    missing: HashMap<Bytes, Validity>,
     /// The slots that are left.
     next: Slot,
     until: Slot,
@@ -62,26 +68,17 @@ impl Search {
     ) -> Self {
         let missing: HashMap<_, _> =
             payments.map(|it| (it.bytes().clone(), it.validity())).collect();
-        Self {
-            topic: topic.map(Bytes::copy_from_slice),
-            next: missing.values().map(|it| it.first()).min().unwrap_or_default(),
-            until: missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head).next(),
-            reader: None,
-            whole_since: None,
-            patience: 1,
-            validators,
-            missing,
-            witness,
-        }
+        let from = missing.values().map(|it| it.first()).min().unwrap_or_default();
+        let until = missing.values().map(|it| it.expiry).max().unwrap_or_default().min(head).next();
+        Self { missing, scan: Scan::new(validators, topic, from..until, witness) }
     }
 
     /// What the next slots hold, or `None` at the end. After an error it can go on where it was.
     pub async fn next(&mut self) -> Result<Option<FirstCopies>, Error> {
-        if self.missing.is_empty() || self.next >= self.until {
+        if self.missing.is_empty() {
             return Ok(None);
         }
-        let page = self.next_page().await?;
-        (self.next, self.witness) = (page.next, page.validator);
+        let Some(page) = self.scan.next().await? else { return Ok(None) };
         let first_copy = |(position, bytes): (Position, &Bytes)| {
             self.missing.get(bytes).filter(|validity| validity.contains(position.slot))?;
             self.missing.remove_entry(bytes).map(|(bytes, _)| (position, bytes))
@@ -93,6 +90,37 @@ impl Search {
     /// Whether the payment `envelope` is searched for, and has no valid copy in the slots so far.
     pub fn is_missing(&self, envelope: &Bytes) -> bool {
         self.missing.contains_key(envelope)
+    }
+}
+
+impl Scan {
+    pub(crate) fn new(
+        validators: Validators,
+        topic: Option<&[u8]>,
+        Range { start: next, end: until }: Range<Slot>,
+        witness: ValidatorId,
+    ) -> Self {
+        let topic = topic.map(Bytes::copy_from_slice);
+        Self {
+            validators,
+            topic,
+            next,
+            until,
+            witness,
+            reader: None,
+            whole_since: None,
+            patience: 1,
+        }
+    }
+
+    /// The next page, or `None` at the end. After an error it can go on where it was.
+    pub async fn next(&mut self) -> Result<Option<Page>, Error> {
+        if self.next >= self.until {
+            return Ok(None);
+        }
+        let page = self.next_page().await?;
+        (self.next, self.witness) = (page.next, page.validator);
+        Ok(Some(page))
     }
 
     async fn next_page(&mut self) -> Result<Page, Error> {

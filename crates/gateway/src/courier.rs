@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use crate::Refusal;
 use crate::copies::{Copies, Timing};
 use crate::metrics::Metrics;
-use crate::outbox::{Handle, Outcome, Settlement};
+use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement};
 
 /// The wait after a failure.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -58,7 +58,8 @@ impl Queues {
     /// Returns the settlements of what needs no more than `saved`, and queues the rest.
     fn sort(&self, saved: &Saved, was_sent_once: bool) -> Vec<Settlement> {
         let mut settlements = Vec::new();
-        for copies in Copies::split(saved) {
+        // A lone seal has no outcome.
+        for copies in Copies::split(saved).into_iter().filter(|it| it.validity != NEVER_VALID) {
             match copies.timing() {
                 Timing::Valid if was_sent_once => settlements.extend(copies.settlements()),
                 Timing::Valid | Timing::Late => drop(self.doubtful.send(copies)),
@@ -85,7 +86,8 @@ impl Courier {
     }
 
     async fn deliver(&self) -> Result<Infallible, Refusal> {
-        let earlier = self.outbox.call(|outbox, _| Ok(outbox.unsettled())).await?;
+        let earlier =
+            self.outbox.call(|outbox, _| Ok(with_seal(outbox.unsettled(), outbox))).await?;
         let sent_before = earlier.len() as u64;
         let (sender, saves) = self.client.pipeline();
         let (doubtful, to_search) = mpsc::unbounded_channel();
@@ -114,7 +116,9 @@ impl Courier {
             until_unstamped(&mut condition).await;
             let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
-            payments = self.outbox.call(move |outbox, _| outbox.stamp(validity)).await?;
+            let stamp =
+                move |outbox: &mut Outbox, _| Ok(with_seal(outbox.stamp(validity)?, outbox));
+            payments = self.outbox.call(stamp).await?;
         }
     }
 
@@ -177,11 +181,16 @@ impl Courier {
             };
             counter.inc_by(settlement.count() as u64);
         }
-        let settle = move |outbox: &mut crate::outbox::Outbox, now| {
+        let settle = move |outbox: &mut Outbox, now| {
             settlements.into_iter().try_for_each(|settlement| outbox.settle(settlement, now))
         };
         self.outbox.call(settle).await
     }
+}
+
+/// A lone seal goes ahead of its `payments` in the same stream, so that it is saved when they are.
+fn with_seal(payments: Vec<Payment>, outbox: &Outbox) -> Vec<Payment> {
+    outbox.lone_seal().into_iter().chain(payments).collect()
 }
 
 async fn find_head<F>(ask: impl Fn() -> F) -> Slot

@@ -6,11 +6,12 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use tidelog_client::Client;
+use tidelog_client::{Client, Page};
 use tidelog_core::{Payment, Slot};
 use tokio::time::{sleep, timeout};
 
 use crate::Refusal;
+use crate::courier::pause;
 use crate::outbox::{Handle, Sealer, Standing, Usage};
 
 /// After a failure.
@@ -27,17 +28,11 @@ pub struct Lookout {
 
 impl Lookout {
     pub async fn run(self) -> Infallible {
-        let look = async {
-            loop {
-                if let Err(failure) = self.look().await {
-                    tracing::debug!(%failure, "cannot read the outbox's seals");
-                    sleep(PAUSE).await;
-                }
+        loop {
+            if let Err(failure) = self.look().await {
+                tracing::debug!(%failure, "cannot read the outbox's seals");
+                sleep(PAUSE).await;
             }
-        };
-        tokio::select! {
-            never = look => never,
-            never = self.send_lone_seals() => never,
         }
     }
 
@@ -51,49 +46,41 @@ impl Lookout {
         };
         match usage.standing {
             Standing::Outdated(_) => std::future::pending().await,
-            Standing::Moved => self.check(Standing::Moved).await,
-            Standing::Checked if usage.has_held => self.check(Standing::Checked).await,
+            Standing::Moved => self.check(Standing::Moved, unread).await,
+            Standing::Checked if usage.has_held => self.check(Standing::Checked, unread).await,
             Standing::Checked => tokio::select! {
-                read = self.read(None) => read,
-                _ = self.until(|usage| usage.has_held || usage.standing == Standing::Moved) => Ok(()),
+                read = self.follow(unread, None) => read,
+                () = self.until(|usage| usage.has_held || usage.standing == Standing::Moved) => Ok(()),
             },
             // Validators take turns at a read that has an end.
-            Standing::AtHome => self.read(last_stamped_at.filter(|slot| *slot > unread)).await,
+            Standing::AtHome => {
+                self.follow(unread, last_stamped_at.filter(|it| *it > unread)).await
+            }
         }
     }
 
-    /// Reads all that was saved before this call, for an outbox in `standing`.
-    async fn check(&self, standing: Standing) -> Result<(), Refusal> {
+    /// Reads all that was saved from `unread` until this call, for an outbox in `standing`.
+    async fn check(&self, standing: Standing, unread: Slot) -> Result<(), Refusal> {
         let head = self.client.fresh_head().await?;
         // The goal stays the same through failures, or a reader that lags would never reach it.
+        let (mut scan, mut has_failed) =
+            (self.client.scan(&self.sealer.topic(), unread..head), false);
         loop {
-            let ask = self.outbox.call(|outbox, _| Ok((outbox.usage().standing, outbox.unread())));
-            let (now, unread) = ask.await?;
-            if now != standing || unread >= Some(head) {
-                return self.outbox.call(move |outbox, _| outbox.pass_check(standing)).await;
-            }
-            if self.read(Some(head)).await.is_err() {
-                sleep(PAUSE).await;
+            match scan.next().await {
+                Ok(Some(page)) if self.show(&page).await? != standing => return Ok(()),
+                Ok(Some(_)) => {}
+                Ok(None) => return self.outbox.call(move |it, _| it.pass_check(standing)).await,
+                Err(error) => pause("check the moved outbox", &error, &mut has_failed).await,
             }
         }
     }
 
-    /// Shows the outbox its seals, for at most [`LONGEST_READ`] and until it is outdated.
-    async fn read(&self, until: Option<Slot>) -> Result<(), Refusal> {
-        let from = self.outbox.call(|outbox, _| Ok(outbox.unread())).await?.unwrap_or_default();
+    /// Reads by topic, for at most [`LONGEST_READ`] and until the outbox is outdated.
+    async fn follow(&self, from: Slot, until: Option<Slot>) -> Result<(), Refusal> {
         let mut pages = self.client.follow_topic(self.sealer.topic().into(), from, until);
         let read = async {
             while let Some(page) = pages.next().await.transpose()? {
-                let mut seals = Vec::new();
-                for (position, bytes) in page.entries() {
-                    let found = Payment::parse(bytes.clone()).map(|it| self.sealer.seals(&it));
-                    seals.extend(found.into_iter().flatten().map(|seal| (position.slot, seal)));
-                }
-                let next = page.next;
-                let inspect = self.outbox.call(move |outbox, _| {
-                    outbox.inspect(&seals, next).map(|()| outbox.usage().standing)
-                });
-                if let Standing::Outdated(_) = inspect.await? {
+                if let Standing::Outdated(_) = self.show(&page).await? {
                     break;
                 }
             }
@@ -102,25 +89,17 @@ impl Lookout {
         timeout(LONGEST_READ, read).await.unwrap_or(Ok(()))
     }
 
-    async fn send_lone_seals(&self) -> Infallible {
-        let mut sent = None;
-        loop {
-            let due =
-                self.until(|usage| usage.lone_seal.is_some() && usage.lone_seal != sent).await;
-            let Some(seal) = due.lone_seal else { continue };
-            match self.client.submit(self.sealer.alone(seal).bytes().clone()).await {
-                Ok(_) => sent = Some(seal),
-                Err(_) => sleep(PAUSE).await,
-            }
+    /// Shows the outbox its seals in `page`, and returns its standing after that.
+    async fn show(&self, page: &Page) -> Result<Standing, Refusal> {
+        let (mut seals, next) = (Vec::new(), page.next);
+        for (position, bytes) in page.entries() {
+            let found = Payment::parse(bytes.clone()).map(|it| self.sealer.seals(&it));
+            seals.extend(found.into_iter().flatten().map(|seal| (position.slot, seal)));
         }
+        self.outbox.call(move |it, _| it.inspect(&seals, next).map(|()| it.usage().standing)).await
     }
 
-    async fn until(&self, holds: impl Fn(&Usage) -> bool) -> Usage {
-        let mut condition = self.outbox.condition();
-        let found = condition.wait_for(|it| it.as_ref().is_ok_and(&holds)).await;
-        match found.ok().and_then(|it| it.clone().ok()) {
-            Some(usage) => usage,
-            None => std::future::pending().await,
-        }
+    async fn until(&self, holds: impl Fn(&Usage) -> bool) {
+        let _ = self.outbox.condition().wait_for(|it| it.as_ref().is_ok_and(&holds)).await;
     }
 }

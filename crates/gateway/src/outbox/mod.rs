@@ -31,6 +31,7 @@ mod usage;
 
 pub use self::identity::{Draft, Identity};
 pub use self::pending::Promise;
+pub(crate) use self::seal::NEVER_VALID;
 pub use self::seal::{Seal, Sealer};
 pub(crate) use self::settlement::shifted;
 pub use self::settlement::{Outcome, Settlement};

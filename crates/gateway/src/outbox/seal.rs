@@ -23,8 +23,8 @@ const SALT: u8 = 0xfc;
 const TAG_BYTES: usize = 16;
 /// A guess helps only while it is among the 400,000 transactions of a retry cache, and this leaves 2⁶⁴.
 const SALT_BYTES: usize = 8;
-/// A seal is made after a head of the log is known, so nothing that is sent then lands in slot 0.
-const NEVER_VALID: Validity = Validity { expiry: Slot(0), lifetime: 1 };
+/// That of a lone seal. It is made after a head of the log is known, so it never lands in slot 0.
+pub const NEVER_VALID: Validity = Validity { expiry: Slot(0), lifetime: 1 };
 
 /// Names one stamping of payments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +71,7 @@ impl Sealer {
     }
 
     /// An envelope for a seal that no payment has room for. It never counts, so readers pass over it.
-    pub fn alone(&self, seal: Seal) -> Payment {
+    pub(super) fn alone(&self, seal: Seal) -> Payment {
         let key = format!("seal-{:016x}-{}", seal.run, seal.serial);
         Payment::new(NEVER_VALID, key.as_bytes(), self.topics(seal), &[]).expect("it is small")
     }

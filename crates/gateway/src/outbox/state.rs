@@ -267,6 +267,11 @@ impl Outbox {
         self.pending.stamped()
     }
 
+    /// The latest seal, if none of its payments had room for it. It must be sent just ahead of them.
+    pub fn lone_seal(&self) -> Option<Payment> {
+        self.pending.lone_seal.map(|seal| self.sealer.alone(seal))
+    }
+
     /// Records the outcome of some of those. A second word on one of them halts the outbox.
     pub fn settle(&mut self, settlement: Settlement, now: u64) -> Result<(), Refusal> {
         self.advance(now)?;
@@ -335,7 +340,6 @@ impl Outbox {
             oldest_age,
             is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,
             standing,
-            lone_seal: self.pending.lone_seal,
         }
     }
 

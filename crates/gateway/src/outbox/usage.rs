@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::seal::Seal;
 use super::standing::Standing;
 use crate::Refusal;
 
@@ -37,8 +36,6 @@ pub struct Usage {
     pub is_full: bool,
     /// Whether it is trusted to know every key.
     pub standing: Standing,
-    /// The latest seal, if none of its payments had room for it.
-    pub lone_seal: Option<Seal>,
 }
 
 impl Usage {

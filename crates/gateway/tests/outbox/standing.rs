@@ -91,6 +91,19 @@ fn a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log() 
     assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
 }
 
+/// To close this, each payment would need a seal, and the gateway would download all its payments again.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_is_outdated_by_any_part_of_a_later_sending() {
+    let original = Folder::new(0);
+    let mut outbox = original.open();
+    let backup = Folder::of(original.disk.snapshot());
+    offer(&mut outbox, "lost with the gateway", 0).unwrap();
+    let saved = sent(&mut outbox, "saved");
+    let standing = show(&mut backup.open(), 20, &saved);
+    assert_eq!(standing, Standing::Outdated(Slot(20)), "known issue: only the first has a seal");
+}
+
 #[test]
 fn nobody_else_can_make_a_seal_and_repeating_one_shows_nothing() {
     let folder = Folder::new(0);

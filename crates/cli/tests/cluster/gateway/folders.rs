@@ -5,8 +5,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
+use tidelog_node::port::Tamper;
 use tidelog_store::{Disk, FolderDisk};
 
 use super::harness::*;
@@ -17,6 +20,10 @@ const OUTDATED: &str = "the outbox is an old one, or a copy of it is in use";
 fn copy(cluster: &Cluster, from: &str, to: &str) {
     let [from, to] = [from, to].map(|name| cluster.path(name));
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+fn with_topics(count: usize) -> String {
+    format!("?{}", Vec::from_iter((0..count).map(|it| format!("topic={it}"))).join("&"))
 }
 
 /// Leaves "outbox" and its copy "copy", which both have paid the key "before".
@@ -65,13 +72,65 @@ async fn a_moved_folder_answers_its_keys_with_no_validator_and_pays_once_the_log
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_validator_that_downloads_is_enough_to_clear_a_moved_folder_and_to_expose_an_old_one() {
+    let mut cluster = Cluster::created(4);
+    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
+        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
+    }
+    cluster.start_all();
+    let (gateway, app) = start(&cluster, &[]);
+    app.pay("before", "", "10").await;
+    drop(gateway);
+    copy(&cluster, "outbox", "moved");
+    copy(&cluster, "outbox", "backup");
+
+    let (_moved, app) = start_in(&cluster, "moved", 0, &[]);
+    app.pay("since", "", "10").await;
+    let (_backup, app) = start_in(&cluster, "backup", 1, &[]);
+    is_turned_away(&app, "since").await;
+}
+
+/// Loses what is sent to it, if that is nothing but seals. So does a gateway's death, if they are sent apart.
+struct LosesLoneSeals;
+
+impl Tamper for LosesLoneSeals {
+    fn submission(&self, request: &mut SubmitRequest) {
+        let is_seal =
+            |it: &Bytes| Payment::parse(it.clone()).is_some_and(|it| it.data().is_empty());
+        if request.transactions.iter().all(is_seal) {
+            request.transactions.fill("something else".into());
+        }
+    }
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, _: &mut Page) {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seal_that_no_payment_has_room_for_is_saved_with_them() {
+    let (cluster, _stop) = tampered(LosesLoneSeals);
+    let (gateway, app) = start(&cluster, &["--via", "0"]);
+    app.pay("before", "", "10").await;
+    drop(gateway);
+    copy(&cluster, "outbox", "copy");
+    let (gateway, app) = start(&cluster, &["--via", "0"]);
+    app.pay("since", &with_topics(6), "10").await;
+    drop(gateway);
+
+    let (_gateway, app) = start_in(&cluster, "copy", 0, &[]);
+    is_turned_away(&app, "since").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_backup_pays_nothing_also_if_no_payment_since_had_room_for_a_seal() {
     for topics in [0, 7] {
         let cluster = with_a_copy().await;
-        let (gateway, app) = start(&cluster, &[]);
-        let query = Vec::from_iter((0..topics).map(|it| format!("topic={it}"))).join("&");
-        app.pay("since", &format!("?{query}"), "10").await;
-        while topics > 0 && copies(&cluster, 1).await.len() < 3 {}
+        let (gateway, app) = start(&cluster, &["--via", "0"]);
+        app.pay("since", &with_topics(topics), "10").await;
         assert_eq!(app.log(0, "").await.len(), 2);
         drop(gateway);
 
