@@ -16,11 +16,13 @@ After each start the archive is listed, and held against the index of the log an
 goes on the list of losses, and the cue waits for the end of that round. It goes by content and not by a name or a counter, so it also finds
 a copy that is incomplete, and needs nothing that older folders lack. The scrub finds damage inside a pack.
 A validator with a bucket refuses to start while `data/archive` holds packs, and the runbook now has the steps to move them.
+Another validator's packs can have the same names. So where the object `owner` is gone, the chunks in the oldest packs are verified
+before the archive is used, and another's is refused.
 
 ## Test
 
 `store/tests/store/survey.rs` has missing, emptied, older, incomplete and swapped archives, of thinned and of spilled chunks, at a start
-and while running. `sim/tests/stories/lost_archives.rs` loses three in turn.
+and while running. `sim/tests/stories/lost_archives.rs` loses three in turn, and `store/tests/store/owner.rs` has packs without their `owner`.
 
 ## Cost
 

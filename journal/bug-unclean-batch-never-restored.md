@@ -14,14 +14,18 @@ The chunk of an unclean batch cannot be coded again, so only a release made up f
 
 The validator keeps k chunks of such a batch as a stand-in for its own (S7), and serves them to a search that finds too little (R6). A
 stand-in lies among the spilled chunks, so it is catalogued, scrubbed, restored and released as they are. Where the others were
-released while the liar still signed, their chunks may be gone. No stand-in is needed then, which f + 1 of them can tell it.
+released while the liar still signed, their chunks may be gone. So each validator keeps the q acks of its release in a file, and
+passes them on (C4). An independent review found that the word of f + 1 peers, which was tried first, is not enough: a liar may release
+fewer, and each replaced disk forgot. It also found that at 128 validators the verdicts of others ended a search before a distant
+peer had given all of its stand-in, so such a search now lasts k rounds longer.
 
 ## Test
 
 `sim/tests/stories/stand_ins.rs` has that story, and replaces every disk in turn with no release at all. Every random history must now end with
-all validators restored, however many only vote, and with no help from an operator.
+all validators restored, however many only vote, and with no help from an operator. `node/tests/reading/stand_ins.rs` has the long stand-in and false releases.
 
 ## Cost
 
-The wire has one more form of request, and two small messages. After a loss, each unclean batch that is not released takes about its own size in the archive.
-A search that is in vain spends one round in six on stand-ins.
+The wire has one more form of request, and two messages, of which one has q acks. Each release writes one small file. After a loss, each unclean batch that is not released takes about its own size in the archive.
+A search that is in vain spends one round in six on stand-ins. The acks are saved before chunks are deleted unless the disk is full. If all
+who were released lose that file, a new disk still waits until n − f validators download.

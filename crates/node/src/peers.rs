@@ -3,7 +3,7 @@
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use tidelog_core::Verifier;
 use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
-use tidelog_protocol::wire::retrieval::PART_BYTES;
+use tidelog_protocol::wire::retrieval::largest_envelope;
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{Config, Error};
@@ -81,7 +81,7 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
         }
         // Downloads are pulled by the receiver, whose credit sets their pace.
         Channel::Bulk => Limits {
-            message_bytes: 2 * PART_BYTES,
+            message_bytes: largest_envelope(thresholds),
             queued_bytes: 4 << 20,
             unprocessed_bytes: 2 << 20,
             bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,

@@ -3,8 +3,14 @@
 use std::sync::Arc;
 
 use crate::{
-    Archive, Blocks, Disk, Inspection, Result, Settings, WholeLog, archive::packs::Packs,
-    chunks::Chunks, disk::Files, fsck::inspect, losses::Losses, safety,
+    Archive, Blocks, Disk, Inspection, Result, Settings, WholeLog,
+    archive::{ownership::Ownership, packs::Packs},
+    chunks::Chunks,
+    disk::Files,
+    foreign::holds_foreign_chunk,
+    fsck::inspect,
+    losses::Losses,
+    safety,
 };
 
 /// Rebuilds a stopped validator's indexes, tree and manifests, and then checks it like
@@ -19,7 +25,8 @@ pub fn rebuild(
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
-    let packs = Arc::new(Packs::open(archive.clone(), &files, settings.owner(), losses.clone())?);
+    let ownership = Ownership::new(settings, &files, holds_foreign_chunk);
+    let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
     safety::open_own(&files, &settings)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     Blocks::new(&files, &settings, losses.clone()).rebuild()?;

@@ -52,11 +52,6 @@ impl Store {
         self.wanted_stand_ins.0.lock().clone()
     }
 
-    /// Notes that some honest peer is released from the first `slots`, which so need no stand-ins.
-    pub fn note_release_elsewhere(&self, slots: Slot) {
-        self.chunks.note_release_elsewhere(slots);
-    }
-
     /// Keeps the chunks of those `entries` whose stand-ins are wanted.
     pub fn keep_stand_ins(&self, entries: &[LogEntry]) -> Result<()> {
         let wanted = self.wanted_stand_ins();
@@ -92,7 +87,7 @@ impl Store {
         let (mut wanted, mut unclean, mut struck_any) = (Vec::new(), 0, false);
         for slot in slots.take(SLOTS_AT_ONCE) {
             let is_unclean = matches!(log.judged(slot)?, Some(Judged::Mended | Judged::Invalid));
-            if self.chunks.log_makes_up(slot, log)? || is_unclean && self.is_covered(slot)? {
+            if log.can_encode(slot)? || is_unclean && self.is_covered(slot)? {
                 self.losses.strike(|lost| lost.spilled.remove(slot.0..slot.next().0));
                 struck_any = true;
             } else if is_unclean {

@@ -4,16 +4,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Ack, Checkpoint, Chunk, Digest, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
     WholeLog,
-    archive::packs::Packs,
+    archive::{ownership::Ownership, packs::Packs},
     chunks::Chunks,
     disk::Files,
+    foreign::holds_foreign_chunk,
     format::note,
     losses::{Loss, Losses, Lost},
+    release::Release,
     restored::Restored,
     safety::Safety,
     scrub::Scrub,
@@ -35,6 +37,7 @@ pub struct Store {
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
     survey: Survey,
+    release: Release,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
     /// How long the whole log was when maintenance last looked.
@@ -73,7 +76,8 @@ impl Store {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
-        let packs = Arc::new(Packs::open(archive, &files, settings.owner(), losses.clone())?);
+        let ownership = Ownership::new(settings, &files, holds_foreign_chunk);
+        let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names
             .iter()
@@ -85,6 +89,7 @@ impl Store {
             chunks,
             blocks: Blocks::new(&files, &settings, losses.clone()),
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
+            release: Release::open(&files)?,
             losses,
             files,
             settings,
@@ -103,6 +108,7 @@ impl Store {
         }
         let found = store.reopen()?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
+        store.release(store.release.slots());
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }
@@ -232,6 +238,18 @@ impl Store {
         self.chunks.release(slots);
     }
 
+    /// [Releases](Self::release) the slots of `checkpoint`, and keeps its q verified `acks` for peers.
+    /// It waits for no disk.
+    pub fn keep_release(&self, checkpoint: Checkpoint, acks: Vec<Ack>) {
+        self.release.keep(checkpoint, acks);
+        self.release(checkpoint.slots);
+    }
+
+    /// The longest checkpoint that [`Self::keep_release`] was given, with its acks.
+    pub fn kept_release(&self) -> Option<(Checkpoint, Vec<Ack>)> {
+        self.release.get()
+    }
+
     /// Notes that it may have lost chunks of the first `slots`, so that it makes up for those of
     /// unclean batches too (rule S7).
     pub fn owe_chunks_below(&self, slots: Slot) {
@@ -257,6 +275,8 @@ impl Store {
             Err(Error::Archive { .. }) => Ok(false),
             outcome => outcome,
         };
+        // The acks are saved before their chunks are deleted, but on a full disk deleting must go on.
+        self.release.save().ok();
         let has_more = match kind {
             Maintenance::Chunks => {
                 self.note_log_length();

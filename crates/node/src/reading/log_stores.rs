@@ -127,10 +127,8 @@ impl LogStores {
 
     /// Tells the stores what they need to know of `event`. It waits for no disk.
     pub fn note(&self, event: &Event) {
-        match event {
-            Event::Released(slots) => self.store.release(*slots),
-            Event::ReleasedElsewhere(slots) => self.store.note_release_elsewhere(*slots),
-            _ => {}
+        if let Event::Released(Certified { checkpoint, acks }) = event {
+            self.store.keep_release(*checkpoint, acks.clone());
         }
     }
 
@@ -331,8 +329,8 @@ impl Storage for LogStores {
         self.store.log().first_damaged()
     }
 
-    fn released(&self) -> Slot {
-        self.store.released()
+    fn release(&self) -> Option<Certified> {
+        self.store.kept_release().map(|(checkpoint, acks)| Certified { checkpoint, acks })
     }
 
     fn wanted_stand_ins(&self) -> Vec<Slot> {

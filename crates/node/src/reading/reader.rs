@@ -126,7 +126,7 @@ impl Shared {
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
-            Event::Released(_) | Event::ReleasedElsewhere(_) => return,
+            Event::Released(_) => return,
         }
         self.news.send_replace(());
     }

@@ -1,4 +1,5 @@
-//! Rules R4 and R7: liars whose answers are true, and come just before they would be late.
+//! Rules R4 and R7: liars whose answers are true, and come just before they would be late, and
+//! requests that never arrive.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -86,4 +87,16 @@ fn a_liar_that_answers_one_request_a_second_does_not_hold_up_the_reader() {
         longest_lag = longest_lag.max(cluster.end().0 - cluster[0].retrieved().0);
     }
     assert!(longest_lag < 40, "it lagged by {longest_lag} slots, of 20 a second");
+}
+
+/// Its timeouts have by then doubled to many minutes, and the requests that it waits for are lost too.
+#[test]
+fn a_reader_whose_requests_were_lost_for_long_goes_on_soon_after() {
+    for lost_for in [600, 700, 800] {
+        let mut cluster = Cluster::new(4);
+        cluster[0].reads = false;
+        cluster.grow(1, 20_000).run_for(seconds(lost_for));
+        cluster[0].reads = true;
+        cluster.run_for(seconds(30)).assert_has_log(0);
+    }
 }

@@ -117,11 +117,12 @@ impl Checkpoints {
             }
         }
         if count == if releasing { self.thresholds.q } else { self.thresholds.f + 1 } {
+            let acks = std::mem::take(acks);
             self.open.remove(&slots);
             if releasing {
                 debug_assert!(slots > self.released, "the released prefix only grows");
                 (self.releasing, self.released) = (None, slots);
-                step.events.push(Event::Released(slots));
+                step.events.push(Event::Released(Certified { checkpoint, acks }));
             }
         }
     }

@@ -37,6 +37,7 @@ pub(super) struct Chunks {
     recoded: BTreeMap<ValidatorId, (Digest, VerifiedChunk)>,
     /// For how many more verdicts only the batch's own chunks will do.
     verdicts_to_pass_over: usize,
+    has_heard_of_stand_in: bool,
 }
 
 impl Chunks {
@@ -48,6 +49,13 @@ impl Chunks {
     /// A second pass for a reader, who needs the chunks themselves and not a verdict (rule R8).
     pub fn for_evidence(thresholds: Thresholds) -> Self {
         Self { verdicts_to_pass_over: ROUNDS_FOR_EVIDENCE * thresholds.n, ..Self::unclean() }
+    }
+
+    /// A stand-in may come at one chunk a round, so a search for evidence goes on for k rounds more.
+    pub fn hear_of_stand_in(&mut self, thresholds: Thresholds) {
+        if !mem::replace(&mut self.has_heard_of_stand_in, true) && !self.takes_verdicts() {
+            self.verdicts_to_pass_over += thresholds.k * thresholds.n;
+        }
     }
 
     /// Whether a verdict can end the gathering.

@@ -42,8 +42,15 @@ impl Holdings {
         answer: Answer,
     ) -> Check {
         let Answer::Holdings(holdings) = answer else { return Check::Failed };
-        // A whole batch ends the gathering, and a false one would throw away the chunks so far.
-        let is_unasked = |held| form != Form::Whole && matches!(held, &Holding::Whole(_));
+        let is_unasked = |held: &Holding| match held {
+            Holding::Missing => false,
+            // A whole batch ends the gathering, and a false one would throw away the chunks so far.
+            Holding::Whole(_) => form != Form::Whole,
+            // Whoever gives another's chunk is asked again, so a liar could give the same for ever.
+            Holding::StandIn(..) => !matches!(form, Form::StandIn(_)),
+            // A stand-in is asked for k times, and k verdicts of each liar would end the search.
+            _ => matches!(form, Form::StandIn(_)),
+        };
         if holdings.len() != slots.len() || holdings.iter().any(is_unasked) {
             return Check::Failed;
         }
@@ -72,6 +79,7 @@ impl Holdings {
             }
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),
             Holding::StandIn(owner, chunk) => {
+                chunks.hear_of_stand_in(self.thresholds);
                 self.thresholds.contains(owner)
                     && self.take_chunk_of(buffer, slot, source, owner, chunk)
             }

@@ -1,48 +1,66 @@
-//! Learning that peers were released, where this validator cannot be (rule S7).
+//! Passing a release on, to a validator that cannot collect one itself (rules C4 and S7).
 //!
-//! Their chunks may then be gone, so that no stand-in can be gathered. But none is needed: of f + 1
-//! that say so one is honest, and has had q acks. Nothing is deleted on their word.
+//! A peer that was released may have deleted its chunk of an unclean batch, so that no stand-in can be
+//! gathered. But it then has the q acks, and those release anybody.
 
-use std::collections::BTreeMap;
 use std::mem;
+use std::sync::Arc;
 
-use tidelog_core::{Slot, Thresholds, ValidatorId, ValidatorSet};
+use tidelog_core::{Slot, ValidatorId, ValidatorSet, Verifier, verify_acks};
 
-use super::step::{Event, Step, Storage};
+use super::step::{Certified, Event, Step, Storage};
 use crate::wire::retrieval::Message;
 
-#[derive(Default)]
 pub struct Releases {
+    me: ValidatorId,
+    verifier: Arc<dyn Verifier>,
     askers: ValidatorSet,
-    /// From how many slots each peer says that it is released.
-    claims: BTreeMap<ValidatorId, Slot>,
-    told: Slot,
+    /// Who has not answered yet. Checking an answer is dear, so each question buys one check.
+    asked: ValidatorSet,
+    last_asked: ValidatorId,
+    /// The first slot from which it wants to be released.
+    wanted: Slot,
 }
 
 impl Releases {
+    pub fn new(me: ValidatorId, verifier: Arc<dyn Verifier>) -> Self {
+        let (askers, asked) = Default::default();
+        Self { me, verifier, askers, asked, last_asked: me, wanted: Slot(0) }
+    }
+
+    /// Asks the next peer in turn for its release, in the hope that it covers `slot`.
+    pub fn ask(&mut self, slot: Slot, step: &mut Step) {
+        let all = self.verifier.thresholds().validators();
+        let mut in_turn = all.cycle().skip(self.last_asked.index() + 1);
+        let Some(peer) = in_turn.find(|id| *id != self.me) else { return };
+        self.asked.insert(peer);
+        (self.last_asked, self.wanted) = (peer, slot);
+        step.send(peer, Message::WantReleased);
+    }
+
     pub fn handle_request(&mut self, from: ValidatorId) {
         self.askers.insert(from);
     }
 
-    pub fn handle_claim(
-        &mut self,
-        thresholds: Thresholds,
-        from: ValidatorId,
-        slots: Slot,
-        step: &mut Step,
-    ) {
-        self.claims.insert(from, slots);
-        let beyond = || self.claims.values().copied().filter(|claim| *claim > self.told);
-        if beyond().count() > thresholds.f {
-            self.told = beyond().min().unwrap_or(self.told);
-            step.events.push(Event::ReleasedElsewhere(self.told));
+    pub fn handle_release(&mut self, from: ValidatorId, release: Certified, step: &mut Step) {
+        let was_asked = self.asked.contains(from);
+        self.asked.remove(from);
+        let Certified { checkpoint, acks } = &release;
+        if was_asked
+            && checkpoint.slots > self.wanted
+            && acks.len() == self.verifier.thresholds().q
+            && verify_acks(&*self.verifier, &checkpoint.statement(), acks).is_ok()
+        {
+            step.events.push(Event::Released(release));
         }
     }
 
-    /// Answers those that have asked.
-    pub fn poll(&mut self, storage: &dyn Storage, step: &mut Step) {
+    /// Answers those that have asked. An answer is far longer than its question, so call this seldom.
+    pub fn answer(&mut self, storage: &dyn Storage, step: &mut Step) {
         for asker in mem::take(&mut self.askers).iter() {
-            step.send(asker, Message::Released(storage.released()));
+            if let Some(Certified { checkpoint, acks }) = storage.release() {
+                step.send(asker, Message::Released(checkpoint, acks));
+            }
         }
     }
 }

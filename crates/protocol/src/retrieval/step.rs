@@ -160,13 +160,11 @@ pub enum Event {
     Certified(Certified),
     /// A peer has shown the leaf of a slot that no [`Event::Certified`] covers yet.
     Proved(CheckpointProof),
-    /// A checkpoint with q signers covers this many slots, which releases their chunks (rule C4).
-    Released(Slot),
-    /// f + 1 peers say that they are released from this many slots, which so need no stand-ins.
-    ReleasedElsewhere(Slot),
+    /// This checkpoint has q acks, which releases the chunks of its slots (rule C4).
+    Released(Certified),
 }
 
-/// A checkpoint with f + 1 verified acks.
+/// A checkpoint with f + 1 verified acks, or with q for a release.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certified {
     /// The checkpoint.
@@ -193,9 +191,9 @@ pub trait Storage {
     /// The oldest run of retrieved slots that is known to be damaged.
     fn first_damaged(&self) -> Option<Range<Slot>>;
 
-    /// The longest prefix that this validator has been released from, also before a restart.
-    fn released(&self) -> Slot {
-        Slot(0)
+    /// The longest [`Event::Released`] that the stores have kept, also over a restart.
+    fn release(&self) -> Option<Certified> {
+        None
     }
 
     /// Some retrieved slots of unclean batches, for each of which it needs k chunks (rule S7).

@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Ticket};
+use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Received, Ticket};
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
@@ -69,8 +69,8 @@ impl Retriever {
             }
             Message::Progress => {}
             Message::WantReleased => self.releases.handle_request(from),
-            Message::Released(slots) => {
-                self.releases.handle_claim(self.thresholds, from, slots, &mut self.step)
+            Message::Released(checkpoint, acks) => {
+                self.releases.handle_release(from, Certified { checkpoint, acks }, &mut self.step)
             }
             Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {

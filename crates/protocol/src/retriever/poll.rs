@@ -28,7 +28,6 @@ impl Retriever {
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
-        self.releases.poll(storage, &mut self.step);
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
 
@@ -98,6 +97,7 @@ impl Retriever {
                 self.recall(now, damaged, storage);
             }
             self.ask_for_stand_ins(storage);
+            self.releases.answer(storage, &mut self.step);
         }
         for slot in mem::take(&mut self.recalls) {
             self.recall(now, slot..self.buffer.retrieved(), storage);
@@ -109,12 +109,11 @@ impl Retriever {
         }
     }
 
-    /// Asks for the chunks that make up for lost ones, and whether they are still needed (rule S7).
+    /// Asks for the chunks that make up for lost ones, or for a release that makes them needless (rule S7).
     fn ask_for_stand_ins(&mut self, storage: &dyn Storage) {
         let wanted = storage.wanted_stand_ins();
-        if !wanted.is_empty() {
-            let peers = self.thresholds.validators().filter(|id| *id != self.me);
-            peers.for_each(|peer| self.step.send(peer, Message::WantReleased));
+        if let Some(first) = wanted.first() {
+            self.releases.ask(*first, &mut self.step);
             self.evidence_recalls.extend(wanted);
         }
     }

@@ -67,9 +67,9 @@ impl Retriever {
             backfill: Backfill::new(thresholds, intervals),
             serving: Serving::new(thresholds, schedule::BLOCK_LAG),
             signer: CheckpointSigner::new(signer),
-            checkpoints: Checkpoints::new(verifier, intervals),
+            checkpoints: Checkpoints::new(verifier.clone(), intervals),
             proofs: Proofs::default(),
-            releases: Releases::default(),
+            releases: Releases::new(me, verifier),
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             inspect_at: Duration::ZERO,
@@ -87,6 +87,7 @@ impl Retriever {
                     self.requests.open(peer, &request);
                     self.step.send(peer, Message::Request(request));
                 }
+                Action::Repeat(peer, request) => self.step.send(peer, Message::Request(request)),
                 Action::Cancel(peer, id) => {
                     self.requests.close(peer, id);
                     self.step.send(peer, Message::Cancel(id));

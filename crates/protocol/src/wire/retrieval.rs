@@ -5,8 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Hasher, Header, Leaf, Recoding, Signature,
-    Slot, Thresholds, ValidatorId, chunk_size, codec,
+    Ack, BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Hasher, Header, Leaf, Recoding,
+    Signature, Slot, Thresholds, ValidatorId, chunk_size, codec,
 };
 
 /// The most that one request may ask for, unless a single chunk or block is larger.
@@ -21,6 +21,13 @@ const ANSWER_BLOCKS: usize = FULL_BLOCKS_BYTES / 128;
 pub const PART_BYTES: usize = 8 << 10;
 /// How many requests a validator may have in flight to one peer.
 pub const OPEN_REQUESTS: usize = 16;
+/// Each validator gives one ack.
+const MOST_ACKS: usize = *Thresholds::SIZES.end();
+
+/// No honest validator sends a larger [`Envelope`]. Only the acks of a release can outweigh a part.
+pub fn largest_envelope(thresholds: Thresholds) -> usize {
+    PART_BYTES + PART_BYTES.max(thresholds.q * size_of::<Ack>())
+}
 
 /// One message as it goes on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +66,8 @@ pub enum Message {
     Ack(Checkpoint, Signature),
     /// Asks for a [`Message::Released`] (rule S7).
     WantReleased,
-    /// The sender has had q acks on a checkpoint of so many slots.
-    Released(Slot),
+    /// The longest checkpoint on which the sender has q acks, and those acks.
+    Released(Checkpoint, #[serde(deserialize_with = "codec::at_most::<MOST_ACKS, _, _>")] Vec<Ack>),
 }
 
 /// Names a request among those that its sender has made since it started.
@@ -228,4 +235,19 @@ impl Form {
 /// The most bytes of either path of a chunk.
 pub(crate) fn path_bytes(thresholds: Thresholds) -> usize {
     thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_fits_an_envelope_in_the_largest_cluster() {
+        let thresholds = Thresholds::of(MOST_ACKS);
+        let signature = codec::decode(&[7; size_of::<Signature>()]).unwrap();
+        let acks = thresholds.validators().map(|signer| Ack { signer, signature });
+        let checkpoint = Checkpoint { slots: Slot(u64::MAX), root: Digest::ZERO };
+        let release = Message::Released(checkpoint, acks.skip(thresholds.f).collect());
+        assert!(codec::encode(&Envelope::from(release)).len() <= largest_envelope(thresholds));
+    }
 }

@@ -61,7 +61,7 @@ fn f_plus_one_acks_certify_a_checkpoint_and_q_release_its_chunks() {
         reader.wait(MOMENT);
         let certified =
             find!(&reader.events, Event::Certified(it) => (it.checkpoint, it.acks.len()));
-        (certified, any!(&reader.events, Event::Released(Slot(1))))
+        (certified, any!(&reader.events, Event::Released(it) if it.checkpoint == checkpoint(leaf)))
     };
     let certified = Some((checkpoint(leaf), 2));
     assert_eq!(

@@ -269,8 +269,10 @@ impl Truth {
         let is_true = match event {
             retrieval::Event::Certified(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
             retrieval::Event::Proved(it) => self.are_acks(&it.checkpoint.statement(), &it.acks),
-            retrieval::Event::Released(slots) => {
-                self.signed.checkpoint_by(*slots).len() >= self.thresholds.q
+            retrieval::Event::Released(it) => {
+                self.signed.checkpoint_by(it.checkpoint.slots).len() >= self.thresholds.q
+                    && it.acks.len() >= self.thresholds.q
+                    && self.are_acks(&it.checkpoint.statement(), &it.acks)
             }
             _ => true,
         };

@@ -111,12 +111,10 @@ impl World {
                 assert_eq!(proof.verify(self.verifier()), Ok(()), "host {host} has a false proof");
                 self.audit.on_leaf(proof.leaf);
             }
-            Event::Released(slots) => {
+            Event::Released(release) => {
+                let slots = release.checkpoint.slots;
                 assert!(slots <= self.audit.ordered, "host {host} is released from {slots} slots");
                 self.hosts[host].holding.release(slots);
-            }
-            Event::ReleasedElsewhere(slots) => {
-                assert!(slots <= self.audit.ordered, "host {host} believes a false release");
             }
         }
     }

@@ -3,7 +3,7 @@
 mod bucket;
 mod folder;
 pub(crate) mod name;
-mod ownership;
+pub(crate) mod ownership;
 pub(crate) mod packs;
 pub(crate) mod spills;
 

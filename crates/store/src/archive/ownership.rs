@@ -4,7 +4,7 @@
 //! would overwrite them. The object `owner` is written before any other, and only if there is none, so
 //! that one of several claims wins. An archive that names somebody else is neither read nor written.
 //! A start never waits for the archive, so this is checked at its first read and before every write,
-//! and a refusal is an alarm like any other failure.
+//! and a refusal is an alarm like any other failure. If that object is gone, the oldest packs tell.
 
 use std::io;
 
@@ -13,12 +13,18 @@ use parking_lot::Mutex;
 
 use super::{Archive, packs::Section};
 use crate::{
-    Owner,
+    Owner, Settings,
     disk::Files,
-    format::{Scan, note},
+    format::{Frame, Scan, note},
 };
 
 const NAME: &str = "owner";
+const REMEDY: &str = "give each validator an archive of its own";
+/// How many packs of each section are read to tell whose they are. The first may hold only empty batches.
+const SAMPLED_PACKS: usize = 3;
+
+/// Whether a frame of a pack holds a chunk that is not this validator's.
+type IsForeign = fn(&Settings, Section, &Frame) -> bool;
 
 /// The state of the object `owner`, unless it names somebody else.
 #[derive(PartialEq)]
@@ -28,16 +34,17 @@ enum Naming {
     Damaged,
 }
 
-pub(super) struct Ownership {
-    owner: Owner,
+pub(crate) struct Ownership {
+    settings: Settings,
+    is_foreign: IsForeign,
     files: Files,
     /// Whether the archive is known to name this owner.
     is_named: Mutex<bool>,
 }
 
 impl Ownership {
-    pub fn new(owner: Owner, files: &Files) -> Self {
-        Self { owner, files: files.clone(), is_named: Mutex::new(false) }
+    pub fn new(settings: Settings, files: &Files, is_foreign: IsForeign) -> Self {
+        Self { settings, is_foreign, files: files.clone(), is_named: Mutex::new(false) }
     }
 
     /// Fails if the archive is another's, or of another format.
@@ -61,7 +68,7 @@ impl Ownership {
     }
 
     fn name(&self, archive: &dyn Archive) -> io::Result<()> {
-        let name = note::encode(NAME, &self.owner);
+        let name = note::encode(NAME, &self.settings.owner());
         match self.inspect(archive)? {
             Naming::Ours => return Ok(()),
             Naming::Absent => archive.put_if_absent(NAME, name)?,
@@ -79,11 +86,14 @@ impl Ownership {
         let file = get(archive, NAME)?;
         let decoded = file.as_ref().map(|file| note::decode::<Owner>(NAME, file));
         let (named, is_intact) = decoded.transpose().map_err(io::Error::other)?.unwrap_or_default();
-        if let Some(other) = named.filter(|named| *named != self.owner) {
-            let remedy = "give each validator an archive of its own";
-            return Err(io::Error::other(format!("it belongs to {other}: {remedy}")));
+        if let Some(other) = named.filter(|named| *named != self.settings.owner()) {
+            return Err(io::Error::other(format!("it belongs to {other}: {REMEDY}")));
         }
         let has_packs = named.is_none() && has_packs(archive)?;
+        if has_packs && self.has_foreign_chunks(archive)? {
+            let refusal = format!("it holds the chunks of another validator: {REMEDY}");
+            return Err(io::Error::other(refusal));
+        }
         if has_packs || file.is_some() && !is_intact {
             self.files.report_damage(&format!("archive/{NAME}"));
         }
@@ -92,6 +102,18 @@ impl Ownership {
             Some(_) if named.is_some() && is_intact => Naming::Ours,
             Some(_) => Naming::Damaged,
         })
+    }
+
+    fn has_foreign_chunks(&self, archive: &dyn Archive) -> io::Result<bool> {
+        for section in [Section::Log, Section::Spilled] {
+            for name in first_packs(archive, section.name(), 2)?.iter().take(SAMPLED_PACKS) {
+                let frames = scan(archive, name)?.frames;
+                if frames.iter().any(|frame| (self.is_foreign)(&self.settings, section, frame)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -107,23 +129,30 @@ fn get(archive: &dyn Archive, name: &str) -> io::Result<Option<Bytes>> {
 /// archive from before owners were named.
 pub(super) fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
     for section in [Section::Log, Section::Spilled] {
-        if let Some(name) = first_pack(archive, section.name(), 2)? {
-            Scan::new(&name, &get(archive, &name)?.unwrap_or_default())
-                .map_err(io::Error::other)?;
+        if let Some(name) = first_packs(archive, section.name(), 2)?.first() {
+            scan(archive, name)?;
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-/// The first pack that lies `depth` folders below `folder`.
-fn first_pack(archive: &dyn Archive, folder: &str, depth: u8) -> io::Result<Option<String>> {
-    for name in archive.list(folder)?.iter().filter(|name| name.starts_with(char::is_numeric)) {
-        let path = format!("{folder}/{name}");
-        let pack = if depth == 0 { Some(path) } else { first_pack(archive, &path, depth - 1)? };
-        if pack.is_some() {
-            return Ok(pack);
+fn scan(archive: &dyn Archive, name: &str) -> io::Result<Scan> {
+    Scan::new(name, &archive.get(name)?.unwrap_or_default()).map_err(io::Error::other)
+}
+
+/// The packs in the first folder that has any, `depth` folders below `folder`.
+fn first_packs(archive: &dyn Archive, folder: &str, depth: u8) -> io::Result<Vec<String>> {
+    let names = archive.list(folder)?.into_iter().filter(|name| name.starts_with(char::is_numeric));
+    let paths = names.map(|name| format!("{folder}/{name}"));
+    if depth == 0 {
+        return Ok(paths.collect());
+    }
+    for path in paths {
+        let packs = first_packs(archive, &path, depth - 1)?;
+        if !packs.is_empty() {
+            return Ok(packs);
         }
     }
-    Ok(None)
+    Ok(Vec::new())
 }

@@ -24,7 +24,7 @@ use super::{
     spills::Spills,
 };
 use crate::{
-    Error, Owner, Result,
+    Error, Result,
     disk::{Files, folder_of},
     format::{Draft, Frame, Scan},
     losses::Losses,
@@ -104,7 +104,7 @@ impl Packs {
     pub fn open(
         archive: Arc<dyn Archive>,
         files: &Files,
-        owner: Owner,
+        ownership: Ownership,
         losses: Arc<Losses>,
     ) -> Result<Self> {
         let seen = Seen {
@@ -115,8 +115,7 @@ impl Packs {
             read_fault: None,
             write_fault: None,
         };
-        let (ownership, spills) =
-            (Ownership::new(owner, files), Spills::open(files, losses.clone())?);
+        let spills = Spills::open(files, losses.clone())?;
         upgrade(files, &losses, &spills)?;
         Ok(Self { archive, files: files.clone(), ownership, spills, seen: Mutex::new(seen) })
     }

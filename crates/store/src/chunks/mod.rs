@@ -49,7 +49,7 @@ impl Stored {
         Self { header, unordered_at: Self::STAND_IN, chunk: Chunk::default() }
     }
 
-    fn is_chunk_of(&self, header: &Header) -> bool {
+    pub fn is_chunk_of(&self, header: &Header) -> bool {
         self.header == *header && self.unordered_at != Self::STAND_IN
     }
 }
@@ -90,8 +90,6 @@ struct Index {
     /// What a refused commit is waiting for.
     wanted: u64,
     progress: Progress,
-    /// Some honest peer has been released from the slots below.
-    released_elsewhere: Slot,
 }
 
 impl Index {
@@ -242,10 +240,6 @@ impl Chunks {
     pub fn release(&self, slots: Slot) {
         let progress = &mut self.index.lock().progress;
         progress.released = progress.released.max(slots);
-    }
-
-    pub fn note_release_elsewhere(&self, slots: Slot) {
-        self.index.lock().released_elsewhere = slots;
     }
 
     /// The oldest edition of the catalogue that can be believed.

@@ -16,7 +16,6 @@ use crate::{
         name::{FOLDER_SLOTS, PackName},
         packs::{Packs, Section},
     },
-    log::WholeLog,
     losses::Loss,
 };
 
@@ -72,7 +71,7 @@ impl Chunks {
         for slot in name.slots().map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
             // Whatever takes a slot off the list must also keep it off, or the search would never end.
             let is_made_up = || {
-                self.log_makes_up(slot, store.log()).unwrap_or(false)
+                store.log().can_encode(slot).unwrap_or(false)
                     || store.is_covered(slot).unwrap_or(false)
             };
             if slot >= released && !is_made_up() {
@@ -80,13 +79,6 @@ impl Chunks {
             }
         }
         Ok(bytes)
-    }
-
-    /// Whether the whole log makes up for the chunk at `slot`. For an unclean batch its verdict does,
-    /// once q validators have signed for that (rule C4).
-    pub fn log_makes_up(&self, slot: Slot, log: &WholeLog) -> Result<bool> {
-        let released_elsewhere = self.index.lock().released_elsewhere;
-        Ok(slot < released_elsewhere.min(log.len()) || log.can_encode(slot)?)
     }
 
     /// Deletes spilled chunks that have been released since, and says whether there is more to do.

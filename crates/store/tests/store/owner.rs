@@ -8,6 +8,7 @@ use tidelog_store::{Disk, Error, MemoryDisk, ReadFault, Retention, Settings, Sto
 use crate::{
     history::{History, settings},
     machine::{Machine, tidy},
+    survey::aged,
     whole_log::thinned,
 };
 
@@ -75,6 +76,18 @@ fn the_archive_of_another_validator_or_cluster_is_neither_read_nor_written() {
     let (machine, _) = thinned(Retention::Thin);
     for stranger in strangers(machine.settings) {
         assert!(alarm_of(stranger, &machine).contains("it belongs to validator 2 of cluster"));
+    }
+}
+
+#[test]
+fn nor_is_that_of_another_validator_if_the_name_of_its_owner_is_gone() {
+    let history = History::of(150, 1000);
+    for downloads in [true, false] {
+        let (machine, _) = aged(&history, downloads);
+        machine.disk.remove("archive/owner").unwrap();
+        let alarm = alarm_of(strangers(machine.settings)[0], &machine);
+        assert!(alarm.contains("holds the chunks of another validator"), "{alarm}");
+        machine.open().claim_archive().unwrap();
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{
 const STEPS_TO_LOOK: usize = 110;
 const BLOCKS: usize = 150;
 
-type Objects = BTreeMap<String, Vec<u8>>;
+pub type Objects = BTreeMap<String, Vec<u8>>;
 
 fn objects(machine: &Machine) -> Objects {
     let read = |path: String| (path.clone(), machine.disk.read(&path, 0, usize::MAX).unwrap());
@@ -27,7 +27,7 @@ fn put_in_place(machine: &Machine, objects: &Objects) {
 }
 
 /// A validator that has thinned or else spilled most of `history`, and its archive halfway there.
-fn aged(history: &History, downloads: bool) -> (Machine, Objects) {
+pub fn aged(history: &History, downloads: bool) -> (Machine, Objects) {
     let settings = Settings { chunk_budget: 64_000, log_budget: Some(32_000), ..settings() };
     let (machine, mut halfway) = (Machine::new(settings), Objects::new());
     let store = machine.open();

@@ -16,6 +16,8 @@ pub mod sources {
     pub const TIMEOUT: Duration = Duration::from_secs(1);
     /// Or for this many times the time that the far sources take to begin an answer, if that is longer.
     pub const TIMEOUT_DISTANCES: f64 = 2.0;
+    /// A request whose timeout has grown beyond this is sent again after each silence of this length.
+    pub const REPEAT: Duration = Duration::from_secs(20);
     /// In seconds: how long a source's rate is remembered, and for how much of that the guess counts
     /// that it has an even share of the pace.
     pub const MEMORY: (f64, f64) = (4.0, 0.05);

@@ -8,6 +8,8 @@ use crate::wire::retrieval::{Request, RequestId};
 pub enum Action {
     /// Send this request, and accept its answer.
     Request(ValidatorId, Request),
+    /// Send this open request once more, since it or its answer may have been lost.
+    Repeat(ValidatorId, Request),
     /// Stop accepting the answer to this request, and tell the peer so.
     Cancel(ValidatorId, RequestId),
     /// Find what the own stores have at these slots.

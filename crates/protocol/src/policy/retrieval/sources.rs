@@ -45,6 +45,9 @@ struct Open {
     progress: usize,
     /// How often its timeout is doubled.
     patience: u32,
+    /// When it was last sent, or last made progress.
+    silent_since: Duration,
+    was_repeated: bool,
 }
 
 #[derive(Default)]
@@ -212,6 +215,8 @@ impl Sources {
             asked_at: now,
             progress: 0,
             patience,
+            silent_since: now,
+            was_repeated: false,
         });
         self.actions.push(Action::Request(peer, Request { id, question }));
     }
@@ -234,7 +239,10 @@ impl Sources {
             return self.end(now, peer, id, End::Lost);
         };
         open.received += bytes;
-        source.open.iter_mut().filter(|it| it.id >= id).for_each(|it| it.progress += bytes);
+        let was_repeated = open.was_repeated;
+        for later in source.open.iter_mut().filter(|it| it.id >= id) {
+            (later.progress, later.silent_since) = (later.progress + bytes, now);
+        }
         source.sent += bytes as f64;
         self.rate += bytes as f64;
         if let Some(asked) = source.asked_idle.take() {
@@ -245,6 +253,10 @@ impl Sources {
         if matches!(reply, Reply::Last(_)) {
             source.is_suspect &= now < source.rest_until;
             self.end(now, peer, id, End::Answered);
+            if was_repeated {
+                // The peer may be about to answer it again.
+                self.actions.push(Action::Cancel(peer, id));
+            }
         }
     }
 
@@ -277,7 +289,7 @@ impl Sources {
         }
     }
 
-    /// Gives up on the sources that are late.
+    /// Gives up on the sources that are late, and reminds those that have long been silent.
     pub fn advance(&mut self, now: Duration) {
         self.average(now);
         for (_, peer, patience) in self.deadlines().filter(|it| it.0 <= now).collect::<Vec<_>>() {
@@ -285,6 +297,20 @@ impl Sources {
             self.give_up(now, peer, |it| {
                 (it.patience <= patience).then_some(End::Late(it.patience))
             });
+        }
+        self.repeat_requests(now);
+    }
+
+    /// Timeouts grow without bound, so that the slowest answer counts in the end. A request that was
+    /// lost must not be waited for as long, so it is repeated. Either answer will do.
+    fn repeat_requests(&mut self, now: Duration) {
+        for (peer, source) in self.thresholds.validators().zip(&mut self.sources) {
+            let is_due = |it: &&mut Open| it.received == 0 && now >= it.silent_since + REPEAT;
+            for open in source.open.iter_mut().filter(is_due) {
+                (open.silent_since, open.was_repeated) = (now, true);
+                let request = Request { id: open.id, question: open.question.clone() };
+                self.actions.push(Action::Repeat(peer, request));
+            }
         }
     }
 

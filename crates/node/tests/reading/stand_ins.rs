@@ -1,0 +1,89 @@
+//! Rules R6 and S7: fetching the chunks of a stand-in, and what a liar can do with such answers.
+
+use std::cell::RefCell;
+
+use tidelog_core::{Checkpoint, Slot, ValidatorId};
+use tidelog_protocol::retrieval::Input;
+use tidelog_protocol::wire::retrieval::{Answer, Holding, Message};
+
+use crate::cluster::{Cluster, seconds};
+use crate::validator::{Manner, call_all_invalid};
+
+#[test]
+fn a_liar_that_gives_the_same_true_chunk_again_and_again_does_not_hold_up_the_reader() {
+    thread_local!(static REPEATED: RefCell<Holding> = const { RefCell::new(Holding::Missing) });
+    let mut cluster = Cluster::new(7);
+    (1..7).for_each(|index| cluster[index].reads = false);
+    // The reader learns how far its peers are.
+    let slot = cluster.grow(10, 3000).run_for(seconds(2)).disperse(1, 3000);
+    let held = cluster[0].store().chunk(&cluster.log[slot.0 as usize].0, slot).unwrap().unwrap();
+    REPEATED.set(Holding::StandIn(ValidatorId(0), held.without_row_path()));
+    // The liar is the reader's nearest peer.
+    cluster[4].manner = Manner::Lying(|answer| {
+        if let Answer::Holdings(holdings) = answer {
+            holdings.fill(REPEATED.with_borrow(Holding::clone));
+        }
+    });
+    cluster.order();
+    cluster.run_for(seconds(10)).assert_has_log(0);
+}
+
+/// Gives a validator an empty disk, and waits until it has a stand-in for the first slot.
+#[track_caller]
+fn replace_disk(cluster: &mut Cluster, index: usize) {
+    cluster[index].wipe();
+    cluster[index].store().owe_chunks_below(Slot(1));
+    let began = cluster.bring_back(index).now;
+    while cluster[index].store().stand_in(Slot(0)).unwrap().is_empty() {
+        assert!(cluster.run_for(seconds(1)).now - began < seconds(180), "it has no stand-in");
+    }
+}
+
+/// Each round brings one chunk of the stand-in, and a verdict from everybody else.
+#[test]
+fn a_long_stand_in_is_fetched_to_its_end_though_all_others_give_verdicts() {
+    let mut cluster = Cluster::new(128);
+    // Those that vote do not read, so that too few sign for a release.
+    let voters = 128 - cluster.thresholds.k..128;
+    cluster.voters = voters.clone().collect();
+    voters.clone().for_each(|index| cluster[index].reads = false);
+    cluster.disperse_garbage(2);
+    cluster.order();
+    replace_disk(cluster.run_for(seconds(30)), 1);
+
+    for index in voters {
+        cluster[index].wipe();
+        cluster[index].reads = false;
+    }
+    cluster.network.detour[1] = seconds(1) / 5;
+    replace_disk(&mut cluster, 0);
+}
+
+#[test]
+fn only_q_true_acks_of_different_signers_pass_a_release_on() {
+    let mut cluster = Cluster::new(4);
+    cluster.disperse_garbage(2);
+    cluster.order();
+    let (checkpoint, acks) = cluster.run_for(seconds(10))[1].store().kept_release().unwrap();
+    cluster[0].wipe();
+    cluster[0].store().owe_chunks_below(Slot(1));
+    for index in 1..4 {
+        // They still give their verdicts, but neither chunks nor acks.
+        cluster[index].manner = Manner::Lying(call_all_invalid);
+        cluster[index].signs = false;
+    }
+    cluster.bring_back(0);
+
+    let releases = [
+        (checkpoint, vec![acks[0], acks[1]], Slot(0)),
+        (checkpoint, vec![acks[0], acks[1], acks[1]], Slot(0)),
+        (Checkpoint { slots: Slot(2), ..checkpoint }, acks.clone(), Slot(0)),
+        (checkpoint, acks, Slot(1)),
+    ];
+    for (checkpoint, acks, released) in releases {
+        (0..10).for_each(|_| _ = cluster.run_for(seconds(1)));
+        let envelope = Message::Released(checkpoint, acks).into();
+        cluster.tell(0, Input::Message { from: ValidatorId(1), envelope }).run_for(seconds(1));
+        assert_eq!(cluster[0].store().released(), released);
+    }
+}
