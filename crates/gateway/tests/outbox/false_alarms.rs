@@ -17,6 +17,8 @@ const SMALL: Limits = Limits { disk_bytes: 64 << 10, ..LIMITS };
 /// What has been seen after a sync.
 #[derive(Default)]
 struct World {
+    /// Unlike the outbox's time, it does not go back at a restart.
+    uptime: u64,
     head: u64,
     keys: u64,
     /// Every seal that was sent, and the slots into which it was put, also by a stranger who repeats it.
@@ -27,7 +29,10 @@ struct World {
 
 /// One group commit. `None` if the power was cut.
 fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option<()> {
-    let now = outbox.time() + rng.random_range(0..HOUR / 8);
+    // Most commits come too soon after the last for their progress to be written down.
+    let seconds = if rng.random_ratio(1, 4) { HOUR / 4 } else { 1 };
+    let now = outbox.time() + seconds;
+    world.uptime += seconds;
     world.head += rng.random_range(1..u64::from(Validity::LONGEST) / 4);
     for _ in 0..2 {
         world.keys += 1;
@@ -42,7 +47,7 @@ fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option
     // The first one stays pending for long.
     for payment in outbox.unsettled().iter().skip(usize::from(rng.random_ratio(9, 10))) {
         outbox.settle(saved_at(1, payment), now).ok()?;
-        settled.push((String::from_utf8(payment.key().to_vec()).unwrap(), now));
+        settled.push((String::from_utf8(payment.key().to_vec()).unwrap(), world.uptime));
     }
     if rng.random() {
         let unread = outbox.unread().unwrap_or_default();
@@ -63,7 +68,7 @@ fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option
         let first = world.envelopes.entry(payment.key().to_vec()).or_insert(payment.clone());
         assert_eq!(*first, payment, "a second envelope");
     }
-    for (key, _) in world.settled_at.iter().filter(|(_, time)| now < **time + HOUR) {
+    for (key, _) in world.settled_at.iter().filter(|(_, time)| world.uptime < **time + HOUR) {
         assert!(outbox.status(key).unwrap().is_some(), "{key} is forgotten early");
     }
     Some(())
