@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | tell one story | [`Cluster`] |
 //! | let a seed draw the story | [`play`], [`play_all`], or the `tidelog-sim` command |
+//! | let a seed damage a running validator | [`play_ailing`], [`play_all_ailing`], or `tidelog-sim --ailing` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
@@ -34,11 +35,11 @@ mod witness;
 mod world;
 
 pub use audit::{Outcome, Request};
-pub use chaos::{History, play};
-pub use cluster::Cluster;
+pub use chaos::{History, play, play_ailing};
+pub use cluster::{Cluster, Cut};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
-pub use seeds::{Tally, play_all};
+pub use seeds::{Tally, play_all, play_all_ailing};
 pub use shape::Shape;

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
+use tidelog_sim::{play, play_ailing, play_all, play_all_ailing};
 use tracing::Level;
 
 /// Plays seeded histories of a Tidelog cluster, and checks every promise in them.
@@ -14,6 +15,9 @@ struct Arguments {
     /// The number of validators. Without it, each seed draws one from 4 to 64.
     #[arg(long, global = true, value_parser = committee_size)]
     nodes: Option<usize>,
+    /// Plays the histories in which one validator is damaged while it runs, and gets results late.
+    #[arg(long, global = true, conflicts_with = "nodes")]
+    ailing: bool,
 }
 
 #[derive(Subcommand)]
@@ -45,10 +49,11 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes } = Arguments::parse();
+    let Arguments { command, nodes, ailing } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
-            let tally = tidelog_sim::play_all(from..from.saturating_add(seeds), nodes);
+            let seeds = from..from.saturating_add(seeds);
+            let tally = if ailing { play_all_ailing(seeds) } else { play_all(seeds, nodes) };
             print!("{tally}");
             if !tally.failures.is_empty() {
                 return ExitCode::FAILURE;
@@ -56,7 +61,7 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed, verbose } => {
             tell([Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))]);
-            println!("{:?}", tidelog_sim::play(seed, nodes));
+            println!("{:?}", if ailing { play_ailing(seed) } else { play(seed, nodes) });
         }
         Command::Rehearse => {
             tell(Level::INFO);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelog_core::View;
 
-use crate::{History, play};
+use crate::{History, play, play_ailing};
 
 /// After this many failures the remaining seeds are not played.
 const MOST_FAILURES: usize = 20;
@@ -41,6 +41,21 @@ pub struct Tally {
 
 /// Plays the history of every seed, on all cores.
 pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
+    let nodes = n.map_or(String::new(), |n| format!(" --nodes {n}"));
+    tally(seeds, &nodes, move |seed| play(seed, n))
+}
+
+/// The same for the histories of [`play_ailing`].
+pub fn play_all_ailing(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --ailing", play_ailing)
+}
+
+/// `flags` make the command replay a history of `play`.
+fn tally(
+    seeds: Range<u64>,
+    flags: &str,
+    play: impl Fn(u64) -> History + Copy + Send + Sync + 'static,
+) -> Tally {
     let shared = Mutex::new((seeds, Tally::default()));
     let next_seed = || {
         let (seeds, tally) = &mut *shared.lock();
@@ -50,14 +65,13 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
         while let Some(seed) = next_seed() {
             // A release build ends at a panic, and then only the thread's name tells the seed.
             let named = thread::Builder::new().name(format!("seed {seed}"));
-            let history = named.spawn(move || play(seed, n)).expect("a thread starts").join();
+            let history = named.spawn(move || play(seed)).expect("a thread starts").join();
             let tally = &mut shared.lock().1;
             match history {
                 Ok(history) => tally.add(seed, history),
                 Err(panic) => {
                     let why = panic.downcast_ref::<String>().and_then(|text| text.lines().next());
-                    let nodes = n.map_or(String::new(), |n| format!(" --nodes {n}"));
-                    let command = format!("cargo run -p tidelog-sim -- replay {seed}{nodes}");
+                    let command = format!("cargo run -p tidelog-sim -- replay {seed}{flags}");
                     eprintln!("to replay the failure above: {command}");
                     tally.failures.push(format!("{command}  # {}", why.unwrap_or("a panic")));
                 }

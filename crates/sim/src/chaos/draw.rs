@@ -43,11 +43,7 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
     shape.rules.default_quota.unordered_bytes = 4_000_000;
     shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
     if rng.random_ratio(1, 3) && !real {
-        shape.rules.default_quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
-        shape.rules.default_quota.batches_per_s = shape.rules.default_quota.batches_per_s.min(20);
-        shape.log_budget = one_of(rng, [None, Some(32_000)]);
-        // Liars that squat take their full share of it. A validator refuses to start with less.
-        shape = shape.with_least_chunk_budget();
+        shape = with_small_stores(shape, rng);
     }
     let vote_only = one_of(rng, [0, 0, 0, 0, 0, 0, 1, f, f + 1, shape.n]);
     shape.vote_only = shape.thresholds().validators().sample(rng, vote_only);
@@ -61,6 +57,27 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         shape.rules.lane_rates.extend(shape.liars.iter().map(|liar| (*liar, tight(100))));
     }
     shape
+}
+
+/// A cluster for [ailments](super::ailments). Most have room for one harmed disk beside their liars,
+/// small chunk stores and few members that download, so that chunks spill.
+pub(super) fn ailing_shape(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
+    let (n, liars) = one_of(rng, [(4, 0), (4, 1), (7, 1), (7, 1)]);
+    let mut shape = Shape { twins: Vec::new(), ..self::shape(seed, Some(n), rng) };
+    let thresholds = shape.thresholds();
+    shape.liars = thresholds.validators().sample(rng, liars);
+    let most = [0, n - thresholds.f, n - 1, n];
+    let vote_only = if liars < thresholds.f { one_of(rng, most) } else { 0 };
+    shape.vote_only = thresholds.validators().sample(rng, vote_only);
+    if vote_only > 0 && rng.random() { with_small_stores(shape, rng) } else { shape }
+}
+
+fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {
+    shape.rules.default_quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
+    shape.rules.default_quota.batches_per_s = shape.rules.default_quota.batches_per_s.min(20);
+    shape.log_budget = one_of(rng, [None, Some(32_000)]);
+    // Liars that squat take their full share of it. A validator refuses to start with less.
+    shape.with_least_chunk_budget()
 }
 
 pub(super) fn theme(shape: &Shape, rng: &mut ChaCha8Rng) -> Theme {

@@ -83,6 +83,8 @@ pub(super) enum Theme {
     Replacements,
     /// Anybody may be wiped, on top of any other faults.
     TooManyWipes,
+    /// One validator has [ailments](super::ailments), with few other faults.
+    Ailing,
 }
 
 #[derive(Debug)]
@@ -119,6 +121,7 @@ impl<'a> Nemesis<'a> {
             Theme::Mixed => (1..=6, None),
             Theme::Laggard => (0..=1, Some((Fault::FallBehind, "fall-behind"))),
             Theme::Replacements => (0..=2, None),
+            Theme::Ailing => (0..=1, None),
             Theme::TooManyWipes => (1..=6, Some((Fault::WipeAnybody, "wipe-anybody"))),
         };
         let kinds = rng.random_range(kinds);
@@ -128,7 +131,7 @@ impl<'a> Nemesis<'a> {
         let nemesis = Self {
             faults: FAULTS.sample(rng, kinds).copied().chain(main_fault).collect(),
             odds: match theme {
-                Theme::Replacements => one_of(rng, [0.005, 0.02, 0.06]),
+                Theme::Replacements | Theme::Ailing => one_of(rng, [0.005, 0.02, 0.06]),
                 _ => one_of(rng, [0.02, 0.06, 0.15, 0.4]),
             },
             harmable: harmable.into_iter().map(|id| (id, cluster.disk(id).snapshot())).collect(),
@@ -158,6 +161,14 @@ impl<'a> Nemesis<'a> {
 
     pub fn count(&mut self, fault: &'static str) {
         *self.struck.entry(fault).or_default() += 1;
+    }
+
+    /// An honest validator, and whether its disk may be harmed. It may if anybody's may.
+    pub fn patient(&mut self) -> (u16, bool) {
+        let harmable = self.harmable.keys().copied().choose(self.rng);
+        let honest = self.cluster.world.honest().map(|host| host.id.0);
+        let patient = harmable.or_else(|| honest.choose(self.rng)).expect("most are honest");
+        (patient, harmable.is_some())
     }
 
     pub fn liars(&self) -> Vec<u16> {

@@ -125,7 +125,7 @@ impl Cluster {
         self.host_mut(id).disk = Arc::new(empty);
         self.host_mut(id).restoring = true;
         self.world.truth.signed.on_wipe(self.host(id).id);
-        self.harm(id)
+        self.harm(id).kill(id)
     }
 
     /// Stops all validators, and starts them with another quota in their cluster files.
@@ -146,32 +146,29 @@ impl Cluster {
     pub fn roll_back(&mut self, id: u16, copy: MemoryDisk) -> &mut Self {
         copy.set_full(false);
         copy.fail_reads(None);
+        copy.fail_writes(None);
         copy.power_cut();
         self.world.truth.signed.on_roll_back(self.host(id).id);
         let host = self.host_mut(id);
         (host.disk, host.rolled_back, host.restoring) = (Arc::new(copy), true, false);
-        self.harm(id)
+        // It may never notice, and then counts among the f for whatever it has forgotten.
+        host.holding = Default::default();
+        self.harm(id).kill(id)
     }
 
     /// Kills a validator, and flips `bits` random bits in files whose path starts with `prefix`.
     pub fn corrupt(&mut self, id: u16, prefix: &str, bits: usize) -> &mut Self {
-        let mut paths: Vec<_> = self.disk(id).files().into_keys().collect();
-        paths.retain(|path| path.starts_with(prefix));
-        for _ in 0..bits.min(bits * paths.len()) {
-            let rng = &mut self.world.rng;
-            let (path, bit) = (&paths[rng.random_range(0..paths.len())], rng.random());
-            self.disk(id).flip_bit(path, bit);
-        }
-        self.harm(id)
+        self.flip(id, prefix, bits);
+        self.harm(id).kill(id)
     }
 
     /// A validator whose disk is harmed may lose what it had only accepted, and its lane votes.
-    fn harm(&mut self, id: u16) -> &mut Self {
+    pub(super) fn harm(&mut self, id: u16) -> &mut Self {
         self.world.audit.excuse(self.host(id).id);
         self.host_mut(id).harmed = true;
-        self.host_mut(id).holding = Default::default();
+        self.world.doubt_holding(id.into());
         self.host_mut(id).witness.pardon_lanes();
-        self.kill(id)
+        self
     }
 
     /// From now on one of the [`Shape::liars`](crate::Shape::liars) tells exactly these lies.

@@ -3,6 +3,7 @@
 //! Validators are named by their number. Whatever the story is about, the promises are checked
 //! throughout, and a method panics as soon as one is broken.
 
+mod damage;
 mod faults;
 mod impersonation;
 mod settling;
@@ -15,6 +16,7 @@ use tidelog_core::{BlockNumber, Digest, Position, Slot, ValidatorId, Verifier, V
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::{Input, Summary, retrieval};
 
+pub use self::damage::Cut;
 use crate::world::{Host, World};
 use crate::{Outcome, Request, Shape};
 

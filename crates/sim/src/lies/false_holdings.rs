@@ -1,4 +1,4 @@
-//! What `bad-chunks` gives for a batch. All liars tell the same story, so that their words add up.
+//! What liars give for a batch. They all tell the same story, so that their words add up.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,16 @@ impl FalseHoldings {
                 let header = |slot: &_| storage.block_of(*slot)?.header(*slot).copied();
                 self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
             }
+        }
+    }
+
+    /// Answers a request of `asker` for whole batches with bytes of the right lengths, or says that
+    /// it lacks them after all, so that the asker turns to chunks.
+    pub fn make_up(&mut self, asker: ValidatorId, holdings: &mut [Holding], rng: &mut ChaCha8Rng) {
+        let Some((Form::Whole, headers)) = self.asked.remove(&asker) else { return };
+        for (holding, header) in holdings.iter_mut().zip(headers) {
+            let made_up = header.filter(|_| rng.random()).map(|it| vec![7; it.length as usize]);
+            *holding = made_up.map_or(Holding::Missing, |bytes| Holding::Whole(bytes.into()));
         }
     }
 

@@ -1,5 +1,5 @@
-//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, and its parts of `flood`,
-//! `replay`, `leech` and `false-reports`.
+//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, `false-batches`,
+//! `false-verdicts`, and its parts of `flood`, `replay`, `leech` and `false-reports`.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tidelog_core::{
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage, Transfer};
 use tidelog_protocol::wire::retrieval::{
-    ANSWER_BYTES, Answer, Form, Message, Part, Question, Request, RequestId,
+    ANSWER_BYTES, Answer, Form, Holding, Message, Part, Question, Request, RequestId,
 };
 use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificate};
 
@@ -200,6 +200,16 @@ impl Retrieving for LyingHolder {
             {
                 self.spoil(*asker, answer);
             }
+            Input::Done(_, Outcome::Served(asker, Answer::Holdings(holdings)))
+                if self.misbehaviour.tells(&Lie::FalseBatches) =>
+            {
+                self.false_holdings.make_up(*asker, holdings, &mut self.rng);
+            }
+            Input::Done(_, Outcome::Served(_, Answer::Holdings(holdings)))
+                if self.misbehaviour.tells(&Lie::FalseVerdicts) =>
+            {
+                holdings.fill(Holding::Invalid(None));
+            }
             Input::Done(_, Outcome::Served(_, answer)) if self.misbehaviour.tells(&Lie::Replay) => {
                 misplace(answer, &mut self.rng);
             }
@@ -211,8 +221,10 @@ impl Retrieving for LyingHolder {
     fn poll(&mut self, now: Duration, storage: &dyn Storage) -> Step {
         let mut step = self.retriever.poll(now, storage);
         self.misplace_acks(&mut step);
-        if self.misbehaviour.is_on(&Lie::BadChunks) {
+        if self.misbehaviour.is_on(&Lie::BadChunks) || self.misbehaviour.is_on(&Lie::FalseBatches) {
             self.false_holdings.note_questions(&step.jobs, storage);
+        }
+        if self.misbehaviour.is_on(&Lie::BadChunks) {
             self.begin_trickles(&mut step);
         }
         if now >= self.next_tick {
@@ -229,7 +241,8 @@ impl Retrieving for LyingHolder {
                 self.misbehaviour.count(&Lie::Leech, asked);
             }
         }
-        if self.misbehaviour.is_on(&Lie::FalseReports) {
+        let boasts = [Lie::FalseReports, Lie::FalseBatches, Lie::FalseVerdicts];
+        if boasts.iter().any(|lie| self.misbehaviour.is_on(lie)) {
             step.sends.iter_mut().for_each(|(_, it)| it.whole = Slot(0)..Slot(u64::MAX));
         }
         step

@@ -169,7 +169,9 @@ impl Liar {
                 Lie::Censor { victims } => Box::new(Censor(victims.iter().copied().collect())),
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
-                Lie::BadChunks | Lie::CheatClients => continue,
+                Lie::BadChunks | Lie::FalseBatches | Lie::FalseVerdicts | Lie::CheatClients => {
+                    continue;
+                }
             };
             if matches!(lie, Lie::Censor { .. } | Lie::Stall | Lie::HideDecision | Lie::SlowLeader)
             {

@@ -49,6 +49,7 @@ pub(crate) struct Truth {
     headers: HashMap<Digest, Header>,
     /// The slot of each ordered batch, by its digest.
     slots: HashMap<Digest, Slot>,
+    log: BTreeMap<Slot, Header>,
     /// The newest block of any honest validator, and each lane's tip in it.
     newest: (BlockNumber, Vec<Tip>),
 }
@@ -80,6 +81,7 @@ impl Truth {
             instances: BTreeMap::new(),
             headers: HashMap::new(),
             slots: HashMap::new(),
+            log: BTreeMap::new(),
             newest: (BlockNumber(0), thresholds.validators().map(Tip::none).collect()),
         }
     }
@@ -87,6 +89,11 @@ impl Truth {
     /// Where the batch with this header is in the log, if it is.
     pub fn slot_of(&self, header: &Header) -> Option<Slot> {
         self.slots.get(&header.digest()).copied()
+    }
+
+    /// The header that is ordered at `slot`, if one is known to be.
+    pub fn header_at(&self, slot: Slot) -> Option<&Header> {
+        self.log.get(&slot)
     }
 
     /// Whether a later block can still order the batch at `tip`.
@@ -243,6 +250,7 @@ impl Truth {
                 || self.signed.answerable_for(&header.tip()).len() >= self.thresholds.q;
             assert!(is_held, "slot {slot} has a batch that too few hold: {header:?}");
             self.slots.insert(header.digest(), slot);
+            self.log.insert(slot, *header);
         }
     }
 

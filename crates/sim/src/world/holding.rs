@@ -1,17 +1,23 @@
 //! Rule S1, checked on the disks: an honest validator can produce every chunk that it voted for,
 //! until the batch is void, or is clean and in its whole log, or a checkpoint of q releases it.
+//! Once its disk is harmed it may lack some, but then it must not say that it is restored (rule S7).
 
 use tidelog_core::{Header, Slot};
 use tidelog_protocol::Write;
-use tidelog_store::Judged;
+use tidelog_store::{Held, Judged, Store};
 
-use super::World;
+use super::{Host, World};
 use crate::network::HostId;
 
 /// What one disk must hold.
 #[derive(Default)]
 pub(crate) struct Holding {
+    /// The chunks that it has stored since it was last harmed.
     chunks: Vec<Header>,
+    /// The ordered batches that it voted for and then got whole, or whose chunks a harm may have hit.
+    in_doubt: Vec<(Slot, Header)>,
+    /// It was damaged while it ran, so what it writes now may be lost as well.
+    pub writes_to_damaged_files: bool,
     /// The longest prefix that it was ever released from.
     released: Slot,
 }
@@ -19,25 +25,42 @@ pub(crate) struct Holding {
 impl Holding {
     pub(super) fn release(&mut self, slots: Slot) {
         self.released = self.released.max(slots);
+        self.in_doubt.retain(|(slot, _)| *slot >= slots);
     }
 }
 
 impl World {
     /// Notes the chunks among an honest host's durable `writes`.
     pub(super) fn note_chunks(&mut self, host: HostId, writes: &[Write]) {
+        let Host { holding, witness, harmed, .. } = &mut self.hosts[host];
         for write in writes {
-            if let Write::Chunk(header, _) = write {
-                self.truth.on_chunk(header);
-                self.hosts[host].holding.chunks.push(*header);
+            match write {
+                Write::Chunk(header, _) => {
+                    self.truth.on_chunk(header);
+                    holding.chunks.extend((!holding.writes_to_damaged_files).then_some(*header));
+                }
+                // It has found chunks lost, and withdraws all its lane votes so far (rule K6).
+                Write::TakeOverLosses(_) if *harmed && holding.writes_to_damaged_files => {
+                    witness.pardon_lanes();
+                }
+                _ => {}
             }
         }
+    }
+
+    /// Any of a host's chunks may be gone. For those that are not ordered, it can withdraw its votes.
+    pub fn doubt_holding(&mut self, host: HostId) {
+        let Holding { chunks, in_doubt, released, .. } = &mut self.hosts[host].holding;
+        let ordered = chunks.drain(..).filter_map(|it| Some((self.truth.slot_of(&it)?, it)));
+        in_doubt.extend(ordered.filter(|(slot, _)| slot >= released));
+        *released = Slot(0);
     }
 
     /// Looks up every chunk that a host still owes. A read that fails proves nothing.
     pub fn check_holding(&mut self, host: HostId) {
         let (truth, host) = (&self.truth, &mut self.hosts[host]);
         let Some(store) = host.process.as_ref().map(|process| &process.store) else { return };
-        let Holding { chunks, released } = &mut host.holding;
+        let Holding { chunks, in_doubt, released, .. } = &mut host.holding;
         chunks.retain(|header| {
             let slot = truth.slot_of(header);
             let is_whole = |slot| matches!(store.log().judged(slot), Ok(Some(Judged::Clean)));
@@ -50,7 +73,35 @@ impl World {
                 "validator {} has dropped its chunk of slot {slot:?}: {header:?}",
                 host.id
             );
+            let slot = slot.filter(|slot| !is_owed && slot >= released);
+            in_doubt.extend(slot.map(|slot| (slot, *header)));
             is_owed
         });
     }
+
+    /// Reads all that a host owes and may have lost, as its peers might. If anything is missing, it has
+    /// now met the damage, and must know that it has something to restore.
+    pub fn check_restored(&self, host: HostId) {
+        let host = &self.hosts[host];
+        let Some(process) = &host.process else { return };
+        let in_doubt = host.holding.in_doubt.iter();
+        let missing = in_doubt.filter(|(slot, header)| lacks(&process.store, *slot, header));
+        let missing = Vec::from_iter(missing.map(|(slot, _)| slot.0));
+        assert!(
+            missing.is_empty() || !host.is_restored(),
+            "validator {} says that it is restored, and has nothing for slots {missing:?}",
+            host.id
+        );
+    }
+}
+
+/// Whether the stores surely can neither give the chunk of a batch nor code it again, and have no stand-in.
+fn lacks(store: &Store, slot: Slot, header: &Header) -> bool {
+    let can_code = |held| match held {
+        Some(Held::Whole(entry)) => entry.leaf.contents.is_some() && entry.recoding.is_none(),
+        _ => false,
+    };
+    matches!(store.chunk(header, slot), Ok(None))
+        && store.log().read(slot).is_ok_and(|held| !can_code(held))
+        && store.stand_in(slot).is_ok_and(|chunks| chunks.is_empty())
 }

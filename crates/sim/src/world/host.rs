@@ -14,6 +14,7 @@ use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup, Step, Summary, Vo
 use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
 
 use super::holding::Holding;
+use super::tasks::Stall;
 use super::{Alarm, Turn, World};
 use crate::Shape;
 use crate::lies::Misbehaviour;
@@ -28,6 +29,7 @@ pub(crate) struct Host {
     pub disk: Arc<MemoryDisk>,
     /// The longest that a sync takes.
     pub sync_time: Duration,
+    pub stall: Option<Stall>,
     /// The setting with which it starts next, and with which it runs.
     pub vote_only: bool,
     /// `None` for an honest host.
@@ -84,6 +86,7 @@ impl Host {
             id,
             disk,
             sync_time: shape.sync_time,
+            stall: None,
             vote_only: shape.vote_only.contains(&id),
             misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
             witness: Witness::default(),
@@ -203,8 +206,9 @@ impl World {
     }
 
     fn begin_ordering(&mut self, host: HostId, found: Found) {
-        let Host { id, signer, misbehaviour, harmed, process: Some(process), .. } =
-            &mut self.hosts[host]
+        let Host {
+            id, signer, misbehaviour, harmed, holding, witness, process: Some(process), ..
+        } = &mut self.hosts[host]
         else {
             return;
         };
@@ -219,12 +223,19 @@ impl World {
             Ok((orderer, newest)) => (Box::new(orderer), newest),
             Err(error) => return self.retry_disk(host, &error),
         };
-        let is_excused = *harmed || misbehaviour.is_some();
+        let has_given_up =
+            matches!(orderer.summary().state, VotingState::Recovering { horizon: None });
         assert!(
-            is_excused
-                || !matches!(orderer.summary().state, VotingState::Recovering { horizon: None }),
+            !has_given_up || *harmed || misbehaviour.is_some(),
             "validator {id} gives up a disk that was never harmed"
         );
+        // Damage that struck while it ran takes effect now, with all that it has written since.
+        if holding.writes_to_damaged_files {
+            witness.pardon_lanes();
+            if has_given_up {
+                self.audit.excuse(*id);
+            }
+        }
         process.orderer = Some(match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,

@@ -4,11 +4,30 @@
 
 use tidelog_core::Body;
 use tidelog_protocol::retrieval::Entry;
+use tidelog_protocol::wire::retrieval::{Form, Message, Question, Request};
 use tidelog_store::Judged;
 
 use super::World;
+use crate::network::HostId;
 
 impl World {
+    /// Checks that an honest validator asks for second paths only of batches that are unclean (R2).
+    pub(super) fn check_second_pass(&self, host: HostId, message: &Message) {
+        let Message::Request(Request { question, .. }) = message else { return };
+        let Question::Batches { form: Form::Unclean, slots, .. } = question else { return };
+        for (slot, header) in slots.iter().filter_map(|it| Some((it, self.truth.header_at(*it)?))) {
+            let liars = self.hosts[header.lane.index()].misbehaviour.as_ref();
+            // The liars keep no record of their `bad-encoding` batches.
+            let may_be_unclean = liars.is_some_and(|liars| {
+                liars.miscoding(header).is_none_or(|it| it.verdict() != Judged::Clean)
+            });
+            assert!(
+                may_be_unclean,
+                "same bytes: validator {host} takes the clean batch at slot {slot} for unclean"
+            );
+        }
+    }
+
     /// Checks an entry that an honest validator gives its readers.
     pub(super) fn check_miscoded(&mut self, entry: &Entry) {
         let liars =

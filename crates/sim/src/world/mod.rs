@@ -5,9 +5,11 @@
 
 mod holding;
 mod host;
+mod late_answers;
 mod miscoded;
 mod ordering;
 mod reading;
+mod tasks;
 mod wires;
 
 use std::cmp::Reverse;
@@ -18,9 +20,11 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{ValidatorId, Verifier};
-use tidelog_protocol::retrieval::Job;
+use tidelog_protocol::retrieval::{Input, Job};
 
 pub(crate) use self::host::Host;
+pub(crate) use self::late_answers::LateAnswers;
+pub(crate) use self::tasks::Stall;
 use crate::Shape;
 use crate::audit::Audit;
 use crate::keys::Keys;
@@ -40,10 +44,17 @@ enum Happening {
 enum Turn {
     Connected(ValidatorId),
     PollOrderer,
-    Sync { attempt: u32 },
+    Sync {
+        attempt: u32,
+    },
     Reopen,
     PollRetriever,
-    Job(Job),
+    /// Its outcome is given at once, or when it is to be `reported`.
+    Job {
+        job: Job,
+        reported: Option<Duration>,
+    },
+    Done(Box<Input>),
     Maintenance,
 }
 
@@ -55,6 +66,9 @@ pub(crate) struct World {
     pub hosts: Vec<Host>,
     pub network: Network,
     pub scheduler: Option<Scheduler>,
+    pub late_answers: Option<LateAnswers>,
+    /// How often a running validator has cut its whole log back.
+    pub cut_backs: u64,
     pub audit: Audit,
     pub truth: Truth,
     /// Every packet that has left, if somebody listens.
@@ -84,6 +98,8 @@ impl World {
             now: Duration::ZERO,
             network: Network::new(hosts.len()),
             scheduler: None,
+            late_answers: None,
+            cut_backs: 0,
             overheard: None,
             events: 0,
             agenda: BinaryHeap::new(),
@@ -146,13 +162,14 @@ impl World {
         match turn {
             Turn::Connected(peer) => {
                 self.tell_orderer(host, tidelog_protocol::Input::Connected(peer));
-                self.tell_retriever(host, tidelog_protocol::retrieval::Input::Connected(peer));
+                self.tell_retriever(host, Input::Connected(peer));
             }
             Turn::PollOrderer => self.poll_orderer(host),
             Turn::Sync { attempt } => self.sync(host, attempt),
             Turn::Reopen => self.reopen(host),
             Turn::PollRetriever => self.poll_retriever(host),
-            Turn::Job(job) => self.perform(host, job),
+            Turn::Job { job, reported } => self.perform(host, job, reported),
+            Turn::Done(done) => self.tell_retriever(host, *done),
             Turn::Maintenance => self.maintain(host),
         }
     }

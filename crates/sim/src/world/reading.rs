@@ -1,9 +1,9 @@
-//! A host's retriever, its slow tasks and its maintenance.
+//! A host's retriever and its maintenance.
 
 use std::time::Duration;
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::{Certified, Event, Input, Job, Task, Transfer};
+use tidelog_protocol::retrieval::{Certified, Event, Input, Transfer};
 use tidelog_store::Maintenance;
 
 use super::{Host, Turn, World};
@@ -30,6 +30,9 @@ impl World {
             self.give_turn(at, host, Turn::PollRetriever);
         }
         for (peer, envelope) in step.sends {
+            if self.hosts[host].misbehaviour.is_none() {
+                self.check_second_pass(host, &envelope.message);
+            }
             self.send_bulk(host, peer, envelope);
         }
         // The simulated network has no capacity to share, so an upload leaves at once.
@@ -39,27 +42,22 @@ impl World {
                 self.tell_retriever(host, Input::Uploaded(to, tag));
             }
         }
-        for job in step.jobs {
-            let done = self.within(self.hosts[host].sync_time);
-            self.give_turn(done, host, Turn::Job(job));
-        }
+        step.jobs.into_iter().for_each(|job| self.begin_job(host, job));
         if self.hosts[host].misbehaviour.is_none() {
             step.events.into_iter().for_each(|event| self.read(host, event));
+            self.follow_cut_back(host);
         }
     }
 
-    pub(super) fn perform(&mut self, host: HostId, job: Job) {
-        if let (Task::Backfill(blocks), Host { id, misbehaviour: None, .. }) =
-            (job.task(), &self.hosts[host])
-        {
-            for full in blocks {
-                self.truth.on_backfill(*id, full);
-                self.audit.on_block(full);
-            }
-        }
-        if let Some(stores) = self.hosts[host].stores() {
-            let outcome = job.run(|task| stores.perform(task));
-            self.tell_retriever(host, outcome);
+    /// Readers are given slots again if the whole log has lost them, which only harm to the disk explains.
+    fn follow_cut_back(&mut self, host: HostId) {
+        let Host { id, harmed, process: Some(process), .. } = &mut self.hosts[host] else { return };
+        let retrieved = process.retriever.retrieved();
+        if retrieved < process.next_slot {
+            tracing::info!("its log is cut back from {} to {retrieved} slots", process.next_slot);
+            assert!(*harmed, "validator {id} cuts back a log that was never harmed");
+            process.next_slot = retrieved;
+            self.cut_backs += 1;
         }
     }
 

@@ -34,6 +34,9 @@ impl World {
 
     pub(super) fn send_bulk(&mut self, host: HostId, to: ValidatorId, it: Envelope) {
         tracing::trace!("to {to}: {:.200}", format!("{it:?}"));
+        for part in self.late_answer(host, to, &it).into_iter().flatten() {
+            self.send(to.index(), self.hosts[host].id, &Payload::Bulk(Rc::new(part)));
+        }
         self.send(host, to, &Payload::Bulk(Rc::new(it)));
     }
 

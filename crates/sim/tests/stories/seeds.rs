@@ -1,7 +1,7 @@
 //! Histories drawn from seeds. `cargo run -p tidelog-sim -- run --seeds N` plays any number more.
 
 use tidelog_core::View;
-use tidelog_sim::{Tally, play, play_all, rehearse};
+use tidelog_sim::{Tally, play, play_ailing, play_all, play_all_ailing, rehearse};
 
 /// How many kinds of each the seeds draw.
 const FAULTS: usize = 22;
@@ -37,6 +37,17 @@ fn three_hundred_more_histories_keep_every_promise() {
 }
 
 #[test]
+fn histories_of_a_validator_that_is_damaged_while_it_runs_keep_every_promise() {
+    let tally = play_all_ailing(0..1000);
+    assert_passed(&tally);
+    let lies = ["false-batches", "false-verdicts"];
+    let ailments = ["rot", "cut-files", "log-cut-back", "late-tasks", "late-answer"];
+    for trouble in ailments.into_iter().chain(lies) {
+        assert!(tally.troubles[trouble] > 100, "{trouble} is rare");
+    }
+}
+
+#[test]
 fn histories_of_16_validators_keep_every_promise() {
     assert_passed(&play_all(0..30, Some(16)));
 }
@@ -64,6 +75,7 @@ fn a_lifted_throttle_holds_up_nothing_beyond_the_end_of_the_faults() {
 fn one_seed_gives_one_history() {
     for seed in 0..20 {
         assert_eq!(play(seed, None), play(seed, None));
+        assert_eq!(play_ailing(seed), play_ailing(seed));
     }
     assert_ne!(play(1, None).fingerprint, play(2, None).fingerprint);
 }

@@ -29,6 +29,7 @@ struct State {
     power_lasts_until: Option<u64>,
     failing_sync: Option<u64>,
     full: bool,
+    unwritable: Option<String>,
     reads: u64,
     read_fault: Option<ReadFault>,
 }
@@ -68,6 +69,7 @@ impl MemoryDisk {
             power_lasts_until: None,
             failing_sync: None,
             full: false,
+            unwritable: None,
             reads: 0,
             read_fault: None,
         }))
@@ -114,6 +116,11 @@ impl MemoryDisk {
     /// While the disk is full, each write gets some way and fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Makes writes fail from now on for the files whose path starts with `prefix`, or work again.
+    pub fn fail_writes(&self, prefix: Option<&str>) {
+        self.0.lock().unwritable = prefix.map(str::to_owned);
     }
 
     /// Makes reads fail in this way from now on, or work again.
@@ -232,6 +239,9 @@ impl State {
     }
 
     fn edit(&mut self, path: &str, edit: Edit) -> io::Result<()> {
+        if self.unwritable.as_ref().is_some_and(|prefix| path.starts_with(prefix)) {
+            return Err(io::ErrorKind::ReadOnlyFilesystem.into());
+        }
         if !self.names.contains_key(path) {
             self.try_open()?;
             self.next_inode += 1;
