@@ -63,7 +63,7 @@ impl WholeLog {
         })
     }
 
-    /// How `slot` was judged, if the log is that long and that is not lost to damage.
+    /// How `slot` was judged, if the log is that long. If that is lost, the slot is listed for repair.
     pub fn judged(&self, slot: Slot) -> Result<Option<Judged>> {
         if slot >= self.len() {
             return Ok(None);
@@ -72,6 +72,9 @@ impl WholeLog {
             None => self.packs.find(Section::Log, slot)?.as_ref().map(Row::archived),
             row => row,
         };
+        if row.is_none() {
+            self.damaged(slot);
+        }
         Ok(row.map(|row| Judged::of(&row.leaf, row.mended)))
     }
 

@@ -84,6 +84,16 @@ fn a_lost_tree_or_index_is_rebuilt_without_any_peer() {
     }
 }
 
+/// Restoring reads only verdicts, and stops at one that is missing.
+#[test]
+fn a_verdict_that_is_found_missing_is_listed_as_a_loss() {
+    let (machine, store, _) = retrieved(40);
+    machine.disk.remove("log/index").unwrap();
+    store.maintain(Maintenance::Chunks).unwrap();
+    assert_eq!(store.log().first_damaged(), Some(Slot(0)..Slot(1)));
+    assert!(store.health().is_searching);
+}
+
 #[test]
 fn a_damaged_slot_is_withheld_and_listed_until_it_is_repaired() {
     // One in an old segment, one in the segment that a restart replays, and the very last.
