@@ -20,8 +20,9 @@ A liar that is caught is asked last, so two new lies are hard to catch. We put e
 | [a late answer](bug-late-answer-after-restart.md) | 20 of 293 |
 | the loss of a spilled chunk is ignored | 6 of about 550 |
 
-They also found three faults that were still there: [a cut-back that went unnoticed](bug-unnoticed-cut-back.md), a lost pack that
-the cache hid, and [a chunk that was taken for void](bug-chunk-stored-after-its-block.md).
+They also found five faults that were still there: [a cut-back that went unnoticed](bug-unnoticed-cut-back.md), a lost pack that
+the cache hid, [a chunk that was taken for void](bug-chunk-stored-after-its-block.md),
+[a search without end](bug-unclean-chunks-beside-lost-packs.md), and [a missing verdict](bug-missing-verdict-was-no-loss.md).
 
 ## Test
 
