@@ -13,13 +13,14 @@ An old catalogue agrees with an old archive. The journal learns the length of th
 
 Each addition to the catalogue makes a new edition. Its index knows the edition of each note, and the manifest of the chunks, which
 every eviction writes anyway, knows that of the index. An old edition is a loss of chunks (K6).
+A second review found that an eviction which had failed between the note and the index made no new edition when it was tried again. Now it does.
 
 The list of losses learns the log's length before each eviction, and whenever a step of maintenance has passed without a commit.
 Slots that were retrieved in the last two steps before a stop, which is 0.2 s, can still go unnoticed.
 
 ## Test
 
-`a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost` in `store/tests/store/cue.rs`, and the two tests
+`a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost` and the test after it in `store/tests/store/cue.rs`, and the two tests
 `a_log_that_is_put_back_is_missed_though_…` in `forgotten.rs`, of which the second is expected to fail.
 
 ## Cost

@@ -86,8 +86,10 @@ impl Spills {
         let mut index = self.index.lock();
         for group in packs.chunk_by(|this, next| this.folder() == next.folder()) {
             let folder = group[0].folder();
-            let mut names = self.load(&mut index, folder)?;
-            if group.iter().all(|name| names.contains(name) || name.last < index.released) {
+            let (noted, mut names) = self.load_note(&mut index, folder)?;
+            let is_listed = |name: &PackName| names.contains(name) || name.last < index.released;
+            // An addition that failed halfway has left a note which the index does not insist on.
+            if noted == index.folders.get(&folder).copied() && group.iter().all(is_listed) {
                 continue;
             }
             names.extend(group);
@@ -175,26 +177,31 @@ impl Spills {
         Ok(Vec::new())
     }
 
-    /// The packs of `folder`. If its note is lost or old, nothing says any more which chunks were there.
     fn load(&self, index: &mut Index, folder: u64) -> Result<Names> {
-        let Some(&edition) = index.folders.get(&folder) else { return Ok(Names::new()) };
+        Ok(self.load_note(index, folder)?.1)
+    }
+
+    /// The edition of the note of `folder`, if it must have one, and its packs. If that note is lost or
+    /// old, nothing says any more which chunks were there.
+    fn load_note(&self, index: &mut Index, folder: u64) -> Result<(Option<u64>, Names)> {
+        let Some(&edition) = index.folders.get(&folder) else { return Ok((None, Names::new())) };
         let path = path(folder);
         let file = self.files.read_whole(&path)?.unwrap_or_default();
         let (found, is_intact) = note::decode::<(u64, Names)>(&path, &file)?;
-        let found = found.filter(|(found, _)| *found >= edition).map(|(_, names)| names);
+        let found = found.filter(|(found, _)| *found >= edition);
         if found.is_none() {
             self.losses.add(Loss::Chunks(path.clone()));
             self.losses.save()?;
             self.change(index, |index| index.is_partial = true)?;
         }
         let needs_writing = !is_intact || found.is_none();
-        let mut names = found.unwrap_or_default();
+        let (edition, mut names) = found.unwrap_or((edition, Names::new()));
         if needs_writing {
             self.files.report_damage(&path);
             note::write(&self.files, &path, &(edition, &names))?;
         }
         names.retain(|name| name.last >= index.released);
-        Ok(names)
+        Ok((Some(edition), names))
     }
 
     fn change(&self, index: &mut Index, edit: impl FnOnce(&mut Index)) -> Result<()> {

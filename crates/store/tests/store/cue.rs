@@ -235,6 +235,13 @@ fn a_power_cut_at_any_write_of_a_restoration_does_not_falsify_the_cue() {
 }
 
 /// Each of those files is flawless by itself, and together they agree.
+fn put_back(machine: &Machine, backup: &Machine, folders: &[&str]) {
+    for path in folders.iter().flat_map(|folder| machine.files_in(folder)) {
+        let content = backup.disk.read(&path, 0, usize::MAX);
+        inflict(machine, &path, &content.map_or(Harm::Deleted, Harm::PutBack));
+    }
+}
+
 #[test]
 fn a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost() {
     let (history, role) = (clean(), Role::OnlyVotes);
@@ -243,13 +250,37 @@ fn a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost() {
     let mut validator = Validator::start(&machine, &history, role, BLOCKS);
     (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
     drop(validator);
-    for put_back in ["spilled/0", "spilled/"] {
+    for notes in ["spilled/0", "spilled/"] {
         let machine = machine.snapshot();
-        for path in [put_back, "archive/"].map(|folder| machine.files_in(folder)).concat() {
-            let content = backup.disk.read(&path, 0, usize::MAX);
-            inflict(&machine, &path, &content.map_or(Harm::Deleted, Harm::PutBack));
-        }
-        assert!(machine.fsck().has_losses(), "{put_back}");
+        put_back(&machine, &backup, &[notes, "archive/"]);
+        assert!(machine.fsck().has_losses(), "{notes}");
         await_the_cue(Validator::start(&machine, &history, role, 2 * BLOCKS)).unwrap();
+    }
+}
+
+/// An eviction that is tried again finds its pack in the note, of which the index has not heard.
+#[test]
+fn nor_does_a_note_that_is_put_back_after_an_eviction_was_tried_twice() {
+    let (history, role) = (clean(), Role::OnlyVotes);
+    let (backup, _) = aged(role, &history);
+    let spill = |failing_sync: Option<u64>| {
+        let machine = backup.snapshot();
+        let mut validator = Validator::start(&machine, &history, role, BLOCKS);
+        let (syncs, mut decided) = (machine.disk.syncs(), BLOCKS);
+        failing_sync.inspect(|good| machine.disk.fail_sync_after(*good));
+        while machine.files_in("archive/spilled") == backup.files_in("archive/spilled") {
+            validator.take_part_in_a_block();
+            decided += 1;
+        }
+        let syncs = machine.disk.syncs() - syncs;
+        validator.step();
+        drop(validator);
+        (machine, syncs, decided)
+    };
+    for failing_sync in 0..spill(None).1 {
+        let (machine, _, decided) = spill(Some(failing_sync));
+        put_back(&machine, &backup, &["spilled/0", "archive/"]);
+        let validator = Validator::start(&machine, &history, role, decided);
+        assert_eq!(await_the_cue(validator), Ok(()), "sync {failing_sync} failed");
     }
 }
