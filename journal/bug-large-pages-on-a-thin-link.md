@@ -12,9 +12,10 @@ Rust (`client/src/page_timer.rs`), and by 20 s in Python.
 
 An independent review found two more. A search for first copies had a limit of its own on a whole page; it now limits only the time in which
 nothing arrives. And a reader that only home admits ended with the others' denials after the first attempt; those no longer count then.
+A second review narrowed that to a page from home, since a liar that trickled a page could hold a reader whom all others denied.
 
 ## Test
-`a_page_that_takes_longer_than_any_silence_may_last_arrives`, the two tests after it, and `test_a_page_that_is_still_arriving_gets_more_time`.
+`a_page_that_takes_longer_than_any_silence_may_last_arrives`, the three tests after it, and `test_a_page_that_is_still_arriving_gets_more_time`.
 
 ## Cost
 Liars that are asked one after another can each hold a reader, or a search, for longer than the one before.

@@ -145,7 +145,7 @@ impl Reader {
                 Err(Interruption::Failed(error)) => error,
                 Err(Interruption::CutOff) => {
                     (self.answer, lull_began) = (None, Instant::now());
-                    self.rotation.cut_off();
+                    self.rotation.cut_off(self.validators.options.home);
                     continue;
                 }
             };

@@ -2,7 +2,8 @@
 //!
 //! A reader that follows gives up only when every validator has denied it or lied to it. Any other gives up
 //! once f + 1 have failed it with no progress between, since one of those is honest. But once a page was
-//! cut off, denials do not count: the read must get back to the few validators that may admit it.
+//! cut off at home, denials do not count: the read must get back there, since no other may admit it. That is
+//! not so for another validator, or one liar could hold for hours a reader whom all honest ones deny.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +20,7 @@ pub struct Rotation {
     /// Since the last slot was received: the failures that count, and who last denied or lied.
     failures: usize,
     hopeless: BTreeSet<ValidatorId>,
-    /// Whether an attempt was cut off since then.
+    /// Whether an attempt at home was cut off since then.
     was_cut_off: bool,
     /// Those that were given a turn while another was still serving.
     stand_ins: BTreeSet<ValidatorId>,
@@ -74,8 +75,8 @@ impl Rotation {
     }
 
     /// Moves on, with no blame.
-    pub fn cut_off(&mut self) {
-        self.was_cut_off = true;
+    pub fn cut_off(&mut self, home: ValidatorId) {
+        self.was_cut_off |= self.present() == home;
         self.hopeless.remove(&self.present());
         self.candidates.rotate_left(1);
     }

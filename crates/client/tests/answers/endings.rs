@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tidelog_api::{Page, ReadRequest, SlotContent};
-use tidelog_client::{Client, Options, Read, Select};
+use tidelog_client::{Client, Error, Options, Read, Select};
 use tidelog_core::{Payment, Slot, ValidatorId, Validity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -171,6 +171,20 @@ async fn a_slow_page_arrives_if_only_home_admits_the_reader() {
     addresses[0] = slow_port(raw_page(0..1), 7).await;
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     read_to_end(client, raw()).await;
+}
+
+/// Its page is cut off, as that of a liar would be for hours.
+#[tokio::test]
+async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
+    let mut addresses = vec![locked_port(); 4];
+    addresses[1] = slow_port(Log::new(&[]).page(0), 20).await;
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    // With no topic in common, it reads whole slots.
+    let validity = Validity { expiry: Slot(1), lifetime: 2 };
+    let payments = ["alice", "bob"].map(|to| Payment::new(validity, b"rent", [to], b"10").unwrap());
+    let mut search = client.search(&payments, Slot(1), ValidatorId(1));
+    let answer = timeout(DEADLINE, search.next()).await.unwrap().map(drop);
+    assert!(matches!(answer, Err(Error::Denied { .. })), "{answer:?}");
 }
 
 #[tokio::test]
