@@ -24,7 +24,8 @@ The payment then expires, with proof, and can be replaced. Nothing counts twice.
 
 ## Test
 `gateway::foresight` in the cluster tests, `a_copy_that_comes_too_early_voids_nothing` in the node's, and
-`test_somebody_who_foresees_a_payment_cannot_stop_it` in Python. `nor_do_early_copies_at_every_validator` is expected to fail.
+`test_somebody_who_foresees_a_payment_cannot_stop_it` in Python. `outbox/envelopes.rs` has the salt outlast restarts.
+`nor_do_early_copies_at_every_validator` and `the_envelope_of_a_payment_with_the_most_topics_cannot_be_foreseen` are expected to fail.
 
 ## Cost
 The salt is one more topic, of 10 bytes in the envelope, for each payment of a gateway that carries no seal.

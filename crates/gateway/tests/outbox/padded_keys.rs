@@ -7,7 +7,7 @@ use tidelog_core::Digest;
 use tidelog_gateway::Refusal;
 use tidelog_gateway::outbox::{Answer, Known, Outbox};
 
-use crate::fixture::{Folder, HOUR, at, data_of, offer, outcome, pay, saved_at, validity};
+use crate::fixture::{Folder, HOUR, LIMITS, at, data_of, offer, outcome, pay, saved_at, validity};
 
 const PADDED: &str = "\tINV-1   ";
 const TRIMMED: &str = "INV-1";
@@ -99,4 +99,14 @@ fn an_index_of_an_earlier_version_gets_the_aliases() {
         assert_answered(&mut outbox, 7);
         assert!((0..SOME).all(|key| outcome(&mut outbox, key) == Some(at(key))));
     }
+}
+
+/// Its key may be a padded one, whose retry would otherwise pay again.
+#[test]
+fn a_damaged_record_stops_that() {
+    let folder = Folder::new(0);
+    pay(&mut folder.open(), 0..SOME, 0).unwrap();
+    make_index_old(&folder, (0..SOME).map(|key| key.to_string()));
+    folder.disk.flip_bit("settled/0000000000", 8 * 500);
+    assert!(folder.open_with(LIMITS).is_err());
 }
