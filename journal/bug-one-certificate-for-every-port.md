@@ -15,6 +15,8 @@ others, and takes a context for each validator instead.
 
 ## Test
 `another_firm_that_is_trusted_cannot_pose_as_a_port`, in Rust and in Python, and `test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token`.
+`nor_can_one_that_names_the_host_of_a_firm_with_an_authority` is expected to fail: if the true certificate comes from an authority, or has the very
+same names, Rust does not notice one that names another's host.
 
 ## Cost
 The client builds 159 crates where it built 153. A root without `CA:TRUE` is no authority any more.

@@ -1,8 +1,9 @@
 //! A token goes only to the validator that it is for, and a port's certificate vouches only for that port.
 
 use std::fs;
+use std::process::Output;
 
-use rcgen::{CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use tidelog_core::Digest;
 
 use crate::harness::{Cluster, until};
@@ -58,6 +59,21 @@ fn self_signed(hosts: &[&str]) -> CertifiedIssuer<'static, KeyPair> {
     CertifiedIssuer::self_signed(port_of(hosts), KeyPair::generate().unwrap()).unwrap()
 }
 
+fn start_with_tls(cluster: &mut Cluster, node: usize, certificate: String, key: String) {
+    let folder = format!(".tidelog/node-{node}");
+    fs::write(cluster.path(&format!("{folder}/port.pem")), certificate).unwrap();
+    fs::write(cluster.path(&format!("{folder}/port.key")), key).unwrap();
+    let port = "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n[listen]";
+    cluster.edit(&format!("{folder}/node.toml"), "[listen]", port);
+    cluster.start(node);
+}
+
+fn read_trusting(cluster: &Cluster, node: usize, trusted: String) -> Output {
+    fs::write(cluster.path("ports.pem"), trusted).unwrap();
+    let url = format!("https://127.0.0.1:{}", cluster.client_port(node));
+    cluster.run(&["read", "--via", &url, "--ca", "ports.pem"], b"")
+}
+
 #[test]
 fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
     let mut cluster = Cluster::created(4);
@@ -71,18 +87,9 @@ fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
         (greedy.pem(), greedy.key().serialize_pem()),
     ];
     for (node, (certificate, key)) in served.into_iter().enumerate() {
-        let folder = format!(".tidelog/node-{node}");
-        fs::write(cluster.path(&format!("{folder}/port.pem")), certificate).unwrap();
-        fs::write(cluster.path(&format!("{folder}/port.key")), key).unwrap();
-        let port = "[port]\ncertificate = 'port.pem'\nkey = 'port.key'\n[listen]";
-        cluster.edit(&format!("{folder}/node.toml"), "[listen]", port);
-        cluster.start(node);
+        start_with_tls(&mut cluster, node, certificate, key);
     }
-    let read = |node, trusted: String| {
-        fs::write(cluster.path("ports.pem"), trusted).unwrap();
-        let url = format!("https://127.0.0.1:{}", cluster.client_port(node));
-        cluster.run(&["read", "--via", &url, "--ca", "ports.pem"], b"")
-    };
+    let read = |node, trusted| read_trusting(&cluster, node, trusted);
     let renewed = self_signed(&["127.0.0.1"]);
     until("Acme is trusted", || {
         read(0, mallory.pem() + &acme.pem() + &renewed.pem()).status.success()
@@ -94,4 +101,26 @@ fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
         said(1, acme.pem() + &mallory.pem()).contains("invalid peer certificate")
     });
     assert!(said(2, acme.pem() + &greedy.pem()).contains("both name this host"));
+}
+
+/// Acme's port has its certificate from an authority, so the client holds none to compare Mallory's with.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_can_one_that_names_the_host_of_a_firm_with_an_authority() {
+    let mut cluster = Cluster::created(4);
+    let mut authority = port_of(&["acme.example"]);
+    authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+    let key = KeyPair::generate().unwrap();
+    let acme = port_of(&["127.0.0.1"]).signed_by(&key, &authority).unwrap();
+    let greedy = self_signed(&["mallory.example", "127.0.0.1"]);
+    start_with_tls(&mut cluster, 0, acme.pem(), key.serialize_pem());
+    start_with_tls(&mut cluster, 1, greedy.pem(), greedy.key().serialize_pem());
+    cluster.start(2);
+    let is_read = |node, trusted| read_trusting(&cluster, node, trusted).status.success();
+    until("Acme is trusted", || is_read(0, authority.pem()));
+    until("the greedy one serves", || is_read(1, greedy.pem()));
+
+    let poses = is_read(1, authority.pem() + &greedy.pem());
+    assert!(!poses, "known issue: a trusted certificate can name another firm's host");
 }
