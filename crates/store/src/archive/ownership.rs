@@ -138,7 +138,7 @@ pub(super) fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
 }
 
 fn scan(archive: &dyn Archive, name: &str) -> io::Result<Scan> {
-    Scan::new(name, &archive.get(name)?.unwrap_or_default()).map_err(io::Error::other)
+    Scan::new(name, &get(archive, name)?.unwrap_or_default()).map_err(io::Error::other)
 }
 
 /// The packs in the first folder that has any, `depth` folders below `folder`.
