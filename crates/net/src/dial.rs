@@ -187,4 +187,26 @@ mod tests {
         };
         first_to_answer(PEER, returning).await.unwrap();
     }
+
+    /// The link comes back for one second, and the kernel repeats a SYN once a second,
+    /// which is its best. A handshake takes four round trips of 100 ms, and must end within that second.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_peer_whose_link_is_up_for_a_second_at_a_time_is_reached_whenever_it_is_up() {
+        const LATEST_SYN: Duration = Duration::from_millis(600);
+        let mut missed = Vec::new();
+        for down_for_ms in (100..9000).step_by(100) {
+            let up_at = Instant::now() + Duration::from_millis(down_for_ms);
+            let flapping = async |_| {
+                while !(up_at..up_at + LATEST_SYN).contains(&Instant::now()) {
+                    sleep(Duration::from_secs(1)).await;
+                }
+                Ok(())
+            };
+            let down_at = up_at + Duration::from_secs(1);
+            let dialed = tokio::time::timeout_at(down_at, first_to_answer(PEER, flapping));
+            missed.extend(dialed.await.is_err().then_some(down_for_ms));
+        }
+        assert!(missed.is_empty(), "known issue: it misses a link that is back at {missed:?} ms");
+    }
 }
