@@ -26,3 +26,9 @@ q others take part and none sends them.
 validator at the moment at which it says that it is sound.
 Another story damages two stopped validators at once.
 `lost_head.rs` in `protocol` shows that such a start gives no vote early, and contradicts none afterwards.
+A third story damages a validator amid its votes. An independent review added such damage to 3,100 drawn histories, within f:
+6,076 starts fetched their blocks, 17 recovered instead, and every promise held.
+
+## Cost
+
+Such a start needs acks on its head from f + 1 peers, and is impaired until then. With more than f faults it can wait for good, as a recovery would.

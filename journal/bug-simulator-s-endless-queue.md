@@ -18,3 +18,6 @@ a history with shorter queues is not changed.
 ## Test
 
 `a_lifted_throttle_holds_up_nothing_beyond_the_end_of_the_faults` plays that seed.
+
+An independent review found that this shortens a queue in six of the first 3,300 histories. So that very late messages are still
+tested, `a_validator_catches_up_after_a_queue_of_many_minutes` lets a whole queue arrive in its own time.

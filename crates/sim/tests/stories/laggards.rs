@@ -99,3 +99,14 @@ fn a_validator_that_is_connected_only_now_and_then_gives_receipts() {
     let spells = [10, 2].map(spells_without_a_receipt);
     assert!(spells.iter().all(|it| *it <= 2), "payments have waited for {spells:?} spells");
 }
+
+/// Drawn histories shorten such a queue when their faults end. Here all of it arrives, however stale.
+#[test]
+fn a_validator_catches_up_after_a_queue_of_many_minutes() {
+    let mut cluster = Cluster::new(4);
+    // Without validator 0, a quorum needs validator 3, and so its chunk must be sent.
+    cluster.run_until_quiet().throttle(3, 100.0).kill(0).submit_any(1, 100_000);
+    cluster.run_for(10 * SECOND).start(0).run_for_blocks(1, 20).release().run_for(300 * SECOND);
+    assert!(cluster.summary(3).block < cluster.newest_block(), "it waits behind the queue");
+    cluster.run_for(3600 * SECOND).run_until_quiet().run_for_blocks(3, 1).read_everything();
+}
