@@ -302,7 +302,12 @@ impl Pacing {
             let is_chunk = path.unreported > SMALLEST_TURN / 4;
             path.oldest = path.oldest.or(is_chunk.then_some((path.unreported, now)));
             let allowed = 2 * path.round_trip() + interval + AVERAGE;
-            path.is_held_up = are_owed && path.oldest.is_some_and(|it| now > it.1 + allowed);
+            // The socket keeps to the peer's estimate. If that wait counted, it would hold the estimate down.
+            let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
+            let is_late = |(bytes, sent): (usize, Duration)| {
+                now > sent + allowed + Duration::from_secs_f64(bytes as f64 / limit)
+            };
+            path.is_held_up = are_owed && path.oldest.is_some_and(is_late);
         }
         let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.

@@ -181,3 +181,24 @@ fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
     (0..4).for_each(|_| assert_eq!(pair.ask_for_parts(20), 20));
     assert_eq!(pair.source.bandwidth().queue, Duration::ZERO);
 }
+
+#[test]
+fn chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low() {
+    const DOWNLINK_KB: u32 = 150;
+    const STEP_MS: u32 = 10;
+    let mut pacing = Pacing::new(4);
+    (1..4).for_each(|peer| pacing.on_sent(ms(0), id(peer), 2_000_000, Channel::Chunks));
+    // The sockets keep to the peers' estimates, and all that they send arrives.
+    let report = Stamp {
+        downlink_kb: DOWNLINK_KB,
+        received: DOWNLINK_KB * STEP_MS,
+        ..Stamp::decode(&[0; _])
+    };
+    for now in (1..500).map(|step| ms(u64::from(STEP_MS) * step)) {
+        for peer in (1..4).map(id) {
+            pacing.on_stamp(now, peer, Stamp { sent_us: now.as_micros() as u32, ..report });
+        }
+        pacing.poll(now, |_| true, &mut Vec::new());
+        assert!(!pacing.stamp(now, id(1)).heavy_loss, "its downlink is called full at {now:?}");
+    }
+}

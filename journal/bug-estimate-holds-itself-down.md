@@ -1,0 +1,25 @@
+# A low estimate of a downlink held itself down, and reading stood still
+
+## How it showed
+
+In an independent review two of four validators were paused for 1.5 s under load, and a third was then killed. Saving went on, but for 40 to 55 s
+none of the three survivors retrieved a slot, on loopback. A gateway's payments waited up to 58 s.
+
+## Cause
+
+The fourth validator took the overdue stamps for a queue, and its estimate of its downlink fell to 0.15 MB/s. Its peers limited their sockets to that,
+saw their chunks wait behind their own limit, and reported them as held up. That counts as a queue, so the estimate could not rise while the
+load lasted. Requests for the chunks that only this validator had waited behind its slowed downloads.
+
+## Fix
+
+Chunks are held up only if they take longer than the peer's estimate explains (B2). The estimate still collapses at such a pause, and in two
+runs the validator then needed 15 and 17 s to read again.
+
+## Test
+
+`chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low`, in `net/tests/pacing/turns.rs`.
+
+## Cost
+
+A shallow queue that only holds chunks up is noticed later, by the time that they take at the estimate. That was not measured on shaped links.
