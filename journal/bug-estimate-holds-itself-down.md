@@ -22,4 +22,4 @@ runs the validator then needed 15 and 17 s to read again.
 
 ## Cost
 
-A shallow queue that only holds chunks up is noticed later, by the time that they take at the estimate. That was not measured on shaped links.
+A shallow queue that only holds chunks up is noticed later, by the time that they take at the estimate. [The runs on shaped links](../docs/results/fixes.md) at n = 16 include this fix. It was not run at n = 128.
