@@ -19,6 +19,8 @@ runs the validator then needed 15 and 17 s to read again.
 ## Test
 
 `chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low`, in `net/tests/pacing/turns.rs`.
+Still open: only the bytes that are left count for that time, so a long backlog is called held up halfway through (2 MB at 0.15 MB/s after 6.9 s).
+`nor_do_they_in_the_second_half_of_their_wait` shows it, and is expected to fail.
 
 ## Cost
 

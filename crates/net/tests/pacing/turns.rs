@@ -182,8 +182,9 @@ fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
     assert_eq!(pair.source.bandwidth().queue, Duration::ZERO);
 }
 
-#[test]
-fn chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low() {
+/// When a downlink is first called full within `millis`, while 2 MB of chunks for each peer go out at
+/// just the peers' low estimates. That takes 13 s.
+fn first_called_full(millis: u32) -> Option<Duration> {
     const DOWNLINK_KB: u32 = 150;
     const STEP_MS: u32 = 10;
     let mut pacing = Pacing::new(4);
@@ -194,11 +195,23 @@ fn chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low() {
         received: DOWNLINK_KB * STEP_MS,
         ..Stamp::decode(&[0; _])
     };
-    for now in (1..500).map(|step| ms(u64::from(STEP_MS) * step)) {
+    (1..millis / STEP_MS).map(|step| ms(u64::from(STEP_MS * step))).find(|&now| {
         for peer in (1..4).map(id) {
             pacing.on_stamp(now, peer, Stamp { sent_us: now.as_micros() as u32, ..report });
         }
         pacing.poll(now, |_| true, &mut Vec::new());
-        assert!(!pacing.stamp(now, id(1)).heavy_loss, "its downlink is called full at {now:?}");
-    }
+        pacing.stamp(now, id(1)).heavy_loss
+    })
+}
+
+#[test]
+fn chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low() {
+    assert_eq!(first_called_full(5_000), None);
+}
+
+/// Their allowance counts from the sending, but is for the bytes that are left, and so shrinks.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_do_they_in_the_second_half_of_their_wait() {
+    assert_eq!(first_called_full(14_000), None, "known issue: a downlink is called full");
 }
