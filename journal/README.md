@@ -95,3 +95,109 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [attacking-page-receipts](attacking-page-receipts.md) | An independent review forged no receipt. It broke a limit on reads, three bounds, and the agreement of two verifiers. |
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
+
+## Bugs
+
+One page for each bug that was found in 77a5a8b or in its fixes: how it showed, its cause, the fix and the test. Those that are
+still open are in the README's [known issues](../README.md#known-issues).
+
+**Agreement, recovery and catching up**
+
+- [Two members with keys that cancel halted the log](bug-keys-that-cancel.md)
+- [A damaged recent block halted the log at the next restart](bug-damaged-recent-block.md)
+- [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)
+- [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
+- [Liars could fill the ordering thread with signature checks](bug-signature-checks-without-a-budget.md)
+- [The survivors of a halted log could not export it](bug-survivors-could-not-export.md)
+- [A validator 1.1 s away fell behind without end](bug-distant-validator.md)
+- [A validator that was often cut off got nothing into the log](bug-offers-after-a-reconnect.md)
+- [A validator on a link that votes alone filled gave no receipts](bug-receipts-on-a-thin-link.md)
+
+**Reading the log at a validator**
+
+- [A late task split honest validators on a clean batch](bug-late-task-splits-validators.md)
+- [An answer to an earlier process made an honest batch invalid](bug-late-answer-after-restart.md)
+- [A log that a repair cut back was not retrieved again](bug-unnoticed-cut-back.md)
+- [One answer of a liar took 2 GB](bug-answer-takes-gigabytes.md)
+- [Four liars stopped a validator from serving downloads](bug-greedy-archive-requests.md)
+- [One liar slowed backfilling to a block a second](bug-liar-paces-backfilling.md)
+- [True answers, given just in time, held up reading](bug-answers-just-in-time.md)
+- [One large bad batch made every later one dear](bug-large-proof-read-again.md)
+- [A verified read stopped at an archived unclean batch](bug-archived-unclean-batch.md)
+- [A lost disk was never restored after one unclean batch](bug-unclean-batch-never-restored.md)
+- [One liar could hold up a reader by giving the same chunk for ever](bug-repeated-stand-in-chunk.md)
+- [A lost request was waited for as long as the outage had lasted](bug-lost-request-waited-for.md)
+- [Late readers of a topic never catch up (open)](bug-late-readers-of-a-topic.md)
+
+**Disks and archives**
+
+- [A lost archive was never noticed, and the runbook abandoned one](bug-lost-archive.md)
+- [Damage among spilled chunks was never restored](bug-lost-spilled-chunks.md)
+- [Losses were forgotten, and `status` gave the cue too early](bug-forgotten-losses.md)
+- [Segments of the chunk store vanished without a trace](bug-chunk-segments-that-vanish.md)
+- [A rebuild hid one loss and caused another](bug-a-rebuild-that-hid-losses.md)
+- [A chunk that was stored after its block was taken for void](bug-chunk-stored-after-its-block.md)
+- [Old copies of several files hid a loss from each other](bug-old-copies-that-agree.md)
+- [Unclean batches beside a lost pack: no cue for ever, or a false one](bug-unclean-chunks-beside-lost-packs.md)
+- [Writes that reported success, and went astray](bug-writes-that-went-astray.md)
+- [Validators that shared a prefix all claimed it](bug-shared-prefix.md)
+- [A folder that was there was taken to be durable](bug-unsynced-folders.md)
+- [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
+- [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
+- [A bucket that was kept is restored all the same (open)](bug-kept-bucket-restored.md)
+- [A start needs room that it cannot make (open)](bug-start-on-a-full-disk.md)
+
+**The gateway**
+
+- [A damaged index made paid keys unknown, or stopped the start](bug-index-forgets-keys.md)
+- [A gateway paid twice on an empty, old or copied folder](bug-old-and-copied-outboxes.md)
+- [A wrong clock forgot young keys, or kept the outbox full](bug-keys-aged-by-the-date.md)
+- [Damage to the outbox's last record passed for a torn tail](bug-outbox-torn-tail.md)
+- [Keys and topics that changed on the way](bug-keys-that-changed-on-the-way.md)
+- [The runbook for a lost outbox paid one twice, and another not at all](bug-lost-outbox-runbook.md)
+- [One pending payment filled the outbox, and a full one called itself ready](bug-pending-fills-the-outbox.md)
+- [A current page that was cut short](bug-current-page-cut-short.md)
+- [A payment that somebody foresaw](bug-foreseen-payment.md)
+- [Resent payments stalled the gateway](bug-resent-payments-stall.md)
+- [Many payees at a home that is cut off](bug-many-payees-at-a-cut-off-home.md)
+- [A gateway that may not read](bug-a-gateway-that-may-not-read.md)
+- [One new key in a full outbox failed the requests before it](bug-a-group-failed-as-a-whole.md)
+- [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
+
+**Ports and clients**
+
+- [A validator that had not caught up said that the log ends early](bug-answers-before-catching-up.md)
+- [A web page could pay, and write and read the log](bug-a-web-page-pays.md)
+- [One client's retries jammed a validator](bug-retries-jam-a-validator.md)
+- [Clients that ignored their windows held up the others](bug-clients-that-ignore-their-windows.md)
+- [A token that was shown to every validator](bug-a-token-shown-to-all.md)
+- [One port's certificate vouched for every port](bug-one-certificate-for-every-port.md)
+- [Answers that filled a client's memory](bug-answers-that-filled-the-memory.md)
+- [One liar hung or steered the Python client](bug-a-liar-and-python-s-http.md)
+- [A liar wrote to the terminal, and decided what `status` exits with](bug-a-liar-at-the-terminal.md)
+- [Two verifiers that differed](bug-verifiers-that-differed.md)
+- [Followers that ended by themselves](bug-followers-that-ended.md)
+- [Reads that a liar drew out](bug-reads-drawn-out-by-a-liar.md)
+- [Large pages never arrived on a thin link](bug-large-pages-on-a-thin-link.md)
+- [A lying home kept payments](bug-homes-that-boast-and-keep.md)
+- [A look back began anew at each restart](bug-look-back-begins-anew.md)
+- [An exporter that was frozen in a `COPY` held up its spare](bug-an-exporter-frozen-in-a-copy.md)
+
+**The mesh and the founding**
+
+- [Members with twins of an honest key kept its peers from connecting](bug-twin-keys.md)
+- [The owner of a stolen key was not always told](bug-stolen-key-unreported.md)
+- [A long round trip kept validators from connecting](bug-long-round-trips.md)
+- [A short pause of the machine collapsed its uplink](bug-paused-machine.md)
+- [A low estimate of a downlink held itself down, and reading stood still](bug-estimate-holds-itself-down.md)
+- [Liars could fill a link with bytes that nobody asked for](bug-unasked-bytes.md)
+- [A power cut undid steps of the ceremony](bug-ceremony-power-cut.md)
+- [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)
+- [The ceremony missed forged addresses and a hidden quota](bug-ceremony-unsigned-terms.md)
+
+**Tests**
+
+- [A test found a port in use that it had closed](bug-test-ports-in-use.md)
+- [The simulator's audit missed a slot](bug-simulator-missed-a-slot.md)
+- [A fault of the simulator outlasted its own end by an hour](bug-simulator-s-endless-queue.md)
+- [No seed could find a late result or a forgotten loss](bug-simulator-spared-running-validators.md)
