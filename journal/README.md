@@ -198,6 +198,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 **Tests**
 
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
+- [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)
 - [The simulator's audit missed a slot](bug-simulator-missed-a-slot.md)
 - [A fault of the simulator outlasted its own end by an hour](bug-simulator-s-endless-queue.md)
 - [No seed could find a late result or a forgotten loss](bug-simulator-spared-running-validators.md)

@@ -1,11 +1,12 @@
 //! Four validators with real sockets and disks. Validator 0 is the one under test.
 
+use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -81,12 +82,25 @@ impl Cluster {
     }
 
     pub fn run_with(&mut self, id: usize, hooks: Hooks) {
+        self.wait_until_unlocked(id);
         let (config, (stop, stopped)) =
             (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
         let stopped = stopped.map(|_| Ok(()));
         let thread =
             std::thread::spawn(|| tidelog_node::run_until(config, hooks, stopped).unwrap());
         self.running[id] = Some(Running { stop, thread });
+    }
+
+    /// A stop waits only a few seconds for a slow disk. The end of its process then frees the folder,
+    /// but here the process goes on, so the threads that were left behind must end first.
+    fn wait_until_unlocked(&self, id: usize) {
+        let Ok(folder) = File::open(self.data_folder(id)) else { return };
+        let began = Instant::now();
+        while folder.try_lock().is_err() {
+            assert!(began.elapsed() < LONG, "validator {id} never let go of its folder");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        folder.unlock().unwrap();
     }
 
     pub fn stop(&mut self, id: usize) {

@@ -1,0 +1,18 @@
+# A test restarted a validator whose folder was still locked
+
+## How it showed
+
+`one_payment_among_thousands_has_a_small_receipt_also_after_a_restart` failed once in three runs of all tests: the new start found the data folder locked.
+
+## Cause
+
+A stop waits 3 s for the disk's threads and 1 s for the port's, and then stops short, which is as safe as a crash. The end of the process frees the lock.
+The node's tests restart a validator within one process, where such threads go on and hold it. This comes from reading the code: the failed run did not record how long its stop took.
+
+## Fix
+
+The tests wait until the folder is unlocked before they start a validator, as a supervisor waits for the process to end. A lock that is never freed still fails the test.
+
+## Test
+
+The same test, whose assertions are unchanged.
