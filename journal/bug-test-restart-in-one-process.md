@@ -7,11 +7,12 @@
 ## Cause
 
 A stop waits 3 s for the disk's threads and 1 s for the port's, and then stops short, which is as safe as a crash. The end of the process frees the lock.
-The node's tests restart a validator within one process, where such threads go on and hold it. This comes from reading the code: the failed run did not record how long its stop took.
+The node's tests restart a validator within one process, where such threads go on and hold it. An independent review got the same failure in 3 runs of 3 by delaying a sync for 6 s. The run that first failed did not record how long its stop took.
 
 ## Fix
 
-The tests wait until the folder is unlocked before they start a validator, as a supervisor waits for the process to end. A lock that is never freed still fails the test.
+After a stop that took a second or more, the tests wait until the folder is unlocked, as a supervisor waits for the process to end.
+A quicker stop must still have freed it, and a lock that is never freed still fails the test.
 
 ## Test
 

@@ -21,6 +21,8 @@ use tokio::sync::oneshot;
 
 /// Every cluster's keys are dealt from this.
 pub const SEED: [u8; 32] = [1; 32];
+/// The least time for which a stop waits before it leaves threads behind.
+const SHORTEST_GRACE: Duration = Duration::from_secs(1);
 
 pub struct Cluster {
     pub committee: Arc<Committee>,
@@ -82,7 +84,6 @@ impl Cluster {
     }
 
     pub fn run_with(&mut self, id: usize, hooks: Hooks) {
-        self.wait_until_unlocked(id);
         let (config, (stop, stopped)) =
             (Config::load(&self.configs[id]).unwrap(), oneshot::channel());
         let stopped = stopped.map(|_| Ok(()));
@@ -104,6 +105,15 @@ impl Cluster {
     }
 
     pub fn stop(&mut self, id: usize) {
+        let began = Instant::now();
+        self.end(id);
+        // A quicker stop has given up on nothing, and must have freed the folder by itself.
+        if began.elapsed() >= SHORTEST_GRACE {
+            self.wait_until_unlocked(id);
+        }
+    }
+
+    fn end(&mut self, id: usize) {
         if let Some(Running { stop, thread }) = self.running[id].take() {
             drop(stop);
             assert!(thread.join().is_ok() || std::thread::panicking(), "validator {id} failed");
@@ -167,7 +177,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        (0..4).for_each(|id| self.stop(id));
+        (0..4).for_each(|id| self.end(id));
     }
 }
 
