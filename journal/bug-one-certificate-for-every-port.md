@@ -7,18 +7,16 @@ A firm whose port certificate was in `--ca` signed one for another firm's host. 
 All of `--ca` became roots, and rustls does not hold a root to `CA:FALSE`.
 
 ## Fix
-The roots for a host are the authorities, and those other certificates that name this host (`client/src/trust.rs`). A firm could also list another's host
-beside its own, so two certificates that name one host with different lists of names are refused.
-OpenSSL does hold a root to `CA:FALSE`. Python refuses a context in which a certificate names a validator's host and can sign.
-It cannot list a context's other certificates, only count them. So with a token it also refuses one context that trusts a port's certificate among
-others, and takes a context for each validator instead.
+A folder in `--ca` binds each certificate to one validator. In one file for all, the roots for a host are the authorities, and the ports' certificates that
+name it (`client/src/trust.rs`). A first fix compared their lists of names, which missed a firm that copies another's names, or names a host whose true
+certificate comes from an authority. Names prove nothing, so now a port's certificate must be the only key that can vouch for its host.
+Python cannot list a context's ports' certificates, only count them. It refuses a context that trusts one beside any other, or one that can sign, and takes
+a context for each validator. It counts again after each handshake, before it sends anything, since only then is a certificate from a `capath` loaded.
 
 ## Test
-`another_firm_that_is_trusted_cannot_pose_as_a_port`, in Rust and in Python, and `test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token`.
-`nor_can_one_that_names_the_host_of_a_firm_with_an_authority` is expected to fail: if the true certificate comes from an authority, or has the very
-same names, Rust does not notice one that names another's host.
+`cli/tests/cluster/credentials.rs` and `clients/python/tests/test_credentials.py`.
 
 ## Cost
-The client builds 159 crates where it built 153. A root without `CA:TRUE` is no authority any more.
-Whoever adds a certificate must still see that it is no authority's. A Python program with a token and several ports' certificates must pass `tls` by validator.
-Without a token, or with certificates in a `capath`, Python does not notice one that names another's host.
+The client builds 159 crates where it built 153. A root without `CA:TRUE` is no authority any more. A file that mixes ports' certificates with authorities,
+or holds a renewal with a new key, must become a folder. Python cannot trust a self-signed certificate and its renewal at once: that takes an authority.
+An authority that is trusted for all validators can still vouch for any of them, as it is meant to.

@@ -1,5 +1,7 @@
 """A token goes only to its validator, and a port's certificate vouches only for that port."""
 
+import shutil
+import socket
 import ssl
 import subprocess
 import threading
@@ -13,6 +15,7 @@ from test_vectors import CLUSTER
 from tidelog import Client, Refused
 
 NO_AUTHORITY = "-addext basicConstraints=critical,CA:FALSE"
+HTTP2_PREFACE, HEADERS_FRAME = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", 1
 
 
 @contextmanager
@@ -57,12 +60,12 @@ def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
     certify(tmp_path, "mallory", "DNS:mallory.example", NO_AUTHORITY)
     signer = "-CA mallory.pem -CAkey mallory.key"
     forged = certify(tmp_path, "forged", "IP:127.0.0.1", f"{NO_AUTHORITY} {signer}")
-    tls, shown = ssl.create_default_context(cafile=tmp_path / "acme.pem"), []
-    tls.load_verify_locations(tmp_path / "mallory.pem")
+    trusted, shown = [tmp_path / "acme.pem", tmp_path / "mallory.pem"], []
+    tls = {node: ssl.create_default_context(cafile=it) for node, it in enumerate(trusted)}
     for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
         with denying_port(shown, served) as address, pytest.raises(outcome):
-            cluster = replace(CLUSTER, addresses=[address])
-            Client(cluster, token="sesame", tls={0: tls}, timeout=timeout).head()
+            cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
+            Client(cluster, token="sesame", tls=tls, timeout=timeout).head()
     assert shown == ["Bearer sesame"]
 
 
@@ -73,15 +76,67 @@ def test_a_port_s_certificate_that_could_sign_for_others_is_not_trusted(tmp_path
         Client(cluster, tls=ssl.create_default_context(cafile=tmp_path / "mallory.pem"))
 
 
-def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(tmp_path):
-    certify(tmp_path, "acme", "IP:127.0.0.1", NO_AUTHORITY)
-    greedy = certify(tmp_path, "mallory", "DNS:mallory.example,IP:127.0.0.1", NO_AUTHORITY)
-    tls, shown = ssl.create_default_context(cafile=tmp_path / "acme.pem"), []
-    tls.load_verify_locations(tmp_path / "mallory.pem")
-    with denying_port(shown, greedy) as address, suppress(Refused, TimeoutError, ValueError):
+@pytest.mark.parametrize("token", ["sesame", None])
+@pytest.mark.parametrize("given", ["for all", "by validator"])
+@pytest.mark.parametrize("in_capath", [[], ["mallory"], ["acme", "mallory"]], ids=len)
+def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(
+    tmp_path, token, given, in_capath
+):
+    greedy, tls = greedy_beside_acme(tmp_path, in_capath)
+    shown = []
+    with denying_port(shown, greedy) as address:
         cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
-        Client(cluster, token="sesame", tls=tls, timeout=30).head()
+        tls = tls if given == "for all" else {0: tls}
+        assert_refused(lambda: Client(cluster, token=token, tls=tls, timeout=1).head())
     assert not shown
+
+
+def test_nor_does_it_get_a_stream(tmp_path):
+    greedy, tls = greedy_beside_acme(tmp_path, ["mallory"])
+    greedy.set_alpn_protocols(["h2"])
+    received = bytearray()
+
+    def listen(server):
+        with suppress(OSError), greedy.wrap_socket(server.accept()[0], server_side=True) as link:
+            while part := link.recv(1 << 16):
+                received.extend(part)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        listener = threading.Thread(target=listen, args=[server], daemon=True)
+        listener.start()
+        cluster = replace(CLUSTER, addresses=[f"https://127.0.0.1:{server.getsockname()[1]}"])
+        with pytest.raises(TimeoutError):
+            list(Client(cluster, token="sesame", tls=tls, timeout=5).stream([b"x"]))
+        listener.join()
+    frames = received[len(HTTP2_PREFACE) :]
+    while frames:
+        assert frames[3] != HEADERS_FRAME
+        frames = frames[9 + int.from_bytes(frames[:3]) :]
+
+
+def greedy_beside_acme(folder, in_capath: list[str]) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    """What Mallory serves with, and a context that trusts her and Acme, whose host she names too."""
+    certify(folder, "acme", "IP:127.0.0.1", NO_AUTHORITY)
+    greedy = certify(folder, "mallory", "DNS:mallory.example,IP:127.0.0.1", NO_AUTHORITY)
+    (capath := folder / "capath").mkdir()
+    tls = ssl.create_default_context(capath=capath)
+    for name in "acme", "mallory":
+        if name in in_capath:
+            shutil.copy(folder / f"{name}.pem", capath)
+        else:
+            tls.load_verify_locations(folder / f"{name}.pem")
+    subprocess.run(["openssl", "rehash", capath], check=True)
+    return greedy, tls
+
+
+def assert_refused(call) -> None:
+    """A call that times out before its first handshake is over shows nothing, and is made again."""
+    for _ in range(60):
+        with pytest.raises((ValueError, TimeoutError)) as error:
+            call()
+        if "`tls`" in str(error.value):
+            return
+    pytest.fail(f"it is not refused for its context: {error.value}")
 
 
 def test_a_validator_s_own_context_vouches_for_it_alone(tmp_path):

@@ -5,7 +5,7 @@
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::select_ok;
@@ -35,8 +35,9 @@ pub struct Access {
     /// A PEM file that holds this client's certificate and its key
     #[arg(long, env = "TIDELOG_IDENTITY", value_name = "FILE")]
     identity: Option<PathBuf>,
-    /// The PEM certificates by which https addresses are trusted
-    #[arg(long, env = "TIDELOG_CA", value_name = "FILE")]
+    /// The PEM certificates by which https addresses are trusted: a file for all validators, or a
+    /// folder with 0.pem for validator 0, and so on
+    #[arg(long, env = "TIDELOG_CA", value_name = "PATH")]
     ca: Option<PathBuf>,
 }
 
@@ -74,6 +75,11 @@ impl Access {
             self.connect(cluster, vec![address.clone(); cluster.addresses.len()], options)
         };
         let (home, address) = if via.contains("://") {
+            ensure!(
+                !self.ca.as_deref().is_some_and(Path::is_dir),
+                "a URL in --via does not say which file of the folder in --ca is for it\n\
+                 remedy: give --ca that file, or give --via the validator's id"
+            );
             let status = only(via, Options::default())?.status(ValidatorId(0)).await;
             let status =
                 status.map_err(with_remedy).with_context(|| format!("cannot use {via}"))?;
@@ -119,24 +125,36 @@ impl Access {
         addresses: Vec<String>,
         options: Options,
     ) -> Result<Client> {
-        let read = |path: &PathBuf| {
-            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
-        };
         ensure!(
             self.ca.is_some() || !addresses.iter().any(|it| it.starts_with("https:")),
             "the validators' addresses are https, and no certificate is trusted\n\
              remedy: name the ports' certificates, or their authorities, with --ca; or give a port on \
              loopback that is not yet locked, as in --via http://127.0.0.1:7400"
         );
-        let token = self.token_file.as_ref().map(read).transpose()?;
-        let identity = self.identity.as_ref().map(read).transpose()?;
-        let credentials = Credentials {
+        let token = self.token_file.as_deref().map(read).transpose()?;
+        let identity = self.identity.as_deref().map(read).transpose()?;
+        let mut credentials = Credentials {
             token: token.map(|token| token.trim().to_owned()),
             identity: identity.map(|pem| Identity::from_pem(&pem, &pem)),
-            ca_pem: self.ca.as_ref().map(read).transpose()?.map(String::into_bytes),
+            ..Credentials::default()
         };
+        match self.ca.as_deref() {
+            Some(folder) if folder.is_dir() => {
+                for validator in cluster.committee.thresholds().validators() {
+                    // Nothing vouches for a validator without a file.
+                    let file = folder.join(format!("{}.pem", validator.0));
+                    let pem = if file.exists() { read(&file)? } else { String::new() };
+                    credentials.ca_pem_by_validator.insert(validator, pem.into_bytes());
+                }
+            }
+            file => credentials.ca_pem = file.map(read).transpose()?.map(String::into_bytes),
+        }
         Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
     }
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Adds what a user of the command line can do about `error`.

@@ -1,5 +1,6 @@
 //! Connections to validators. None is made before it is needed.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
+use tidelog_core::ValidatorId;
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -21,8 +23,9 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::util::MapResponse;
 use tower::{BoxError, ServiceExt};
 
-use crate::Error;
-use crate::tls::{Identity, Tls};
+use crate::tls::{Identity, Tls, server_name};
+use crate::trust::Trust;
+use crate::{Error, Options};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_EVERY: Duration = Duration::from_secs(5);
@@ -40,8 +43,11 @@ pub struct Credentials {
     /// A client certificate with its key.
     pub identity: Option<Identity>,
     /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
-    /// vouches only for the hosts that it names.
+    /// vouches only for the host that it names. They are refused if that leaves a doubt whose port it is.
     pub ca_pem: Option<Vec<u8>>,
+    /// For a validator that is listed here, these certificates take the place of `ca_pem`. They vouch for
+    /// no other validator, whatever they name, and even if they are an authority's.
+    pub ca_pem_by_validator: BTreeMap<ValidatorId, Vec<u8>>,
 }
 
 /// What a client has exchanged with one validator. Bytes include TLS, but not TCP/IP.
@@ -104,10 +110,29 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
+    /// The way to each validator, given the `addresses` of all.
+    pub fn to_each(addresses: &[String], options: &Options) -> Result<Arc<[Self]>, Error> {
+        let Credentials { token, identity, ca_pem, ca_pem_by_validator } = &options.credentials;
+        let host = |address: &String| server_name(address.parse::<Uri>().ok()?.host()?);
+        let hosts = &Vec::from_iter(addresses.iter().filter_map(host));
+        let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
+        let connect = |(validator, address): (ValidatorId, &String)| {
+            let own = ca_pem_by_validator.get(&validator).map(|pem| Trust::Own(pem));
+            let token = token.as_deref().filter(|_| validator == options.home);
+            Self::new(address, own.or(shared), identity.as_ref(), token)
+        };
+        (0..).map(ValidatorId).zip(addresses).map(connect).collect()
+    }
+
     /// `address` is a URL, or `host:port`, which means TLS if there are certificates to trust.
-    pub fn new(address: &str, credentials: &Credentials) -> Result<Self, Error> {
+    fn new(
+        address: &str,
+        trust: Option<Trust>,
+        identity: Option<&Identity>,
+        token: Option<&str>,
+    ) -> Result<Self, Error> {
         let wrong = |what: &dyn std::fmt::Display| Error::Setup(format!("{address}: {what}"));
-        let url = match (address.contains("://"), &credentials.ca_pem) {
+        let url = match (address.contains("://"), trust) {
             (true, _) => address.to_owned(),
             (false, Some(_)) => format!("https://{address}"),
             (false, None) => format!("http://{address}"),
@@ -124,14 +149,12 @@ impl Connection {
             .initial_connection_window_size(4 * WINDOW_BYTES);
         let mut tls = None;
         if uri.scheme_str() == Some("https") {
-            let pem = credentials.ca_pem.as_ref();
-            let pem = pem.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
-            let secured = Tls::new(host, pem, credentials.identity.as_ref());
-            tls = Some(secured.map_err(|error| wrong(&error))?);
-        } else if credentials.token.is_some() && !is_loopback(host) {
+            let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
+            tls = Some(Tls::new(host, trust, identity).map_err(|error| wrong(&error))?);
+        } else if token.is_some() && !is_loopback(host) {
             return Err(wrong(&"the token would travel in plain text; use https"));
         }
-        let token = credentials.token.as_ref().map(|token| format!("Bearer {token}").parse());
+        let token = token.map(|token| format!("Bearer {token}").parse());
         let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
         let (shared, sent_bytes, received_bytes) = Default::default();
         Ok(Self { endpoint, uri, tls, bearer: Bearer(token), shared, sent_bytes, received_bytes })

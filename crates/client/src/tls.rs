@@ -10,12 +10,12 @@ use std::sync::Arc;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
-use tokio_rustls::rustls::ClientConfig;
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
-use crate::trust;
+use crate::trust::{self, Trust};
 
 /// A client certificate with its key.
 #[derive(Clone)]
@@ -41,11 +41,15 @@ pub(crate) struct Tls {
 impl Tls {
     pub fn new(
         host: &str,
-        ca_pem: &[u8],
+        trust: Trust,
         identity: Option<&Identity>,
     ) -> Result<Self, Box<dyn Error>> {
-        let host = host.trim_matches(['[', ']']).to_owned().try_into()?;
-        let roots = trust::roots(&certificates(ca_pem)?, &host)?;
+        let host = server_name(host).ok_or("no certificate can name this host")?;
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(match trust {
+            Trust::Own(pem) => certificates(pem)?,
+            Trust::Shared { pem, hosts } => trust::vouching_for(&host, hosts, &certificates(pem)?)?,
+        });
         let provider = CryptoProvider::get_default().cloned();
         let provider = provider.unwrap_or_else(|| Arc::new(rustls_graviola::default_provider()));
         let builder = ClientConfig::builder_with_provider(provider)
@@ -69,6 +73,11 @@ impl Tls {
     ) -> std::io::Result<TlsStream<S>> {
         self.connector.connect(self.host, socket).await
     }
+}
+
+/// The `host` of a URL, as certificates name it.
+pub(crate) fn server_name(host: &str) -> Option<ServerName<'static>> {
+    host.trim_matches(['[', ']']).to_owned().try_into().ok()
 }
 
 fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, String> {

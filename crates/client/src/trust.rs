@@ -1,53 +1,83 @@
-//! Which of the trusted certificates may vouch for a host.
+//! Which of the trusted certificates may vouch for a validator's port.
 //!
 //! TLS libraries let every trusted certificate sign for every name. A client trusts the ports of many
-//! firms, of which any could then pose as any other. So only an authority's certificate vouches for all
-//! hosts, and any other only for those that it names.
+//! firms, of which any could then pose as any other. Certificates that were given for one validator vouch
+//! for it alone. Among those given for all, an authority's vouches for every host, and a port's for the host
+//! that it names. But a firm chooses the names in its own certificate, so where they leave a doubt about
+//! whose port a host is, they are refused.
 
-use tokio_rustls::rustls::RootCertStore;
 use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use x509_cert::der::Decode;
-use x509_cert::ext::pkix::{BasicConstraints, SubjectAltName};
+use x509_cert::ext::pkix::BasicConstraints;
 use x509_cert::{Certificate, TbsCertificate};
 
-/// Those of `trusted` that vouch for `host`. There may be none, and then no connection to it succeeds.
-pub fn roots(trusted: &[CertificateDer], host: &ServerName) -> Result<RootCertStore, String> {
-    let fields = |der: &[u8]| Certificate::from_der(der).ok().map(|it| it.tbs_certificate);
-    let usable = Vec::from_iter(trusted.iter().filter_map(|der| Some((der, fields(der)?))));
+const REMEDY: &str = "remedy: say whose each certificate is: give --ca a folder with 0.pem for \
+                      validator 0, and so on, or in a program set `ca_pem_by_validator`";
+
+/// What one validator's port is trusted by.
+#[derive(Clone, Copy)]
+pub enum Trust<'a> {
+    /// Certificates in PEM that were given for this validator.
+    Own(&'a [u8]),
+    /// Certificates in PEM that were given for all validators, whose ports are at `hosts`.
+    Shared { pem: &'a [u8], hosts: &'a [ServerName<'static>] },
+}
+
+struct Trusted<'a> {
+    der: &'a CertificateDer<'static>,
+    fields: TbsCertificate,
+}
+
+impl Trusted<'_> {
+    fn is_authority(&self) -> bool {
+        matches!(self.fields.get(), Ok(Some((_, BasicConstraints { ca: true, .. }))))
+    }
+
+    fn names(&self, host: &ServerName) -> bool {
+        ParsedCertificate::try_from(self.der).is_ok_and(|it| verify_server_name(&it, host).is_ok())
+    }
+
+    /// A renewal with the same key is of the same holder.
+    fn has_other_holder_than(&self, other: &Self) -> bool {
+        self.fields.subject_public_key_info != other.fields.subject_public_key_info
+    }
+}
+
+/// Those of the `shared` certificates that vouch for `host`, which is one of all validators' `hosts`.
+/// There may be none, and then no connection to it succeeds.
+pub fn vouching_for(
+    host: &ServerName,
+    hosts: &[ServerName],
+    shared: &[CertificateDer<'static>],
+) -> Result<Vec<CertificateDer<'static>>, String> {
+    let parse =
+        |der| Some(Trusted { der, fields: Certificate::from_der(der).ok()?.tbs_certificate });
+    let usable = Vec::from_iter(shared.iter().filter_map(parse));
     if usable.is_empty() {
         return Err("there is no usable certificate among those to trust".into());
     }
-    let (authorities, mut ports): (Vec<_>, Vec<_>) =
-        usable.into_iter().partition(|(_, fields)| is_authority(fields));
-    ports.retain(|(der, _)| {
-        ParsedCertificate::try_from(*der).is_ok_and(|it| verify_server_name(&it, host).is_ok())
-    });
-    // A firm could list another's host beside its own. A renewal has the same names as before.
-    if let [(_, first), others @ ..] = &ports[..]
-        && let Some((_, other)) = others.iter().find(|(_, it)| !have_same_names(first, it))
-    {
-        return Err(format!(
-            "the trusted certificates `{}` and `{}` both name this host, and differ in their other \
-             names; keep only that of the firm whose port this is",
-            first.subject, other.subject
-        ));
+    let vouching = Vec::from_iter(usable.iter().filter(|it| it.is_authority() || it.names(host)));
+    if let Some(port) = vouching.iter().find(|it| !it.is_authority()) {
+        let subject = &port.fields.subject;
+        if let Some(rival) = vouching.iter().find(|it| it.has_other_holder_than(port)) {
+            return Err(format!(
+                "the trusted certificates `{subject}` and `{}` both name this host or may sign for \
+                 it, so the holder of one could pose as the other\n{REMEDY}",
+                rival.fields.subject
+            ));
+        }
+        // Where one holder has all ports, there is nobody else to pose as.
+        if usable.iter().any(|it| it.has_other_holder_than(port))
+            && let Some(other) = hosts.iter().find(|it| *it != host && port.names(it))
+        {
+            return Err(format!(
+                "the trusted certificate `{subject}` names this host and also {}, so its holder \
+                 could pose as both validators\n{REMEDY}",
+                other.to_str()
+            ));
+        }
     }
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(authorities.into_iter().chain(ports).map(|it| it.0.clone()));
-    Ok(roots)
-}
-
-fn is_authority(fields: &TbsCertificate) -> bool {
-    matches!(fields.get(), Ok(Some((_, BasicConstraints { ca: true, .. }))))
-}
-
-fn have_same_names(one: &TbsCertificate, other: &TbsCertificate) -> bool {
-    let names = |it: &TbsCertificate| match it.get() {
-        Ok(Some((_, SubjectAltName(names)))) => names,
-        _ => Vec::new(),
-    };
-    let (ones, others) = (names(one), names(other));
-    ones.iter().all(|it| others.contains(it)) && others.iter().all(|it| ones.contains(it))
+    Ok(vouching.into_iter().map(|it| it.der.clone()).collect())
 }

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
 use crate::lag::{Lag, Lead};
-use crate::{Credentials, Error, Options};
+use crate::{Error, Options};
 
 /// How long one validator gets for a question that another could answer as well.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,12 +36,7 @@ impl Validators {
         if addresses.len() != n {
             return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
         }
-        let for_others = Credentials { token: None, ..options.credentials.clone() };
-        let connect = |(index, address): (usize, &String)| {
-            let is_home = index == options.home.index();
-            Connection::new(address, if is_home { &options.credentials } else { &for_others })
-        };
-        let connections = addresses.iter().enumerate().map(connect).collect::<Result<_, _>>()?;
+        let connections = Connection::to_each(&addresses, &options)?;
         let validators = Self {
             committee,
             options: Arc::new(options),

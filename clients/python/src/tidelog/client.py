@@ -7,7 +7,6 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from ssl import SSLContext
 from typing import Any
-from urllib.parse import urlsplit
 
 from .batch import check_size
 from .cluster import Cluster
@@ -18,6 +17,7 @@ from .payments import Payment, Status, as_bytes
 from .proofs import Entry, Saved, by_receipt
 from .servers import Servers
 from .stream import stream
+from .trust import refuse_ports_that_can_pose, refuse_ports_that_can_sign
 from .untrusted import require
 
 # How long new payments share one head. That much of their lifetime may be gone.
@@ -29,8 +29,9 @@ class Client:
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
-    or a client certificate: in one context, or in one for each validator by its number. `token` goes only
-    to the first validator that is named. Threads may share a client.
+    or a client certificate: in one context, or in one for each validator by its number. A context that
+    trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
+    named. Threads may share a client.
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
@@ -50,14 +51,15 @@ class Client:
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
         if isinstance(tls, SSLContext):
-            _refuse_ports_that_can_sign(tls, cluster)
-            if token:
-                _refuse_ports_that_can_pose(tls, nodes[0])
             tls = dict.fromkeys(nodes, tls)
+        for context in set((tls or {}).values()):
+            refuse_ports_that_can_sign(context, cluster)
+            refuse_ports_that_can_pose(context)
         contexts = {cluster.addresses[it].rstrip("/"): own for it, own in (tls or {}).items()}
         self._cluster = cluster
         self._head = -math.inf, 0
-        self._servers = Servers([cluster.addresses[it] for it in nodes], token, contexts, timeout)
+        addresses = [cluster.addresses[it] for it in nodes]
+        self._servers = Servers(addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose)
 
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
@@ -161,25 +163,3 @@ class Client:
         """
         read = partial(scan, self._cluster, self._servers, payment.first_topic)
         return outcome(read, payment, self.head())
-
-
-def _refuse_ports_that_can_sign(tls: SSLContext, cluster: Cluster) -> None:
-    """OpenSSL lets a trusted certificate sign for any host, unless it is marked as no authority's."""
-    hosts = {urlsplit(address).hostname for address in cluster.addresses}
-    for authority in tls.get_ca_certs():
-        names: Any = authority.get("subjectAltName", ())
-        if named := hosts.intersection(name.lower() for kind, name in names if kind != "DirName"):
-            raise ValueError(
-                f"the trusted certificate of {named.pop()} can sign for other validators too; "
-                "ask its operator for one with basicConstraints=critical,CA:FALSE"
-            )
-
-
-def _refuse_ports_that_can_pose(tls: SSLContext, home: int) -> None:
-    """A firm can list another's host in its own certificate, and a context does not show its names."""
-    counts = tls.cert_store_stats()
-    if counts["x509"] > max(counts["x509_ca"], 1):
-        raise ValueError(
-            "`tls` trusts a port's certificate among others, and any of them may name the host that "
-            f"gets the token; give each validator a context of its own, as in tls={{{home}: context}}"
-        )

@@ -7,7 +7,7 @@ with each byte.
 
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from http.client import HTTPConnection, HTTPResponse, HTTPSConnection, IncompleteRead
 from ssl import SSLContext
@@ -29,13 +29,13 @@ class StillArriving(TimeoutError):
 
 
 def exchange(
-    request: Request, seconds: float, tls: SSLContext | None
+    request: Request, seconds: float, tls: SSLContext | None, vet: Callable[[], None]
 ) -> tuple[HTTPResponse, bytearray]:
-    """The answer to `request`, whatever its status, and its body."""
+    """The answer to `request`, whatever its status, and its body. `vet` follows the TLS handshake."""
     deadline, body = time.monotonic() + seconds, bytearray()
     try:
         with ExitStack() as stack:
-            opener = _opener(stack, deadline, tls)
+            opener = _opener(stack, deadline, tls, vet)
             answer = stack.enter_context(opener.open(request, timeout=seconds))
             most = MOST_ANSWER_BYTES if answer.status == 200 else MOST_PROBLEM_BYTES
             while part := answer.read1(1 << 16):
@@ -51,7 +51,9 @@ def exchange(
     return answer, body
 
 
-def _opener(stack: ExitStack, deadline: float, tls: SSLContext | None) -> OpenerDirector:
+def _opener(
+    stack: ExitStack, deadline: float, tls: SSLContext | None, vet: Callable[[], None]
+) -> OpenerDirector:
     """It has none of the usual handlers of statuses, and its connections end at the `deadline`."""
 
     class Plain(HTTPConnection):
@@ -61,6 +63,10 @@ def _opener(stack: ExitStack, deadline: float, tls: SSLContext | None) -> Opener
 
     class Secure(HTTPSConnection, Plain):
         """It connects through `Plain`, and then shakes hands."""
+
+        def connect(self) -> None:
+            super().connect()
+            vet()
 
     class Handler(AbstractHTTPHandler):
         http_request = https_request = AbstractHTTPHandler.do_request_

@@ -32,8 +32,9 @@ class Servers:
         tls: SSLContext | Mapping[str, SSLContext] | None,
         timeout: float,
         parse: Callable[[bytearray], Any] = parse,
+        vet: Callable[[SSLContext], None] | None = None,
     ):
-        self._parse = parse
+        self._parse, self._vet = parse, vet
         self._token = token
         self._tls, self.timeout = tls, timeout
         self.addresses = [address.rstrip("/") for address in addresses]
@@ -47,6 +48,11 @@ class Servers:
     def tls(self, address: str) -> SSLContext | None:
         """What `address` is trusted by. `None` stands for the system's authorities."""
         return self._tls.get(address) if isinstance(self._tls, Mapping) else self._tls
+
+    def vet(self, address: str) -> None:
+        """Raises if the handshake with `address` is not to be believed. Nothing may be sent before."""
+        if self._vet and (tls := self.tls(address)):
+            self._vet(tls)
 
     def choose(self, excluded: Mapping[str, Exception]) -> str:
         """The first from the present one on that is not excluded. With none, raises why."""
@@ -97,7 +103,7 @@ class Servers:
             for name, raw in (headers or {}).items():
                 request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
-                text = self._fetch(request, min(left, allowed), self.tls(address))
+                text = self._fetch(address, request, min(left, allowed))
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
@@ -117,8 +123,8 @@ class Servers:
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
 
-    def _fetch(self, request: Request, seconds: float, tls: SSLContext | None) -> bytearray:
-        answer, body = exchange(request, seconds, tls)
+    def _fetch(self, address: str, request: Request, seconds: float) -> bytearray:
+        answer, body = exchange(request, seconds, self.tls(address), lambda: self.vet(address))
         if answer.status == 200:
             return body
         detail = answer.reason

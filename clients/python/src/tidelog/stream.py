@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 from grpclib import GRPCError, Status
 from grpclib.client import Channel, Stream
 from grpclib.const import Cardinality
+from grpclib.events import SendRequest, listen
 
 from . import wire
 from .batch import check_size
@@ -208,7 +209,12 @@ class Driver:
         secure = url.scheme == "https"
         tls = (self._servers.tls(address) or ssl.create_default_context()) if secure else None
         port = url.port or (443 if secure else 80)
+
+        async def vet(_: SendRequest) -> None:
+            self._servers.vet(address)
+
         async with Channel(url.hostname, port, ssl=tls, codec=BoundedCodec()) as channel:
+            listen(channel, SendRequest, vet)
             types = Cardinality.STREAM_STREAM, wire.SubmitRequest, wire.SubmitResponse
             call = channel.request(wire.SUBMIT, *types, metadata=self._servers.credentials(address))
             async with call:

@@ -90,7 +90,7 @@ fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
         start_with_tls(&mut cluster, node, certificate, key);
     }
     let read = |node, trusted| read_trusting(&cluster, node, trusted);
-    let renewed = self_signed(&["127.0.0.1"]);
+    let renewed = port_of(&["127.0.0.1", "acme.example"]).self_signed(acme.key()).unwrap();
     until("Acme is trusted", || {
         read(0, mallory.pem() + &acme.pem() + &renewed.pem()).status.success()
     });
@@ -105,7 +105,6 @@ fn another_firm_that_is_trusted_cannot_pose_as_a_port() {
 
 /// Acme's port has its certificate from an authority, so the client holds none to compare Mallory's with.
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_can_one_that_names_the_host_of_a_firm_with_an_authority() {
     let mut cluster = Cluster::created(4);
     let mut authority = port_of(&["acme.example"]);
@@ -122,5 +121,56 @@ fn nor_can_one_that_names_the_host_of_a_firm_with_an_authority() {
     until("the greedy one serves", || is_read(1, greedy.pem()));
 
     let poses = is_read(1, authority.pem() + &greedy.pem());
-    assert!(!poses, "known issue: a trusted certificate can name another firm's host");
+    assert!(!poses, "a trusted certificate can name another firm's host");
+}
+
+/// Makes `hosts` those of the first validators' ports, with TLS.
+fn move_ports(cluster: &Cluster, hosts: &[&str]) {
+    for (node, host) in hosts.iter().enumerate() {
+        let port = cluster.client_port(node);
+        let (old, new) = (format!("http://127.0.0.1:{port}"), format!("https://{host}:{port}"));
+        cluster.edit(".tidelog/cluster.toml", &old, &new);
+    }
+}
+
+#[test]
+fn certificates_that_leave_a_doubt_whose_port_a_host_is_are_refused_with_the_way_on() {
+    let cluster = Cluster::created(4);
+    move_ports(&cluster, &["acme.example", "mallory.example", "bob.example"]);
+    let pem = |hosts: &[&str]| self_signed(hosts).pem();
+    let with_the_same_names = pem(&["acme.example"]) + &pem(&["acme.example"]);
+    let where_acme_has_none = pem(&["bob.example"]) + &pem(&["mallory.example", "acme.example"]);
+    for trusted in [with_the_same_names, where_acme_has_none] {
+        fs::write(cluster.path("ports.pem"), trusted).unwrap();
+        let refusal = cluster.refusal(&["read", "--ca", "ports.pem"]);
+        assert!(refusal.contains("could pose as") && refusal.contains("0.pem"), "{refusal}");
+    }
+}
+
+/// All ports are on one host, so no name tells them apart.
+#[test]
+fn a_certificate_in_a_folder_vouches_for_its_validator_alone() {
+    let mut cluster = Cluster::created(4);
+    move_ports(&cluster, &["127.0.0.1"; 4]);
+    let [acme, renewed, mallory] = [(); 3].map(|()| self_signed(&["127.0.0.1"]));
+    for (node, served) in [&acme, &mallory, &mallory, &mallory].into_iter().enumerate() {
+        start_with_tls(&mut cluster, node, served.pem(), served.key().serialize_pem());
+    }
+    fs::create_dir(cluster.path("ports")).unwrap();
+    for (node, trusted) in
+        [renewed.pem() + &acme.pem(), mallory.pem(), acme.pem()].iter().enumerate()
+    {
+        fs::write(cluster.path(&format!("ports/{node}.pem")), trusted).unwrap();
+    }
+    let read = |via| cluster.run(&["read", "--via", via, "--ca", "ports"], b"");
+    for via in ["0", "1"] {
+        until("it is trusted", || read(via).status.success());
+    }
+    for via in ["2", "3"] {
+        until("Mallory is not taken for it", || {
+            String::from_utf8(read(via).stderr).unwrap().contains("invalid peer certificate")
+        });
+    }
+    let refusal = cluster.refusal(&["read", "--via", "https://127.0.0.1:1", "--ca", "ports"]);
+    assert!(refusal.contains("give --ca that file"));
 }

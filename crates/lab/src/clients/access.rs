@@ -45,7 +45,7 @@ impl Access {
         let credentials = Credentials {
             ca_pem: self.pems.as_ref().map(|(trusted, _)| trusted.clone().into()),
             identity: self.pems.as_ref().map(|(_, own)| Identity::from_pem(own, own)),
-            token: None,
+            ..Credentials::default()
         };
         let options = Options { credentials, ..options };
         Client::new(committee.clone(), self.addresses.clone(), options)
