@@ -24,9 +24,4 @@ Its receipts were still late, because its questions for slots and acks were repe
 
 A liar that withholds its vote can be sent its chunk of each uncertified batch once in 2 s, out of the uplink's spare time.
 
-On real links the connections do not come back in every such second. In one run the validator heard a quorum in three of the first fifteen
-spells, so its receipts can still take minutes (p99 145 s in that run).
-That is open. One cause is that a dial waits for the kernel to repeat its SYN, once a second at best, which can leave too little of the spell for a handshake.
-`a_peer_whose_link_is_up_for_a_second_at_a_time_is_reached_whenever_it_is_up` in `net` shows this with a model of the kernel, and is expected to fail.
-
-The transactions themselves can be late too. In one of three later runs of the first case, on a very busy machine, the p99 until they could be read was 181 s.
+On real links the connections also [came back in too few of those seconds](bug-dialing-a-flapping-link.md).

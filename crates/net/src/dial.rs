@@ -11,24 +11,30 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpStream, ToSocketAddrs, lookup_host};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::connection::carry;
 use crate::handshake::{Established, Failure, HANDSHAKE_TIME, Identity};
 use crate::link::Link;
+use crate::tcp::limit_silence;
 use crate::{Channel, PerChannel};
 
 const FIRST_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// The kernel resends its SYN ever more rarely, so after this long a fresh attempt begins.
 const CONNECT_TIME: Duration = Duration::from_secs(4);
-/// The idle time after which the kernel probes a connection, and the time between its probes. They
-/// end a long handshake whose other machine has vanished.
-const PROBE_TIME: Duration = Duration::from_secs(15);
+/// The kernel resends a SYN once a second at best, which can miss a link that is up for no longer.
+/// So attempts that last only this long follow each other too. A peer that is too far away for them
+/// could not shake hands and fetch a block within a second anyway.
+const KNOCK_TIME: Duration = Duration::from_millis(200);
+/// A handshake ends if the other machine acknowledges nothing for one such part of its time. The link
+/// has then gone down, and a fresh attempt notices sooner than the kernel when it is back.
+const SILENT_PARTS: u32 = 5;
+/// The most that a handshake's time grows to.
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Dialer {
     pub identity: Arc<Identity>,
@@ -94,11 +100,13 @@ impl Dialer {
     ) -> Result<(Established, SocketAddr), Failure> {
         let tcp = first_to_answer(address, TcpStream::connect).await?;
         let found = tcp.peer_addr()?;
-        let probes = TcpKeepalive::new().with_time(PROBE_TIME).with_interval(PROBE_TIME);
-        SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
+        limit_silence(&tcp, *handshake_time / SILENT_PARTS)?;
         let dialed = timeout(*handshake_time, self.identity.dial(link.peer, link.channel, tcp));
-        let dialed = dialed.await.inspect_err(|_| *handshake_time *= 2);
-        let (introduction, stream) = dialed.map_err(io::Error::from)??;
+        let dialed = dialed.await.unwrap_or_else(|late| Err(io::Error::from(late).into()));
+        if matches!(&dialed, Err(Failure::Io(error)) if error.kind() == io::ErrorKind::TimedOut) {
+            *handshake_time = LONGEST_HANDSHAKE.min(2 * *handshake_time);
+        }
+        let (introduction, stream) = dialed?;
         let handshake = introduction.began.elapsed();
         link.on_hello(self.identity.quotas, introduction);
         Ok((Established { stream, handshake }, found))
@@ -106,7 +114,8 @@ impl Dialer {
 }
 
 /// Connects to one of the addresses of a name. The first attempt lasts for as long as the kernel lets
-/// it, since the peer may be far away. Brief ones follow beside it, since the peer may have been away.
+/// it, since the peer may be far away. Brief ones follow beside it, since the peer may have been away,
+/// and knocks, since it may be back only for a moment.
 ///
 /// The lookup has no time limit of ours, since it cannot be cancelled: giving up would only start
 /// another beside it.
@@ -118,7 +127,7 @@ async fn first_to_answer<T, F: Future<Output = io::Result<T>>>(
     let first_addresses = addresses().await?;
     let patient = async {
         let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-        for address in first_addresses {
+        for &address in &first_addresses {
             outcome = connect(address).await;
             if outcome.is_ok() {
                 break;
@@ -139,9 +148,21 @@ async fn first_to_answer<T, F: Future<Output = io::Result<T>>>(
             }
         }
     };
+    let knocks = async {
+        let mut next = Instant::now() + KNOCK_TIME;
+        for &address in first_addresses.iter().cycle() {
+            sleep_until(next).await;
+            next = Instant::now() + KNOCK_TIME;
+            if let Ok(Ok(connected)) = timeout_at(next, connect(address)).await {
+                return Some(connected);
+            }
+        }
+        None
+    };
     tokio::select! {
         outcome = patient => outcome,
         outcome = brief => outcome,
+        Some(connected) = knocks => Ok(connected),
     }
 }
 
@@ -191,7 +212,6 @@ mod tests {
     /// The link comes back for one second, and the kernel repeats a SYN once a second,
     /// which is its best. A handshake takes four round trips of 100 ms, and must end within that second.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue")]
     async fn a_peer_whose_link_is_up_for_a_second_at_a_time_is_reached_whenever_it_is_up() {
         const LATEST_SYN: Duration = Duration::from_millis(600);
         let mut missed = Vec::new();
@@ -204,9 +224,9 @@ mod tests {
                 Ok(())
             };
             let down_at = up_at + Duration::from_secs(1);
-            let dialed = tokio::time::timeout_at(down_at, first_to_answer(PEER, flapping));
+            let dialed = timeout_at(down_at, first_to_answer(PEER, flapping));
             missed.extend(dialed.await.is_err().then_some(down_for_ms));
         }
-        assert!(missed.is_empty(), "known issue: it misses a link that is back at {missed:?} ms");
+        assert!(missed.is_empty(), "it misses a link that is back at {missed:?} ms");
     }
 }

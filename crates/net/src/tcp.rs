@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use socket2::SockRef;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -26,6 +26,15 @@ pub(crate) struct Throttle {
     packets: (u32, u32),
 }
 
+/// Has the kernel end the connection once the other machine has acknowledged nothing for `limit`,
+/// which is 2 s or more. It lasts until [`Tcp::adopt`], from when on heartbeats do that.
+pub(crate) fn limit_silence(stream: &TcpStream, limit: Duration) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_user_timeout(Some(limit))?;
+    let probes = TcpKeepalive::new().with_time(limit / 2).with_interval(limit / 2);
+    SockRef::from(stream).set_tcp_keepalive(&probes)
+}
+
 impl Tcp {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
@@ -40,8 +49,12 @@ impl Tcp {
         // After an ordinary close the kernel keeps what is unsent for minutes, where no budget
         // counts it, and a peer that reconnects without ever reading could pile that up.
         let _ = SockRef::from(&*stream).set_linger(Some(Duration::ZERO));
+        let _ = SockRef::from(&*stream).set_keepalive(false);
         #[cfg(target_os = "linux")]
-        linux::choose_bbr(&stream);
+        {
+            let _ = SockRef::from(&*stream).set_tcp_user_timeout(None);
+            linux::choose_bbr(&stream);
+        }
         Throttle {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,

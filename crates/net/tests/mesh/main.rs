@@ -3,6 +3,8 @@
 mod budgets;
 mod delivery;
 mod distance;
+#[cfg(target_os = "linux")]
+mod flapping;
 mod intruders;
 mod pair;
 mod twin_keys;
