@@ -111,6 +111,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The survivors of a halted log could not export it](bug-survivors-could-not-export.md)
 - [A validator 1.1 s away fell behind without end](bug-distant-validator.md)
 - [A validator that was often cut off got nothing into the log](bug-offers-after-a-reconnect.md)
+- [A link that was up for a second at a time was seldom used](bug-dialing-a-flapping-link.md)
 - [A validator on a link that votes alone filled gave no receipts](bug-receipts-on-a-thin-link.md)
 
 **Reading the log at a validator**
@@ -180,6 +181,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Reads that a liar drew out](bug-reads-drawn-out-by-a-liar.md)
 - [Large pages never arrived on a thin link](bug-large-pages-on-a-thin-link.md)
 - [A lying home kept payments](bug-homes-that-boast-and-keep.md)
+- [A home that dawdled kept its clients](bug-home-that-dawdles.md)
 - [A look back began anew at each restart](bug-look-back-begins-anew.md)
 - [An exporter that was frozen in a `COPY` held up its spare](bug-an-exporter-frozen-in-a-copy.md)
 

@@ -97,9 +97,9 @@ Where light lanes have room, moving gains. Where every downlink is full it costs
 
 ## Known weaknesses
 
-- A liar that delivers everything up to 2 s later than the others keeps its load. One that delivers a trickle holds about 3 s
+- A liar that delivers everything up to 2 s later than the others kept its load, [until later](bug-home-that-dawdles.md). One that delivers a trickle holds about 3 s
   of load for 30 s, and can do so again after a minute's ban.
 - A gateway that loses more than its budget waits 30 s for the rest. The budget covers 3 s of load only after about half a minute of it.
 - A link that collapses under a heavy client makes the second or two of load that was accepted before late. Nothing moves that.
 - A validator that has room does not know that the cluster as a whole has none, so about a sixth of an overload still leaves home.
-- Load moves by room and not by speed, so a home that is slow but keeps up is not left for a quicker one.
+- Load moves by room and not by speed, so a home that is slow but keeps up is not left for a quicker one, unless that is over twice as quick.

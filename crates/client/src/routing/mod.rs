@@ -6,6 +6,7 @@
 //! avoid a validator that is unreachable, silent, caught lying or *overtaken*, which means that it
 //! owes a transaction much older than one that has been saved. What an overtaken validator owes is
 //! sent elsewhere only once it has stopped delivering, and within a budget (`loss_detection`).
+//! They also avoid one that is slow, and takes over twice as long as another (`comparison`).
 //!
 //! So a validator's word decides only where there is room. Whether it is to be trusted with more
 //! is decided by verified receipts, and a slow cluster, in which nobody is overtaken, moves nothing.
@@ -16,6 +17,7 @@
 //! waits and retries.
 
 mod choice;
+mod comparison;
 mod loss_detection;
 mod parameters;
 mod route;

@@ -10,12 +10,16 @@ pub const HOME_WAIT: Duration = Duration::from_millis(250);
 pub const LATE: Duration = Duration::from_secs(2);
 /// The time between probes, unless one is under way to a validator that delivers. Liars can swallow them.
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A validator that takes no longer than this is not compared with others. It is above a large cluster's median.
+pub const SLOW: Duration = Duration::from_millis(1500);
+/// The time between trials that find nobody quicker. A slow cluster gets them from every client.
+pub const TRIAL_EVERY: Duration = Duration::from_secs(20);
 /// No validator is waited for any longer, whatever it delivers and whatever is left of the budget.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A validator that refuses a transaction of this age may be passing it to and fro on purpose. An honest
 /// one keeps to its windows, and refuses little.
 pub const STALE: Duration = Duration::from_secs(10);
-/// A validator that was overtaken is avoided for [`LATE`], and for twice as long each further time,
+/// A validator that was overtaken or outrun is avoided for [`LATE`], and for twice as long each further time,
 /// up to this. One that was caught lying is avoided for this long at once.
 pub const LONGEST_BAN: Duration = Duration::from_secs(60);
 

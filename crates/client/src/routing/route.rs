@@ -47,6 +47,8 @@ pub(super) struct Route {
     pub oldest: Option<Instant>,
     /// While it is overtaken: since when it has been, without answering for the oldest of `owed`.
     pub overtaken: Option<Instant>,
+    /// While it is far slower than another: since when it has been.
+    pub outrun: Option<Instant>,
     /// It has used up its grace, and the ban that followed is not over.
     pub lost: bool,
     /// Until then its claims do not count, because it has refused a stale transaction.
@@ -74,6 +76,7 @@ impl Route {
             owed: Runs::default(),
             oldest: None,
             overtaken: None,
+            outrun: None,
             lost: false,
             disbelieved_until: now,
             delivered: None,
@@ -138,6 +141,12 @@ impl Route {
         self.delivered.is_some_and(|at| now - at < self.grace())
     }
 
+    /// How long it takes to save, unless it has stopped delivering or is overtaken.
+    pub fn pace(&self, now: Instant) -> Option<Duration> {
+        let owed_for = self.oldest.map_or(Duration::ZERO, |sent| now - sent);
+        (self.is_delivering(now) && self.overtaken.is_none()).then(|| self.delay.max(owed_for))
+    }
+
     pub fn disbelieve(&mut self, now: Instant) {
         self.disbelieved_until = now + LONGEST_BAN;
     }
@@ -191,12 +200,7 @@ impl Route {
             self.lost &= self.is_banned(now);
             return;
         }
-        let (end, mut length) = self.ban;
-        if self.overtaken.is_none() {
-            length = if now > end + LONGEST_BAN { LATE } else { 2 * length };
-        }
-        // The ban runs from when it has caught up.
-        self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
+        self.prolong_ban(now, self.overtaken.is_none());
         let since = self.overtaken.filter(|_| !advanced).unwrap_or(now);
         self.overtaken = Some(since);
         self.lost |= !self.is_working(now) || self.ignores(now) || now - since >= self.grace();
@@ -212,6 +216,15 @@ impl Route {
         let oldest =
             self.owed.iter().map(|(_, attempt)| attempt).min_by_key(|attempt| attempt.sent);
         oldest.is_some_and(|it| !it.accepted && now - it.sent.max(self.accepted.1) >= self.grace())
+    }
+
+    /// Has the ban run from now, so from when it has caught up. A `new_offence` soon after another doubles it.
+    pub fn prolong_ban(&mut self, now: Instant, new_offence: bool) {
+        let (end, mut length) = self.ban;
+        if new_offence {
+            length = if now > end + LONGEST_BAN { LATE } else { 2 * length };
+        }
+        self.ban_for(now, length.clamp(LATE, LONGEST_BAN));
     }
 
     pub fn ban_for(&mut self, now: Instant, length: Duration) {

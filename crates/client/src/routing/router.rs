@@ -9,6 +9,7 @@ use tidelog_api::Window;
 use tidelog_core::ValidatorId;
 
 use super::choice::Choice;
+use super::comparison;
 use super::loss_detection::{LossDetection, tend_streams};
 use super::parameters::{LONGEST_BAN, REVIEW_EVERY};
 use super::route::Stream;
@@ -144,6 +145,7 @@ impl Router {
         if now >= self.next_review {
             self.next_review = now + REVIEW_EVERY;
             self.loss_detection.review(&mut self.state, now);
+            comparison::review(&mut self.state, now);
             tend_streams(&mut self.state, now);
         }
         self.state.review_refusals(now);

@@ -121,7 +121,6 @@ fn a_validator_that_is_caught_lying_is_left_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_home_that_was_slow_from_the_start_is_found_out() {
     let mut world = World::roaming(16);
     world.home().delay_ms = 1700;
@@ -129,5 +128,34 @@ fn a_home_that_was_slow_from_the_start_is_found_out() {
     let load = world.offer(2000, 20);
     world.settle();
     let share = world.share_within(&load, 1000);
-    assert!(share >= 0.99, "known issue: a home that is under 2 s late keeps its load ({share})");
+    assert!(share >= 0.99, "a home that is under 2 s late keeps its load ({share})");
+}
+
+#[test]
+fn f_validators_that_dawdle_are_left_one_after_another() {
+    let mut world = World::roaming(16);
+    world.validators[..5].iter_mut().for_each(|it| (it.delay_ms, it.claim) = (1700, Some(BOAST)));
+    world.offer(2000, 120);
+    let load = world.offer(2000, 120);
+    world.settle();
+    assert!(world.share_within(&load, 1000) >= 0.99, "{}", world.share_within(&load, 1000));
+    assert_eq!(world.repeats(), 0);
+}
+
+#[test]
+fn a_home_that_is_quick_only_with_trials_is_tried_less_and_less_often() {
+    let mut world = World::roaming(16);
+    let mut offer = |seconds| {
+        let start = world.offer(0, 0).start;
+        for _ in 0..seconds {
+            let before = world.home().received;
+            world.offer(2000, 1);
+            world.home().delay_ms = if world.home().received > before + 10 { 1700 } else { 800 };
+        }
+        start..world.offer(0, 0).end
+    };
+    offer(120);
+    let load = offer(240);
+    world.settle();
+    assert!(world.share_within(&load, 1000) > 0.9, "{}", world.share_within(&load, 1000));
 }

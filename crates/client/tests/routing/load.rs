@@ -12,13 +12,40 @@ fn on_a_good_day_everything_goes_home_and_nobody_else_is_called() {
 }
 
 #[test]
-fn a_home_that_is_only_slower_than_the_others_keeps_its_load() {
+fn a_home_that_takes_less_than_twice_as_long_as_the_others_keeps_its_load() {
     let mut world = World::roaming(16);
+    world.change_all(|validator| validator.delay_ms = 1250);
     world.home().delay_ms = 2400;
     let load = world.offer(2000, 40);
     world.settle();
     assert!(world.share_at_home(&load) > 0.999);
     assert_eq!(world.repeats(), 0);
+}
+
+#[test]
+fn load_leaves_a_much_slower_home_with_no_repeat_and_is_back_when_it_keeps_up() {
+    let mut world = World::roaming(16);
+    world.home().delay_ms = 2400;
+    world.offer(2000, 8);
+    let slow = world.offer(2000, 40);
+    world.home().delay_ms = 800;
+    world.offer(2000, 10);
+    let afterwards = world.offer(2000, 10);
+    world.settle();
+    assert!(world.share_within(&slow, 1000) > 0.999, "{}", world.share_at_home(&slow));
+    assert_eq!((world.share_at_home(&afterwards), world.repeats()), (1.0, 0));
+}
+
+#[test]
+fn a_slow_home_gets_its_load_back_when_the_quicker_ones_are_gone() {
+    let mut world = World::roaming(4);
+    world.home().delay_ms = 1700;
+    world.offer(2000, 20);
+    world.validators[1..].iter_mut().for_each(|validator| validator.manner = Manner::Dead);
+    world.offer(2000, 10);
+    let alone = world.offer(2000, 10);
+    world.offer(0, 2);
+    assert_eq!(world.share_within(&alone, 2000), 1.0);
 }
 
 #[test]
