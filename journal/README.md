@@ -163,6 +163,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Many payees at a home that is cut off](bug-many-payees-at-a-cut-off-home.md)
 - [A gateway that may not read](bug-a-gateway-that-may-not-read.md)
 - [One new key in a full outbox failed the requests before it](bug-a-group-failed-as-a-whole.md)
+- [A gateway's page was too large for gRPC's libraries](bug-pages-too-large-for-grpc.md)
 - [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
 
 **Ports and clients**

@@ -1,4 +1,4 @@
-//! Verified reads, cut into pages of whole batches: what HTTP and gRPC have in common.
+//! Verified reads, cut into pages: what HTTP and gRPC have in common.
 //!
 //! To return each payment once, a reader must know the copies in the slots before its start. So when a
 //! read ends its cursor is kept, and an application that asks for the next page does not cause those
@@ -10,10 +10,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{Client, Entry, EntryReader, Select};
-use tidelog_core::{Payment, Slot};
+use tidelog_core::{Payment, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Refusal;
+use crate::{Refusal, bookmark};
 
 /// Reads in progress.
 const READS: usize = 64;
@@ -23,13 +23,24 @@ const KEPT: usize = 64;
 const KEPT_PAYMENTS: usize = 4_000_000;
 /// A page ends with the batch that takes it past this.
 const PAGE_BYTES: usize = 8 << 20;
+/// What an entry can take in protobuf beyond the bytes of its transaction: its position, tags and lengths.
+const ENTRY_FRAME_BYTES: usize = 24;
 
-/// Entries of consecutive slots.
+/// Consecutive entries.
 pub struct Page {
     pub entries: Vec<Entry>,
-    pub next: Slot,
+    /// A [bookmark].
+    pub next: u64,
     pub retrieved: Slot,
     pub current: bool,
+}
+
+/// What a reader has returned, up to the slot `next`, and no page has had.
+struct Ahead {
+    entries: Vec<Entry>,
+    next: Slot,
+    retrieved: Slot,
+    current: bool,
 }
 
 #[derive(Clone)]
@@ -42,10 +53,9 @@ pub struct Reads {
 pub struct Cursor {
     reader: EntryReader,
     topic: Option<Bytes>,
-    /// The first slot that no page has had.
-    from: Slot,
-    /// What the reader has returned from there on.
-    ahead: Page,
+    /// The first position that no page has had.
+    from: Position,
+    ahead: Ahead,
 }
 
 impl Reads {
@@ -58,16 +68,17 @@ impl Reads {
         self.open.clone().try_acquire_owned().map_err(|_| Refusal::Busy)
     }
 
-    /// A cursor for a page of `limit` entries of `select`: one that was kept, if one fits.
-    pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
+    /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Cursor::new) one.
+    pub fn resume(&self, select: Select, index: u32, limit: u64) -> Result<Cursor, Refusal> {
+        let from = Position { slot: select.from, index };
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |cursor: &Cursor| {
-            (cursor.from, &cursor.topic) == (select.from, &select.topic)
+            (cursor.from, &cursor.topic) == (from, &select.topic)
                 && !(select.current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
         let Some(mut cursor) = kept.iter().position(fits).and_then(|at| kept.remove(at)) else {
-            return Cursor::new(&self.client, select);
+            return Cursor::new(&self.client, select, index);
         };
         cursor.reader.resume(select.follow, select.current);
         cursor.ahead.current = false;
@@ -89,11 +100,13 @@ impl Reads {
 }
 
 impl Cursor {
-    pub fn new(client: &Client, select: Select) -> Result<Self, Refusal> {
+    /// It begins at `index` in the first slot of `select`.
+    pub fn new(client: &Client, select: Select, index: u32) -> Result<Self, Refusal> {
         let Select { from, ref topic, .. } = select;
         let checked = topic.as_deref().map_or(Ok(()), Payment::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let ahead = Page { entries: Vec::new(), next: from, retrieved: from, current: false };
+        let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
+        let from = Position { slot: from, index };
         Ok(Self { topic: topic.clone(), from, ahead, reader: client.entries(select) })
     }
 
@@ -105,7 +118,7 @@ impl Cursor {
             ahead.retrieved = ahead.retrieved.min(ahead.next);
             return Ok(false);
         };
-        ahead.entries.extend(more.entries);
+        ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
         Ok(true)
     }
@@ -117,7 +130,12 @@ impl Cursor {
 
     /// Whether it has read past the slot that it was at.
     pub fn has_advanced(&self) -> bool {
-        self.from < self.ahead.next
+        self.from.slot < self.ahead.next
+    }
+
+    /// Whether part of a batch is behind it.
+    pub fn is_inside_batch(&self) -> bool {
+        self.from.index > 0
     }
 
     /// Whether it has read all that was saved before the request, with proof.
@@ -125,15 +143,41 @@ impl Cursor {
         self.ahead.current && self.ahead.next >= self.ahead.retrieved
     }
 
-    /// The next page of about `limit` entries, from what has been read.
+    /// The next page of about `limit` entries, in whole batches, from what has been read.
     pub fn page(&mut self, limit: u64) -> Page {
+        self.take(self.page_length(limit))
+    }
+
+    /// The same in at most `bytes` of protobuf, which must hold the largest entry. A batch is split only if
+    /// it does not fit by itself.
+    pub fn page_within(&mut self, limit: u64, bytes: usize) -> Page {
+        let (entries, mut total) = (&self.ahead.entries[..self.page_length(limit)], 0);
+        let first_beyond = entries.iter().position(|entry| {
+            total += entry.transaction.len() + ENTRY_FRAME_BYTES;
+            total > bytes
+        });
+        self.take(first_beyond.map_or(entries.len(), |beyond| {
+            let slot = entries[beyond].position.slot;
+            let in_whole_batches = entries.partition_point(|it| it.position.slot < slot);
+            if in_whole_batches > 0 { in_whole_batches } else { beyond }
+        }))
+    }
+
+    fn take(&mut self, length: usize) -> Page {
         if self.has_advanced() {
             // These slots exist, also if they came from a validator that had more than the last one.
             self.ahead.retrieved = self.ahead.retrieved.max(self.ahead.next);
         }
-        let entries = self.ahead.entries.drain(..self.page_length(limit)).collect();
-        self.from = self.ahead.entries.first().map_or(self.ahead.next, |it| it.position.slot);
-        Page { entries, next: self.from, ..self.ahead }
+        let entries = Vec::from_iter(self.ahead.entries.drain(..length));
+        let Ahead { next, retrieved, current, .. } = self.ahead;
+        let following = self.ahead.entries.first().map(|it| it.position);
+        let splits = |at: &Position| entries.last().is_some_and(|it| it.position.slot == at.slot);
+        let inside = following.filter(splits);
+        let between = Position { slot: following.map_or(next, |it| it.slot), index: 0 };
+        self.from = self.from.max(inside.unwrap_or(between));
+        // Such a `next` is beyond any `retrieved`, which must not pass for having caught up.
+        let current = current && !self.is_inside_batch();
+        Page { entries, next: bookmark::number(self.from), retrieved, current }
     }
 
     fn page_length(&self, limit: u64) -> usize {

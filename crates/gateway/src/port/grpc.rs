@@ -9,7 +9,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::stream;
 use tidelog_client::Select;
-use tidelog_core::Slot;
 use tidelog_listener::grpc::{SMALL_REQUEST_BYTES, only_message, respond, respond_with};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::service::Routes;
@@ -20,12 +19,15 @@ use super::intake::{self, without_position};
 use super::listener::Permit;
 use super::room::check_room_for_receipt;
 use super::shared::Shared;
-use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
 use crate::outbox::Outcome;
 use crate::payments::Status;
 use crate::reads::{self, Cursor, Page};
+use crate::{Refusal, bookmark};
+
+/// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
+const PAGE_BYTES: usize = (4 << 20) - 1024;
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
     let schemas = || {
@@ -79,9 +81,10 @@ async fn read(
     let api::ReadRequest { from, limit, topic, follow, current } =
         only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let select = Select { from: Slot(from), topic, follow, current, verify: true };
+    let from = bookmark::position(from);
+    let select = Select { from: from.slot, topic, follow, current, verify: true };
     // An application that stops reading then holds up no connection but this read's own.
-    let cursor = Cursor::new(&shared.reads.client.separate(), select)?;
+    let cursor = Cursor::new(&shared.reads.client.separate(), select, from.index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
     let read = Read { cursor, remaining, _place: shared.reads.permit()?, shared, permit };
     Ok(respond(stream::try_unfold(read, Read::next)))
@@ -97,11 +100,13 @@ struct Read {
 
 impl Read {
     async fn next(mut self) -> Result<Option<(api::Page, Self)>, Refusal> {
-        if self.remaining == 0 || !(self.cursor.has_advanced() || self.cursor.advance().await?) {
+        let is_at_limit = self.remaining == 0 && !self.cursor.is_inside_batch();
+        if is_at_limit || !(self.cursor.has_advanced() || self.cursor.advance().await?) {
             return Ok(None);
         }
         drop(self.permit.answers().charge(0).await);
-        let Page { entries, next, retrieved, current } = self.cursor.page(self.remaining);
+        let Page { entries, next, retrieved, current } =
+            self.cursor.page_within(self.remaining.max(1), PAGE_BYTES);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
         self.shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = entries.iter().map(|entry| api::Entry {
@@ -110,8 +115,7 @@ impl Read {
             data: entry.data(),
             topics: reads::topics(entry),
         });
-        let page =
-            api::Page { entries: entries.collect(), next: next.0, retrieved: retrieved.0, current };
+        let page = api::Page { entries: entries.collect(), next, retrieved: retrieved.0, current };
         Ok(Some((page, self)))
     }
 }

@@ -21,9 +21,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::listener::Permit;
 use super::room::{check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
-use crate::Refusal;
 use crate::payments::Status;
 use crate::reads::{self, Page};
+use crate::{Refusal, bookmark};
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -77,7 +77,7 @@ struct Entry {
 #[derive(Serialize)]
 struct Entries {
     entries: Vec<Entry>,
-    next: Slot,
+    next: u64,
     retrieved: Slot,
     current: bool,
 }
@@ -154,8 +154,9 @@ async fn read(
     let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     let must_be_current = query.one("current")?.unwrap_or(false);
+    let from = bookmark::position(query.one("from")?.unwrap_or(0));
     let select = Select {
-        from: Slot(query.one("from")?.unwrap_or(0)),
+        from: from.slot,
         topic: query.one::<String>("topic")?.map(Into::into),
         current: must_be_current,
         ..Select::default()
@@ -163,8 +164,8 @@ async fn read(
     wait_for_room(&permit).await?;
     let _place = shared.reads.permit()?;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let mut cursor =
-        scopeguard::guard(shared.reads.resume(select, limit)?, |it| shared.reads.keep(it));
+    let cursor = shared.reads.resume(select, from.index, limit)?;
+    let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
     let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
         let may_end = if must_be_current { cursor.is_current() } else { cursor.has_advanced() };

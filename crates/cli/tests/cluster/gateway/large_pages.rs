@@ -1,13 +1,14 @@
 //! A batch whose page is larger than gRPC's libraries take by default.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tidelog_gateway::api::ReadRequest;
+use tidelog_gateway::api::{Page, ReadRequest};
 use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
 
-use super::harness::start;
+use super::harness::{send, start};
 use crate::harness::Cluster;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
@@ -38,7 +39,6 @@ impl Ordering for Crowding {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
     let mut cluster = Cluster::created(4);
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
@@ -52,12 +52,42 @@ async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
     cluster.ok(&["submit", "--node", "0", "--no-failover", "--timeout", "120", "x"]);
 
     let (_gateway, app) = start(&cluster, &["--node", "1"]);
-    let count = async |mut client: tidelog_gateway::api::gateway_client::GatewayClient<_>| {
-        let pages = client.read(ReadRequest { follow: true, limit: 1, ..ReadRequest::default() });
-        let lengths = pages.await?.into_inner().map_ok(|page| page.entries.len());
-        lengths.try_fold(0, async |sum, length| Ok(sum + length)).await
+    let read = async |from| -> Vec<Page> {
+        let request = ReadRequest { from, follow: true, limit: 1, ..ReadRequest::default() };
+        let pages = app.grpc().read(request).await.unwrap().into_inner();
+        pages.try_filter(|it| ready(!it.entries.is_empty())).try_collect().await.unwrap()
     };
-    assert_eq!(count(app.grpc().max_decoding_message_size(128 << 20)).await.unwrap(), TINY);
-    let stock = count(app.grpc()).await;
-    assert!(stock.is_ok(), "known issue: a page holds a whole batch, however large: {stock:?}");
+    let indices = |pages: &[Page]| {
+        Vec::from_iter(pages.iter().flat_map(|it| &it.entries).map(|it| it.index as usize))
+    };
+    let pages = read(0).await;
+    assert!(indices(&pages).into_iter().eq(0..TINY));
+    let (last, parts) = pages.split_last().unwrap();
+    assert!(!parts.is_empty() && last.next > last.entries[0].slot && last.next <= last.retrieved);
+
+    // The stream breaks after each part in turn.
+    for (number, part) in parts.iter().enumerate() {
+        let rest = indices(&pages[number + 1..]);
+        assert!(indices(&read(part.next).await) == rest);
+        let (_, over_http) = send(app.get(&format!("/v1/log?from={}", part.next))).await;
+        let entries = over_http["entries"].as_array().unwrap();
+        assert!(entries.iter().map(|it| it["index"].as_u64().unwrap() as usize).eq(rest));
+    }
+}
+
+/// A validator's page may hold twice as much.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stock_client_reads_many_large_payments_in_whole_batches() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    for key in 0..9 {
+        app.pay(&key.to_string(), "?topic=bob", &"x".repeat(990_000)).await;
+    }
+    for topic in ["", "bob"] {
+        let request = ReadRequest { topic: topic.into(), current: true, ..ReadRequest::default() };
+        let pages = app.grpc().read(request).await.unwrap().into_inner();
+        let pages: Vec<_> = pages.try_collect().await.unwrap();
+        assert!(pages.iter().all(|it| it.next <= it.retrieved));
+        assert_eq!(pages.iter().map(|it| it.entries.len()).sum::<usize>(), 9);
+    }
 }
