@@ -11,10 +11,15 @@ The requests of a stream that have arrived go to the outbox as one group, to sha
 
 ## Fix
 
-A group that is refused is tried again request by request. The stream ends only at the request that is itself refused.
-That one is still taken whole or not at all: `GetTransaction` answers for its known keys.
+If the outbox refuses a group because of some key, each payment is put to it alone. One that is refused gets `STATE_UNAVAILABLE`, the others get their
+outcomes, and the stream goes on. A first fix went only request by request, so a new key still failed the known ones beside it and after it.
 A request that cannot be decoded, or has too many payments, failed those before it in the same way. It now ends its group, which is taken without it.
+The details in a response end after 2 MiB, since 50,000 refusals made one that was too large for gRPC's libraries.
 
 ## Test
 
-`a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it` and `a_malformed_request_does_not_fail_the_requests_before_it`, in `crates/cli/tests/cluster/gateway/grpc.rs`.
+`a_known_key_is_answered_beside_a_new_one_in_a_full_outbox` and the four tests after it, in `crates/cli/tests/cluster/gateway/grpc.rs`.
+
+## Cost
+
+`gateway.proto` has a new state. A full outbox no longer ends a stream with `RESOURCE_EXHAUSTED`, so the application itself must pause before it sends a payment again.

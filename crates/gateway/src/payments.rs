@@ -1,5 +1,6 @@
 //! Paying, and asking about a payment: what HTTP and gRPC have in common.
 
+use std::slice;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use tidelog_core::{Receipt, Thresholds};
 
 use crate::Refusal;
 use crate::metrics::Metrics;
-use crate::outbox::{Answer, Draft, Handle, Identity, Known, Outcome};
+use crate::outbox::{Answer, Draft, Handle, Identity, Known, Outbox, Outcome};
 use crate::read_access::ReadAccess;
 
 /// How often a stream that waits for room asks again.
@@ -30,9 +31,12 @@ pub enum Status {
     Expired,
 }
 
-/// Payments that are on the disk.
+/// The outcome of one payment, or why it gets none. A refusal is rare and large, and so is boxed.
+pub type Reply = Result<Outcome, Box<Refusal>>;
+
+/// Payments that are on the disk, or were refused.
 pub struct Accepted {
-    answers: Vec<Answer>,
+    answers: Vec<Result<Answer, Box<Refusal>>>,
     since: Instant,
 }
 
@@ -54,12 +58,8 @@ impl Payments {
         let (since, drafts) = (Instant::now(), Arc::new(drafts));
         let answers = loop {
             let (group, read_access) = (drafts.clone(), self.read_access.check());
-            let accepted = self.outbox.call(move |outbox, now| {
-                if read_access.is_err() && outbox.has_new_key(&group)? {
-                    read_access?;
-                }
-                outbox.accept(&group, now)
-            });
+            let accepted =
+                self.outbox.call(move |outbox, now| accept_each(outbox, &group, &read_access, now));
             match accepted.await {
                 Ok(answers) => break answers,
                 Err(Refusal::Busy) if may_wait => tokio::time::sleep(ASK_AGAIN).await,
@@ -71,24 +71,26 @@ impl Payments {
         };
         for answer in &answers {
             match answer {
-                Answer::Pending { new: true, .. } => self.metrics.accepted.inc(),
-                Answer::Pending { .. } | Answer::Settled(_) => self.metrics.recognised.inc(),
-                Answer::Conflict => self.metrics.conflicts.inc(),
+                Ok(Answer::Pending { new: true, .. }) => self.metrics.accepted.inc(),
+                Ok(Answer::Pending { .. } | Answer::Settled(_)) => self.metrics.recognised.inc(),
+                Ok(Answer::Conflict) => self.metrics.conflicts.inc(),
+                Err(_) => self.metrics.refused.inc(),
             };
         }
         Ok(Accepted { answers, since })
     }
 
-    /// Waits for the outcome of each. It is `None` if the key belongs to another payment.
-    pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Option<Outcome>>, Refusal> {
+    /// Waits for the outcome of each, or says why it gets none.
+    pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
         let mut outcomes = Vec::with_capacity(accepted.answers.len());
         for answer in accepted.answers {
             outcomes.push(match answer {
-                Answer::Pending { promise, .. } => {
-                    Some(promise.outcome().await.ok_or_else(|| self.outbox.halted())?)
+                Ok(Answer::Pending { promise, .. }) => {
+                    Ok(promise.outcome().await.ok_or_else(|| self.outbox.halted())?)
                 }
-                Answer::Settled(outcome) => Some(outcome),
-                Answer::Conflict => None,
+                Ok(Answer::Settled(outcome)) => Ok(outcome),
+                Ok(Answer::Conflict) => Err(Box::new(Refusal::Conflict)),
+                Err(refusal) => Err(refusal),
             });
         }
         self.metrics.answer_seconds.observe(accepted.since.elapsed().as_secs_f64());
@@ -113,4 +115,28 @@ impl Payments {
         let receipt = receipt.ok_or_else(|| Refusal::Unreadable("its proof is false".into()))?;
         Ok(Status::Saved(Box::new(receipt)))
     }
+}
+
+/// The outbox takes a group whole or not at all. So if it refuses some key, each is put to it alone.
+fn accept_each(
+    outbox: &mut Outbox,
+    drafts: &[Draft],
+    read_access: &Result<(), Refusal>,
+    now: u64,
+) -> Result<Vec<Result<Answer, Box<Refusal>>>, Refusal> {
+    let mut accept = |drafts: &[Draft]| {
+        if read_access.is_err() && outbox.has_new_key(drafts)? {
+            read_access.clone()?;
+        }
+        outbox.accept(drafts, now)
+    };
+    match accept(drafts) {
+        Err(refusal) if refusal.spares_other_keys() => {}
+        whole => return Ok(whole?.into_iter().map(Ok).collect()),
+    }
+    let alone = |draft| match accept(slice::from_ref(draft)) {
+        Err(refusal) if refusal.spares_other_keys() => Ok(Err(Box::new(refusal))),
+        answers => Ok(Ok(answers?.remove(0))),
+    };
+    drafts.iter().map(alone).collect()
 }

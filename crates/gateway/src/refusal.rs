@@ -73,6 +73,14 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Whether it stops only some keys, so that a payment beside them may still be answered.
+    pub(crate) fn spares_other_keys(&self) -> bool {
+        matches!(
+            self,
+            Self::Full | Self::Moved | Self::Outdated(_) | Self::CannotRead | Self::Unreadable(_)
+        )
+    }
+
     fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),

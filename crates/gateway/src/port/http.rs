@@ -101,7 +101,7 @@ async fn submit(
     let pay = async {
         let accepted = payments.accept(vec![draft], false).await?;
         drop(room);
-        payments.outcomes(accepted).await?[0].ok_or(Refusal::Conflict)?;
+        payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         // The first answer too is made from the disk, so that all later ones are the same.
         match payments.status(key).await? {
             Status::Saved(receipt) => {

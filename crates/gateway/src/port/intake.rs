@@ -14,7 +14,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use crate::Refusal;
 use crate::api::{self, State};
 use crate::outbox::{Draft, Outcome};
-use crate::payments::{Accepted, Payments};
+use crate::payments::{Accepted, Payments, Reply};
 use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers.
@@ -22,6 +22,9 @@ const UNANSWERED: u32 = 250_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
+/// The details in one response. With the most outcomes, it then still keeps to the 4 MiB that gRPC's
+/// libraries take by default.
+const DETAIL_BYTES: usize = 2 << 20;
 
 /// A request, with the charge that keeps the stream from being read further until it is in the outbox.
 type Request = (Bytes, Charge);
@@ -30,7 +33,7 @@ type Request = (Bytes, Charge);
 struct Drafted {
     /// The valid ones.
     drafts: Vec<Draft>,
-    /// For each payment, why it is invalid if it is.
+    /// For each payment, why it has no draft if it has none.
     refusals: Vec<Option<Box<Refusal>>>,
 }
 
@@ -43,7 +46,7 @@ impl Drafted {
 
 /// Requests whose valid payments are in the outbox.
 struct Group {
-    /// For each payment of each request, why it is invalid if it is.
+    /// For each payment of each request, why it had no draft if it had none.
     requests: Vec<Vec<Option<Box<Refusal>>>>,
     accepted: Accepted,
     room: OwnedSemaphorePermit,
@@ -115,35 +118,12 @@ async fn take(
         }
         if !requests.is_empty() {
             let room = room.clone().acquire_many_owned(count as u32).await.expect("it stays open");
-            accept(payments, requests, room, groups).await?;
-        }
-        bad_request.map_or(Ok(()), Err)?;
-    }
-    Ok(())
-}
-
-/// Puts `requests` in the outbox, up to the first that is refused.
-async fn accept(
-    payments: &Payments,
-    requests: Vec<Drafted>,
-    mut room: OwnedSemaphorePermit,
-    groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
-) -> Result<(), Refusal> {
-    let drafts = requests.iter().flat_map(|request| request.drafts.iter().cloned());
-    match payments.accept(drafts.collect(), true).await {
-        Ok(accepted) => {
+            let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..));
+            let accepted = payments.accept(drafts.collect(), true).await?;
             let requests = requests.into_iter().map(|request| request.refusals).collect();
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
-        Err(why) if requests.len() == 1 => return Err(why),
-        // A new key in a full outbox, say, must not fail the requests that merely came just before.
-        Err(_) => {
-            for request in requests {
-                let room = room.split(request.places()).expect("it has the places of all");
-                let accepted = payments.accept(request.drafts, true).await?;
-                let _ = groups.send(Ok(Group { requests: vec![request.refusals], accepted, room }));
-            }
-        }
+        bad_request.map_or(Ok(()), Err)?;
     }
     Ok(())
 }
@@ -159,6 +139,7 @@ async fn draft_all(payments: &Payments, request: Bytes) -> Result<Drafted, Refus
         refusals.push(match draft.map(|draft| drafts.push(draft)) {
             Ok(()) => None,
             Err(refusal @ (Refusal::Invalid(_) | Refusal::TooLarge)) => Some(Box::new(refusal)),
+            Err(refusal) if refusal.spares_other_keys() => Some(Box::new(refusal)),
             Err(refusal) => return Err(refusal),
         });
     }
@@ -170,18 +151,34 @@ async fn answer(
     payments: Payments,
     Group { requests, accepted, room }: Group,
 ) -> Result<impl Stream<Item = Result<api::SubmitResponse, Refusal>>, Refusal> {
-    let mut outcomes = payments.outcomes(accepted).await?.into_iter();
-    let mut outcome = move |invalid: Option<Box<Refusal>>| match invalid {
-        Some(refusal) => without_position(State::Invalid, refusal.to_string()),
-        None => outcomes.next().flatten().map_or_else(
-            || without_position(State::Conflict, Refusal::Conflict.to_string()),
-            api::Outcome::from,
-        ),
-    };
+    let mut replies = payments.outcomes(accepted).await?.into_iter();
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;
-        Ok(api::SubmitResponse { outcomes: request.into_iter().map(&mut outcome).collect() })
+        let reply = |refusal: Option<_>| refusal.map(Err).or_else(|| replies.next());
+        Ok(response(request.into_iter().filter_map(reply)))
     }))
+}
+
+fn response(replies: impl Iterator<Item = Reply>) -> api::SubmitResponse {
+    let mut detail_bytes = 0;
+    let outcome = |reply: Reply| {
+        let mut outcome = reply.map_or_else(|refusal| refused(&refusal), api::Outcome::from);
+        detail_bytes += outcome.detail.len();
+        if detail_bytes > DETAIL_BYTES {
+            outcome.detail = String::new();
+        }
+        outcome
+    };
+    api::SubmitResponse { outcomes: replies.map(outcome).collect() }
+}
+
+fn refused(refusal: &Refusal) -> api::Outcome {
+    let state = match refusal {
+        Refusal::Invalid(_) | Refusal::TooLarge => State::Invalid,
+        Refusal::Conflict => State::Conflict,
+        _ => State::Unavailable,
+    };
+    without_position(state, refusal.to_string())
 }
 
 pub fn without_position(state: State, detail: String) -> api::Outcome {

@@ -1,5 +1,7 @@
 //! The gRPC service.
 
+use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -98,6 +100,14 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
 }
 
+/// The states in the response to each of `requests`, which go on one stream.
+async fn states<const N: usize>(app: &App, requests: [Vec<Payment>; N]) -> Vec<Vec<State>> {
+    let requests = stream::iter(requests.map(|payments| SubmitRequest { payments }));
+    let responses = app.grpc().submit(requests).await.unwrap().into_inner();
+    let states = |response: SubmitResponse| response.outcomes.iter().map(Outcome::state).collect();
+    responses.map_ok(states).try_collect().await.unwrap()
+}
+
 /// A gateway whose outbox has the key `known`, and no room for another.
 async fn start_full(cluster: &Cluster) -> (Process, App) {
     let (gateway, app) = start(cluster, &["--disk-mb", "64"]);
@@ -112,26 +122,52 @@ async fn start_full(cluster: &Cluster) -> (Process, App) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_known_key_is_answered_beside_a_new_one_in_a_full_outbox() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start_full(&cluster).await;
-    let payments = ["known", "new"].map(|key| payment(key, "alice")).into();
-    let responses = app.grpc().submit(stream::iter([SubmitRequest { payments }])).await;
-    let first = responses.unwrap().into_inner().message().await;
-    assert!(first.is_ok(), "known issue: a request is refused as a whole: {first:?}");
+    let keys = ["new", "known", "newer"];
+    let answered = states(&app, [keys.map(|key| payment(key, "alice")).into()]).await;
+    assert_eq!(answered, [[State::Unavailable, State::Saved, State::Unavailable]]);
+    assert_eq!(send(app.get("/v1/transactions/new")).await.0, 404);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_before_it() {
+async fn a_key_is_answered_beside_one_whose_record_cannot_be_read() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("damaged", "?topic=to%20mallory", "mallory").await;
+    // The gateway keeps the record that it has read last, which is then this one.
+    app.pay("0", "?topic=to%20alice", "alice").await;
+    for file in fs::read_dir(cluster.path("outbox/settled")).unwrap() {
+        let path = file.unwrap().path();
+        let found = fs::read(&path).unwrap().windows(7).position(|it| it == b"mallory");
+        let file = fs::File::options().write(true).open(path).unwrap();
+        found.inspect(|at| file.write_all_at(b"?", *at as u64).unwrap());
+    }
+    let payments =
+        vec![payment("0", "alice"), payment("damaged", "mallory"), payment("new", "bob")];
+    assert_eq!(states(&app, [payments]).await, [[State::Saved, State::Unavailable, State::Saved]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stock_client_takes_the_response_to_the_most_payments_that_are_all_refused() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("1", "", "alice").await;
+    let payments = (0..50_000).map(|_| payment("1", "bob")).collect();
+    assert!(states(&app, [payments]).await == [[State::Conflict; 50_000]]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_in_a_full_outbox_does_not_fail_the_requests_around_it() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start_full(&cluster).await;
-    // These leave in one frame, so the gateway finds both waiting.
-    let requests =
-        ["known", "new"].map(|key| SubmitRequest { payments: vec![payment(key, "alice")] });
-    let mut responses = app.grpc().submit(stream::iter(requests)).await.unwrap().into_inner();
-    assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Saved);
-    assert_eq!(responses.message().await.unwrap_err().code(), tonic::Code::ResourceExhausted);
+    // These leave in one frame, so the gateway finds all waiting.
+    let requests = ["known", "new", "known"].map(|key| vec![payment(key, "alice")]);
+    assert_eq!(
+        states(&app, requests).await,
+        [[State::Saved], [State::Unavailable], [State::Saved]]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
