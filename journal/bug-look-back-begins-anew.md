@@ -12,11 +12,11 @@ A look back that takes over a second writes a *memo* each second: the valid copi
 so every later look back over that topic skips those slots, in any process. It has a checksum, and one that is damaged or missing is passed over.
 Gateways keep memos in their folder, and exporters under `--state`. The forger attacks throughout again.
 
-The Python package's own reader keeps no memos, so it still begins anew.
+Python's `Client.entries` keeps memos of its own in the folder that it is given as `memos`. Like the Rust library, it writes nowhere unasked.
 
 ## Test
-`memos` in the client's tests of answers. For Python, `test_a_reader_that_never_outlives_a_look_back_gets_through_it` is expected to fail.
+`memos` in the client's tests of answers. In Python, `test_a_reader_that_never_outlives_a_look_back_gets_through_it` and the one after it.
 
 ## Cost
 Up to 1.2 GB of disk, at 40 bytes for each payment that was looked back over. A reader hashes 64 more bytes for each payment.
-`Deduplicator::take` now takes a `ValidCopy`.
+Python keeps 48 bytes for each, and deletes what is over a lifetime away from its look back. `Deduplicator::take` now takes a `ValidCopy`.

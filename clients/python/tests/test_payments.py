@@ -1,6 +1,7 @@
 """Payments count once: by the vectors, for a reader that starts anywhere, and at real validators."""
 
 import random
+import shutil
 import tracemalloc
 from contextlib import suppress
 from itertools import islice, takewhile
@@ -10,7 +11,8 @@ from test_vectors import CLUSTER, VECTORS
 
 from tidelog import Client, Entry, Expired, Payment, Status, Unproven, verify_payment
 from tidelog.log import counted
-from tidelog.payments import Deduplicator
+from tidelog.memos import Memos
+from tidelog.payments import Deduplicator, ValidCopy
 from tidelog.topics import topic_page
 
 
@@ -33,7 +35,8 @@ def test_the_published_copies_count():
     for case in VECTORS["counting_rule"]:
         seen.forget_before(case["slot"])
         payment = Payment.parse(bytes.fromhex(case["transaction"]))
-        assert (payment is None or seen.counts(case["slot"], payment)) == case["counts"], case
+        valid = payment and ValidCopy.of(case["slot"], payment)
+        assert (payment is None or bool(valid and seen.remember(valid))) == case["counts"], case
 
 
 @pytest.mark.parametrize("published", VECTORS["topic_pages"])
@@ -44,7 +47,9 @@ def test_a_published_page_holds_for_its_topic(published):
 
 
 @pytest.mark.parametrize(("seed", "most"), [*enumerate([1000] * 10), (0, 3), (1, 10)])
-def test_a_reader_finds_the_same_wherever_it_starts_and_however_little_it_remembers(seed, most):
+def test_a_reader_finds_the_same_wherever_it_starts_and_however_little_it_remembers(
+    seed, most, tmp_path
+):
     rng = random.Random(seed)
     heads = {key: rng.randrange(100) for key in map(str, range(40))}
     payments = [
@@ -66,6 +71,14 @@ def test_a_reader_finds_the_same_wherever_it_starts_and_however_little_it_rememb
         found = [it[:2] for it in counted(read, start, most)]
         assert found == [it for it in first.values() if it[0] >= start]
 
+    # The same with the memos of all earlier readers, of which some are cut short or spoilt.
+    for start in rng.sample(range(150), 50):
+        found = [it[:2] for it in counted(read, start, most, Memos(tmp_path, CLUSTER.id, None))]
+        assert found == [it for it in first.values() if it[0] >= start]
+        for memo in sorted(tmp_path.iterdir()):
+            if rng.random() < 0.1:
+                memo.write_bytes(memo.read_bytes()[:-48] + rng.choice([b"", bytes(48)]))
+
 
 def test_a_flood_of_payments_does_not_fill_a_readers_memory():
     def read(first, until):
@@ -82,8 +95,7 @@ def test_a_flood_of_payments_does_not_fill_a_readers_memory():
     assert peak < 1_000_000, "all 40,000 take over four times that"
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: a look back begins anew at each restart")
-def test_a_reader_that_never_outlives_a_look_back_gets_through_it():
+def test_a_reader_that_never_outlives_a_look_back_gets_through_it(tmp_path):
     def read(first, until):
         for slot in range(first, until or 101):
             if slot == first + 50:
@@ -92,12 +104,33 @@ def test_a_reader_that_never_outlives_a_look_back_gets_through_it():
 
     for _ in range(10):
         with suppress(InterruptedError):
-            assert len([*counted(read, 100)]) == 1
+            assert len([*counted(read, 100, memos=Memos(tmp_path, CLUSTER.id, None))]) == 1
             return
     pytest.fail("each of its lives read the same slots")
 
 
-def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster):
+def test_nor_need_it_be_told_of_its_end(tmp_path, monkeypatch):
+    monkeypatch.setattr("tidelog.memos.MEMO_SECONDS", 0)
+    rent, asked = Payment.after(0, "rent", b"").envelope, []
+
+    def read(first, until):
+        for slot in range(first, until or 101):
+            asked.append(slot)
+            if slot == 50:
+                shutil.copytree(tmp_path / "alive", tmp_path / "killed", dirs_exist_ok=True)
+            yield [[Entry(slot, 0, rent)] if slot in (7, 100) else []]
+
+    def slots_read(folder, cluster=CLUSTER.id, topic=None):
+        asked.clear()
+        assert not [*counted(read, 100, memos=Memos(tmp_path / folder, cluster, topic))]
+        return sorted(asked)
+
+    assert slots_read("alive") == [*range(1, 101)]
+    assert slots_read("killed") == [*range(50, 101)]
+    assert slots_read("alive", topic=b"") == slots_read("alive", bytes(32)) == [*range(1, 101)]
+
+
+def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster, tmp_path):
     client = Client(cluster)
     payment = client.payment("17", b"pay bob 10", topics=["bob", "alice"])
     assert client.outcome(payment) == Status("pending")
@@ -116,6 +149,9 @@ def test_a_payment_that_is_sent_to_every_validator_counts_once(cluster):
     assert read(first.slot + 1) == [b"plain", b"pay carol 5"]
     assert read(0, "bob") == [b"pay bob 10"]
     assert read(first.slot + 1, "bob") == []
+    for _ in "without memos", "with them":
+        entries = Client(cluster, 3).entries(first.slot + 1, topic="bob", memos=tmp_path / "memos")
+        assert next(entries).data == b"the end" and any((tmp_path / "memos").iterdir())
 
 
 def test_a_late_copy_proves_nothing_and_its_payer_learns_whether_an_earlier_one_counts(cluster):

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from ssl import SSLContext
 from typing import Any
 
@@ -12,6 +13,7 @@ from .batch import check_size
 from .cluster import Cluster
 from .errors import Expired
 from .log import Counted, counted, outcome, scan
+from .memos import Memos
 from .order import barrier_slot
 from .payments import Payment, Status, as_bytes
 from .proofs import Entry, Saved, by_receipt
@@ -109,14 +111,24 @@ class Client:
             for entries in page:
                 yield from entries
 
-    def entries(self, slot: int = 0, *, topic: str | bytes | None = None) -> Iterator[Counted]:
+    def entries(
+        self,
+        slot: int = 0,
+        *,
+        topic: str | bytes | None = None,
+        memos: str | os.PathLike[str] | None = None,
+    ) -> Iterator[Counted]:
         """Like `follow`, but yields each payment once, where it counts. Every reader finds the same.
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
         out is proven too, which waits until f + 1 validators have downloaded them.
+
+        It first looks back for earlier copies, and any submitter can make that 32,768 slots long. Given a
+        folder of its own for `memos`, it keeps its progress there, so that a restart does not begin anew.
         """
         wanted = None if topic is None else as_bytes(topic)
-        return counted(partial(scan, self._cluster, self._servers, wanted), slot)
+        kept = None if memos is None else Memos(Path(memos), self._cluster.id, wanted)
+        return counted(partial(scan, self._cluster, self._servers, wanted), slot, memos=kept)
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""

@@ -9,7 +9,8 @@ from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
 from .cluster import Cluster
-from .payments import LONGEST_LIFETIME, Deduplicator, Payment, Status
+from .memos import Memos
+from .payments import LONGEST_LIFETIME, Deduplicator, Payment, Status, ValidCopy
 from .proofs import Entry
 from .reads import Slots
 from .servers import PAUSE_SECONDS, Servers
@@ -79,13 +80,17 @@ def scan(
         time.sleep(PAUSE_SECONDS)
 
 
-def counted(read: Scan, start: int, most: int = MOST_REMEMBERED) -> Iterator[Counted]:
+def counted(
+    read: Scan, start: int, most: int = MOST_REMEMBERED, memos: Memos | None = None
+) -> Iterator[Counted]:
     """What counts from slot `start` on (rule E3), remembering about `most` payments at the most."""
-    while (full_at := (yield from _remembering(read, start, most))) is not None:
-        start = yield from _stretch(read, full_at, most)
+    while (full_at := (yield from _remembering(read, start, most, memos))) is not None:
+        start = yield from _stretch(read, full_at, most, memos)
 
 
-def _remembering(read: Scan, start: int, most: int) -> Generator[Counted, None, int | None]:
+def _remembering(
+    read: Scan, start: int, most: int, memos: Memos | None
+) -> Generator[Counted, None, int | None]:
     """What counts up to the slot at which more than `most` payments are valid, which it returns.
 
     An earlier copy may lie before `start`. So before it judges a page, it reads back to where the
@@ -97,11 +102,11 @@ def _remembering(read: Scan, start: int, most: int) -> Generator[Counted, None, 
         if (needed := _begins(parsed, known_from)) < known_from:
             # Going at least twice as far each time keeps a liar from causing thousands of short reads.
             first = min(needed, max(0, 2 * known_from - start, end - LONGEST_LIFETIME))
-            for slot, payment in _copies(read(first, known_from)):
-                if payment.expiry >= end and seen.counts(slot, payment) and len(seen) > most:
+            for earlier in _look_back(read, first, known_from, memos):
+                if earlier.expiry >= end and seen.remember(earlier) and len(seen) > most:
                     return end
             known_from = first
-        yield from _judged(parsed, seen.counts)
+        yield from _judged(parsed, seen.remember)
         end += len(page)
         seen.forget_before(end)
         if len(seen) > most:
@@ -109,7 +114,9 @@ def _remembering(read: Scan, start: int, most: int) -> Generator[Counted, None, 
     return None
 
 
-def _stretch(read: Scan, start: int, most: int) -> Generator[Counted, None, int]:
+def _stretch(
+    read: Scan, start: int, most: int, memos: Memos | None
+) -> Generator[Counted, None, int]:
     """What counts in as many slots as have `most` payments. It returns the slot after them.
 
     Liars can make more payments valid at once than fit in memory. So this notes only those of the
@@ -118,13 +125,13 @@ def _stretch(read: Scan, start: int, most: int) -> Generator[Counted, None, int]
     noted, begins, end = Deduplicator(), start, start
     for page in read(start, None):
         begins = _begins(_parsed(page), begins)
-        for slot, payment in _copies([page]):
-            noted.counts(slot, payment)
+        for present in _copies(page):
+            noted.remember(present)
         end += len(page)
         if end > start and (not page or len(noted) > most or end >= start + LONGEST_LIFETIME):
             break
-    for slot, payment in _copies(read(begins, start)):
-        noted.take(slot, payment)
+    for earlier in _look_back(read, begins, start, memos):
+        noted.take(earlier)
     for page in read(start, end):
         yield from _judged(_parsed(page), noted.take)
     return end
@@ -136,14 +143,25 @@ def _begins(parsed: Parsed, latest: int) -> int:
     return min(chain(starts, [latest]))
 
 
-def _judged(parsed: Parsed, counts: Callable[[int, Payment], bool]) -> Iterator[Counted]:
+def _judged(parsed: Parsed, counts: Callable[[ValidCopy], bool]) -> Iterator[Counted]:
     for (slot, index, data), payment in parsed:
-        if not payment or counts(slot, payment):
+        if not payment or ((valid := ValidCopy.of(slot, payment)) and counts(valid)):
             yield Counted(slot, index, payment.data if payment else data, payment)
 
 
-def _copies(pages: Iterable[list[list[Entry]]]) -> Iterator[tuple[int, Payment]]:
-    return ((at.slot, it) for page in pages for at, it in _parsed(page) if it)
+def _look_back(read: Scan, first: int, end: int, memos: Memos | None) -> Iterator[ValidCopy]:
+    def pages(slot: int, until: int) -> Iterator[tuple[list[ValidCopy], int]]:
+        for page in read(slot, until):
+            slot += len(page)
+            yield _copies(page), slot
+
+    if memos:
+        return memos.look_back(pages, first, end)
+    return chain.from_iterable(copies for copies, _ in pages(first, end))
+
+
+def _copies(page: list[list[Entry]]) -> list[ValidCopy]:
+    return [valid for at, it in _parsed(page) if it and (valid := ValidCopy.of(at.slot, it))]
 
 
 def outcome(read: Scan, payment: Payment, end: int) -> Status:

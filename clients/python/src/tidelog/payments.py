@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from heapq import heappop, heappush
 from itertools import pairwise
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from .batch import check_size
 from .untrusted import Json
@@ -101,6 +101,21 @@ class Status:
     receipt: Json | None = field(default=None, repr=False)
 
 
+class ValidCopy(NamedTuple):
+    """All that counting needs to know of a copy in one of its valid slots."""
+
+    slot: int
+    expiry: int
+    id: bytes
+
+    @classmethod
+    def of(cls, slot: int, payment: Payment) -> "ValidCopy | None":
+        """None if `payment` is not valid in `slot`."""
+        if slot not in payment.valid_slots:
+            return None
+        return cls(slot, payment.expiry, sha256(payment.envelope).digest())
+
+
 class Deduplicator:
     """Says which copies count, if it is shown all that came before in their `valid_slots`."""
 
@@ -112,24 +127,21 @@ class Deduplicator:
     def __len__(self) -> int:
         return self._count
 
-    def counts(self, slot: int, payment: Payment) -> bool:
-        """Whether this copy is valid, and the first such that is shown."""
-        if slot not in payment.valid_slots:
-            return False
-        if (seen := self._seen.get(payment.expiry)) is None:
-            seen = self._seen[payment.expiry] = set()
-            heappush(self._expiries, payment.expiry)
+    def remember(self, copy: ValidCopy) -> bool:
+        """Remembers the payment of `copy`, and says whether it is new."""
+        if (seen := self._seen.get(copy.expiry)) is None:
+            seen = self._seen[copy.expiry] = set()
+            heappush(self._expiries, copy.expiry)
         before = len(seen)
-        seen.add(sha256(payment.envelope).digest())
+        seen.add(copy.id)
         self._count += len(seen) - before
         return len(seen) > before
 
-    def take(self, slot: int, payment: Payment) -> bool:
-        """Forgets the payment of a valid copy, and says whether it was remembered."""
-        seen, name = self._seen.get(payment.expiry, set()), sha256(payment.envelope).digest()
-        if slot not in payment.valid_slots or name not in seen:
+    def take(self, copy: ValidCopy) -> bool:
+        """Forgets the payment of `copy`, and says whether it was remembered."""
+        if copy.id not in (seen := self._seen.get(copy.expiry, set())):
             return False
-        seen.remove(name)
+        seen.remove(copy.id)
         self._count -= 1
         return True
 
