@@ -10,6 +10,7 @@ Only the end of the stream ended a read, and only silence made a reader move on.
 ## Fix
 A current read ends at its barrier, and a plain one that lasts 10 s has one ordered. Every 10 s a client has another validator prove how long
 the log is, and a reader that lacks those slots 10 s later turns to that one (`client/src/lag.rs`). In Python another validator gets a turn every 10 s.
+A plain read at first asked for its barrier only once, so a home that withheld it then could go on for ever. It now asks until it has one.
 Plain turns were not chosen for Rust's followers: each turn at an honest validator that lags would stall them for 5 s.
 
 ## Test

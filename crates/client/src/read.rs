@@ -102,9 +102,10 @@ pub struct Reader {
     remaining: u64,
     /// The verified barrier's slot.
     barrier: Option<Slot>,
+    /// When the read began, or last failed to get a head.
     began: Instant,
-    /// The head at which a plain read ends at the latest, once that has been asked for.
-    latest_end: Option<Arc<OnceLock<Slot>>>,
+    /// The head at which a plain read ends at the latest, once that has been asked for, or why none came.
+    latest_end: Option<Arc<OnceLock<Result<Slot, Error>>>>,
     /// Failures since the last slot was received.
     interruptions: u32,
     ended: bool,
@@ -243,10 +244,15 @@ impl Reader {
             let (end, validators) =
                 (self.latest_end.insert(Arc::default()).clone(), self.validators.clone());
             tokio::spawn(async move {
-                Head::default().fresh(&validators).await.map(|it| end.set(it.0))
+                end.set(Head::default().fresh(&validators).await.map(|(slot, _)| slot))
             });
         }
-        self.latest_end.as_ref()?.get().copied()
+        let end = self.latest_end.as_ref()?.get()?.as_ref().ok().copied();
+        if end.is_none() {
+            // The log may have stood still for a while. Without a head, a liar could go on for ever.
+            (self.latest_end, self.began) = (None, Instant::now());
+        }
+        end
     }
 
     fn end_turn(&mut self) {

@@ -44,8 +44,12 @@ fn beside_honest_ones(script: Script) -> Client {
     Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap()
 }
 
+fn denying() -> Script {
+    Script::Read(Box::new(|_| vec![Err(Status::unauthenticated("who are you?"))]))
+}
+
 fn locked_port() -> String {
-    Script::Read(Box::new(|_| vec![Err(Status::unauthenticated("who are you?"))])).serve()
+    denying().serve()
 }
 
 async fn read_to_end(client: Client, read: Read) {
@@ -98,6 +102,15 @@ async fn a_current_read_ends_at_its_barrier_though_the_stream_stays_open() {
 #[tokio::test]
 async fn a_plain_read_ends_though_every_validator_takes_it_for_one_that_follows() {
     read_to_end(Script::Stream(Box::new(trickle)).client(true), raw()).await;
+}
+
+/// No other validator admits the reader, so its turn never ends.
+#[tokio::test]
+async fn a_home_that_withholds_the_head_once_cannot_draw_a_plain_read_out_for_ever() {
+    let mut addresses = vec![Script::Headless(Box::new(denying()), i32::MAX.into()).serve(); 4];
+    addresses[0] = Script::Headless(Box::new(Script::Stream(Box::new(trickle))), 1.into()).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    read_to_end(client, raw()).await;
 }
 
 #[tokio::test]

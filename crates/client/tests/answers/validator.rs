@@ -1,5 +1,6 @@
 //! A client port that says what it is told to.
 
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, StreamExt};
@@ -24,6 +25,8 @@ pub enum Script {
     Read(Box<dyn Fn(ReadRequest) -> Vec<Result<Page>> + Send + Sync>),
     /// The same, for pages that take time.
     Stream(Box<dyn Fn(ReadRequest) -> BoxStream<'static, Result<Page>> + Send + Sync>),
+    /// Reads as that does, but denies the head until it has been asked for it that often.
+    Headless(Box<Script>, AtomicI32),
     /// Gives this for any position, and reads truly.
     Receipt(Box<Receipt>),
 }
@@ -82,6 +85,7 @@ impl Tidelog for Script {
         let pages = match self {
             Self::Read(pages) => stream::iter(pages(request.into_inner())).boxed(),
             Self::Stream(pages) => pages(request.into_inner()),
+            Self::Headless(script, _) => return script.read(request).await,
             Self::Receipt(_) => {
                 stream::iter([Ok(Log::new(&[]).page(request.get_ref().from))]).boxed()
             }
@@ -98,6 +102,9 @@ impl Tidelog for Script {
     }
 
     async fn get_head(&self, request: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
+        if matches!(self, Self::Headless(_, denials) if denials.fetch_sub(1, Relaxed) > 0) {
+            return Err(tonic::Status::unauthenticated("not now"));
+        }
         Log::new(&request.get_ref().challenge)
             .page(0)
             .barrier
