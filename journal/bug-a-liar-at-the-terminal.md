@@ -9,6 +9,7 @@ Only the table of `status` cleaned text. Its exit code counted rows, and one val
 
 ## Fix
 The library cleans every reason, status and overview as it arrives (`client/src/text.rs`), and Python its exceptions.
+`verify` cleans its parser's complaint too, which quoted the unknown fields of a false receipt as they were.
 `status` succeeds only if f + 1 validators say first-hand that they have a quorum, or else a barrier is ordered (`cli/src/status/quorum.rs`).
 
 ## Test

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
+use tidelog_client::text;
 use tidelog_core::{Digest, Payment, Receipt};
 
 use crate::access::Access;
@@ -24,6 +25,8 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = args.access.load()?;
     let (name, n) = (args.receipt.display(), cluster.addresses.len());
     let not_a_receipt = |problem: &dyn std::fmt::Display| {
+        // The parser quotes what it does not know, and a liar may have written that.
+        let problem = text::reason(&problem.to_string());
         anyhow!(
             "{name} is not a receipt: {problem}\n\
              remedy: name a file that `submit --receipt` wrote, or the `receipt` of an HTTP answer"

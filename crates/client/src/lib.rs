@@ -54,7 +54,7 @@ pub mod routing;
 mod saved;
 mod search;
 mod source;
-mod text;
+pub mod text;
 mod tls;
 mod trust;
 mod unsent;

@@ -12,14 +12,14 @@ pub fn reason(text: &str) -> String {
 }
 
 /// Makes all text in `status` harmless.
-pub fn clean_status(status: &mut Status) {
+pub(crate) fn clean_status(status: &mut Status) {
     clean(&mut status.detail);
     status.channels.iter_mut().for_each(|channel| clean(&mut channel.name));
     status.reloads.retain(|outcome, _| outcome.chars().all(|it| harmless(it) == it));
 }
 
 /// Makes all text in `overview` harmless.
-pub fn clean_overview(overview: &mut Overview) {
+pub(crate) fn clean_overview(overview: &mut Overview) {
     for member in &mut overview.members {
         clean(&mut member.name);
         clean(&mut member.contact);

@@ -1,6 +1,7 @@
 //! A lying client port neither writes to the terminal, nor decides what `status` exits with.
 
 use futures::stream::BoxStream;
+use serde_json::json;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
     BarrierProof, HeadRequest, Member, Overview, Page, ReadRequest, Receipt, ReceiptRequest, State,
@@ -82,6 +83,18 @@ fn what_a_liar_says_reaches_no_terminal_raw() {
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         let is_raw = said.contains(|it: char| it.is_control() && it != '\n');
         assert!(!is_raw && !said.contains("\nsaved"), "{said:?}");
+    }
+}
+
+#[test]
+fn nor_does_what_it_passes_off_as_a_receipt() {
+    let cluster = Cluster::created(4);
+    for receipt in [json!({FORGERY: 0}), json!({"proof": {FORGERY: {}}}), json!({"slot": FORGERY})]
+    {
+        let output = cluster.run(&["verify", "-"], receipt.to_string().as_bytes());
+        let said = String::from_utf8(output.stderr).unwrap();
+        let is_raw = said.contains(|it: char| it.is_control() && it != '\n');
+        assert!(said.contains("not a receipt") && !is_raw && !said.contains("\nsaved"), "{said:?}");
     }
 }
 
