@@ -91,6 +91,14 @@ def test_json_of_many_empty_parts_takes_little_more_than_its_length():
     assert peak < 4 * len(bomb)
 
 
+def test_a_page_of_many_crowded_batches_is_taken_one_batch_at_a_time(monkeypatch):
+    monkeypatch.setattr(log.Slots, "entries", lambda _, slot, proof: [slot] * 400_000)
+
+    with port(lambda _: [OK + json.dumps({"proofs": [{}] * 6}).encode()]) as liar:
+        pages = log.scan(CLUSTER, servers.Servers([liar], None, None, 60), None, 0, 3)
+        assert [[entries[0] for entries in page] for page in pages] == [[0], [1], [2]]
+
+
 def test_a_page_that_is_still_arriving_gets_more_time(monkeypatch):
     monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
     page = [OK + b" " * 1_000_000, *[b" "] * 15, b'{"proofs": []}']

@@ -17,10 +17,12 @@ use crate::{Refusal, bookmark};
 
 /// Reads in progress.
 const READS: usize = 64;
-/// Cursors that are kept between reads, and the payments that they may remember between them. The
-/// newest is kept in any case.
+/// Cursors that are kept between reads, and the memory that they may take between them. The newest is
+/// kept in any case.
 const KEPT: usize = 64;
-const KEPT_PAYMENTS: usize = 4_000_000;
+const KEPT_BYTES: usize = 4_000_000 * REMEMBERED_BYTES;
+/// About what a reader takes for each payment that it remembers.
+const REMEMBERED_BYTES: usize = 40;
 /// A page ends with the batch that takes it past this.
 const PAGE_BYTES: usize = 8 << 20;
 /// What an entry can take in protobuf beyond the bytes of its transaction: its position, tags and lengths.
@@ -47,7 +49,8 @@ struct Ahead {
 pub struct Reads {
     pub client: Client,
     open: Arc<Semaphore>,
-    kept: Arc<Mutex<VecDeque<Cursor>>>,
+    /// The newest first, each with its bytes.
+    kept: Arc<Mutex<VecDeque<(Cursor, usize)>>>,
 }
 
 pub struct Cursor {
@@ -72,12 +75,13 @@ impl Reads {
     pub fn resume(&self, select: Select, index: u32, limit: u64) -> Result<Cursor, Refusal> {
         let from = Position { slot: select.from, index };
         // Entries that were read ahead could fill a page before anything shows it to be current.
-        let fits = |cursor: &Cursor| {
+        let fits = |(cursor, _): &(Cursor, usize)| {
             (cursor.from, &cursor.topic) == (from, &select.topic)
                 && !(select.current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
-        let Some(mut cursor) = kept.iter().position(fits).and_then(|at| kept.remove(at)) else {
+        let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
+        else {
             return Cursor::new(&self.client, select, index);
         };
         cursor.reader.resume(select.follow, select.current);
@@ -88,14 +92,15 @@ impl Reads {
     pub fn keep(&self, mut cursor: Cursor) {
         // This closes its stream, which would hold up the others of its connection.
         cursor.reader.resume(false, false);
-        let mut kept = self.kept.lock();
+        cursor.ahead.entries.shrink_to_fit();
+        let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
         kept.truncate(KEPT - 1);
-        let mut payments = 0;
-        kept.retain(|older| {
-            payments += older.reader.remembered();
-            payments + cursor.reader.remembered() <= KEPT_PAYMENTS
+        let mut total = bytes;
+        kept.retain(|(_, older)| {
+            total += older;
+            total <= KEPT_BYTES
         });
-        kept.push_front(cursor);
+        kept.push_front((cursor, bytes));
     }
 }
 
@@ -153,7 +158,7 @@ impl Cursor {
     pub fn page_within(&mut self, limit: u64, bytes: usize) -> Page {
         let (entries, mut total) = (&self.ahead.entries[..self.page_length(limit)], 0);
         let first_beyond = entries.iter().position(|entry| {
-            total += entry.transaction.len() + ENTRY_FRAME_BYTES;
+            total += framed_bytes(entry);
             total > bytes
         });
         self.take(first_beyond.map_or(entries.len(), |beyond| {
@@ -180,6 +185,12 @@ impl Cursor {
         Page { entries, next: bookmark::number(self.from), retrieved, current }
     }
 
+    /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.
+    fn bytes(&self) -> usize {
+        let ahead = self.ahead.entries.iter().map(|it| size_of::<Entry>() + it.transaction.len());
+        self.reader.remembered() * REMEMBERED_BYTES + ahead.sum::<usize>()
+    }
+
     fn page_length(&self, limit: u64) -> usize {
         let (mut length, mut bytes) = (0, 0);
         for batch in self.ahead.entries.chunk_by(|a, b| a.position.slot == b.position.slot) {
@@ -187,10 +198,14 @@ impl Cursor {
                 break;
             }
             length += batch.len();
-            bytes += batch.iter().map(|entry| entry.transaction.len()).sum::<usize>();
+            bytes += batch.iter().map(framed_bytes).sum::<usize>();
         }
         length
     }
+}
+
+fn framed_bytes(entry: &Entry) -> usize {
+    entry.transaction.len() + ENTRY_FRAME_BYTES
 }
 
 /// The topics of `entry` that are text, which leaves out those that gateways add for themselves.

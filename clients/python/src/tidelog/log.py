@@ -24,6 +24,9 @@ IDLE_SECONDS = 5
 TURN_SECONDS = 10
 # The most payments that a reader remembers, but for one page. That is about a gigabyte.
 MOST_REMEMBERED = 8_000_000
+# A page is cut after the batch that takes it past this many entries, as an honest one is by then. A liar's
+# could hold many true batches of tiny transactions, each of which takes 30 times its bytes in memory.
+PAGE_ENTRIES = 200_000
 
 # The entries of each slot from the first up to before the second, or for ever, some slots at a time.
 # While a scan that goes on for ever waits at the end of the log, it yields no slots.
@@ -46,10 +49,14 @@ def scan(
     """A `Scan` of verified slots, of one `topic` or of everything."""
 
     def verified(first: int, answer: Any) -> list[list[Entry]]:
-        if topic is None:
-            slots = Slots(cluster)
-            return [slots.entries(*it) for it in enumerate(as_list(answer["proofs"]), first)]
         found: list[list[Entry]] = []
+        if topic is None:
+            slots, count = Slots(cluster), 0
+            for slot, proof in enumerate(as_list(answer["proofs"]), first):
+                found.append(slots.entries(slot, proof))
+                if (count := count + len(found[-1])) > PAGE_ENTRIES:
+                    break
+            return found
         for page in as_list(answer["topic_pages"]):
             found += topic_page(cluster, first + len(found), topic, page)
         return found

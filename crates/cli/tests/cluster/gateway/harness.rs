@@ -255,3 +255,10 @@ pub async fn copies(cluster: &Cluster, node: u16) -> BTreeMap<String, Vec<Positi
     }
     found.into_iter().map(|(key, (_, positions))| (key, positions)).collect()
 }
+
+/// The most memory that `gateway` has had.
+pub fn peak_mb(gateway: &Process) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.0.id())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1000
+}

@@ -7,8 +7,9 @@ use futures::TryStreamExt;
 use tidelog_gateway::api::{Page, ReadRequest};
 use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
+use tokio::sync::oneshot;
 
-use super::harness::{send, start};
+use super::harness::{insist, peak_mb, send, start};
 use crate::harness::Cluster;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
@@ -38,19 +39,42 @@ impl Ordering for Crowding {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
+/// A cluster whose validator 0 crowds its batches, and runs until the sender is dropped.
+fn with_crowding() -> (Cluster, oneshot::Sender<()>) {
     let mut cluster = Cluster::created(4);
     let config = Config::load(&cluster.path(".tidelog/node-0/node.toml")).unwrap();
     let crowding = |honest, _: &Setup| -> Box<dyn Ordering> { Box::new(Crowding(honest)) };
     let hooks = Hooks { ordering: Some(Box::new(crowding)), ..Hooks::default() };
-    let (_stop, stopped) = tokio::sync::oneshot::channel::<()>();
+    let (stop, stopped) = oneshot::channel();
     let stopped = async { stopped.await.or(Ok(())) };
     std::thread::spawn(move || tidelog_node::run_until(config, hooks, stopped));
     (1..4).for_each(|node| cluster.start(node));
     (0..4).for_each(|node| cluster.until_voting(node));
-    cluster.ok(&["submit", "--node", "0", "--no-failover", "--timeout", "120", "x"]);
+    (cluster, stop)
+}
 
+fn submit_at(cluster: &Cluster, node: &str) {
+    cluster.ok(&["submit", "--node", node, "--no-failover", "--timeout", "120", "x"]);
+}
+
+/// Each read ends with the first transaction, and has read the large batch ahead, which takes 48 MB.
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_that_end_before_a_batch_of_many_tiny_transactions_do_not_each_keep_it() {
+    let (cluster, _stop) = with_crowding();
+    submit_at(&cluster, "1");
+    submit_at(&cluster, "0");
+    let (gateway, app) = start(&cluster, &["--node", "1"]);
+    for _ in 0..32 {
+        let (_, page) = insist(app.get("/v1/log?from=0&limit=1&current=true")).await;
+        assert_eq!(page["entries"].as_array().unwrap().len(), 1);
+    }
+    assert!(peak_mb(&gateway) < 1000, "{} MB", peak_mb(&gateway));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
+    let (cluster, _stop) = with_crowding();
+    submit_at(&cluster, "0");
     let (_gateway, app) = start(&cluster, &["--node", "1"]);
     let read = async |from| -> Vec<Page> {
         let request = ReadRequest { from, follow: true, limit: 1, ..ReadRequest::default() };

@@ -10,7 +10,7 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 
 use super::harness::*;
-use crate::harness::{Cluster, Process, TIMEOUT};
+use crate::harness::{Cluster, TIMEOUT};
 
 fn connect(app: &App) -> TcpStream {
     let socket = TcpStream::connect(app.address.trim_start_matches("http://")).unwrap();
@@ -33,12 +33,6 @@ fn stall(app: &App, sent: usize) -> TcpStream {
 fn is_waiting(mut socket: &TcpStream) -> bool {
     socket.set_nonblocking(true).unwrap();
     socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-}
-
-fn peak_mb(gateway: &Process) -> u64 {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.0.id())).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1000
 }
 
 #[tokio::test(flavor = "multi_thread")]
