@@ -62,8 +62,15 @@ def slowly(parts, seconds: float):
         lambda: slowly(repeat(b"HTTP/1.1 100 Continue\r\n\r\n"), 0.1),
         lambda: [b"HTTP/1.1 302 Found\r\nLocation: http://[\r\n\r\n"],
         lambda: chain([b"HTTP/1.1 302 Found\r\nLocation: /\r\n\r\n"], slowly(repeat(b"x"), 0.1)),
+        lambda: [b"this is no HTTP\r\n"],
     ],
-    ids=["a slow header", "endless preliminaries", "a redirect to no URL", "an endless redirect"],
+    ids=[
+        "a slow header",
+        "endless preliminaries",
+        "a redirect to no URL",
+        "an endless redirect",
+        "no HTTP",
+    ],
 )
 def test_a_liar_is_left_for_the_next_validator(lie, monkeypatch):
     monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
