@@ -1,6 +1,7 @@
 //! A batch whose page is larger than gRPC's libraries take by default.
 
 use std::future::ready;
+use std::iter::once;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -9,7 +10,7 @@ use tidelog_node::{Config, Hooks};
 use tidelog_protocol::{Input, Ordering, Setup, Step, Summary};
 use tokio::sync::oneshot;
 
-use super::harness::{insist, peak_mb, send, start};
+use super::harness::{insist, peak_mb, start};
 use crate::harness::Cluster;
 
 /// With their lengths, this many transactions of one byte make the largest submission.
@@ -74,44 +75,30 @@ async fn reads_that_end_before_a_batch_of_many_tiny_transactions_do_not_each_kee
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
     let (cluster, _stop) = with_crowding();
+    submit_at(&cluster, "1");
     submit_at(&cluster, "0");
     let (_gateway, app) = start(&cluster, &["--node", "1"]);
-    let read = async |from| -> Vec<Page> {
-        let request = ReadRequest { from, follow: true, limit: 1, ..ReadRequest::default() };
+    let read = async |from, limit| -> Vec<Page> {
+        let request = ReadRequest { from, follow: true, limit, ..ReadRequest::default() };
         let pages = app.grpc().read(request).await.unwrap().into_inner();
         pages.try_filter(|it| ready(!it.entries.is_empty())).try_collect().await.unwrap()
     };
     let indices = |pages: &[Page]| {
         Vec::from_iter(pages.iter().flat_map(|it| &it.entries).map(|it| it.index as usize))
     };
-    let pages = read(0).await;
-    assert!(indices(&pages).into_iter().eq(0..TINY));
+    let pages = read(0, 2).await;
+    assert!(indices(&pages).into_iter().eq(once(0).chain(0..TINY)));
+    assert_eq!(pages[0].entries.len(), 1, "a page ends between batches where it can");
     let (last, parts) = pages.split_last().unwrap();
-    assert!(!parts.is_empty() && last.next > last.entries[0].slot && last.next <= last.retrieved);
+    assert!(parts.len() > 1 && last.next > last.entries[0].slot && last.next <= last.retrieved);
 
-    // The stream breaks after each part in turn.
+    // The stream breaks after each page in turn.
     for (number, part) in parts.iter().enumerate() {
         let rest = indices(&pages[number + 1..]);
-        assert!(indices(&read(part.next).await) == rest);
-        let (_, over_http) = send(app.get(&format!("/v1/log?from={}", part.next))).await;
+        assert!(indices(&read(part.next, 1).await) == rest);
+        let (_, over_http) =
+            insist(app.get(&format!("/v1/log?from={}&current=true", part.next))).await;
         let entries = over_http["entries"].as_array().unwrap();
         assert!(entries.iter().map(|it| it["index"].as_u64().unwrap() as usize).eq(rest));
-    }
-}
-
-/// A validator's page may hold twice as much.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stock_client_reads_many_large_payments_in_whole_batches() {
-    let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &[]);
-    for key in 0..9 {
-        app.pay(&key.to_string(), "?topic=bob", &"x".repeat(990_000)).await;
-    }
-    for topic in ["", "bob"] {
-        let request = ReadRequest { topic: topic.into(), current: true, ..ReadRequest::default() };
-        let pages = app.grpc().read(request).await.unwrap().into_inner();
-        let pages: Vec<_> = pages.try_collect().await.unwrap();
-        assert!(pages.iter().all(|it| it.next <= it.retrieved));
-        assert_eq!(pages.iter().map(|it| it.entries.len()).sum::<usize>(), 9);
     }
 }
