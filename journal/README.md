@@ -145,7 +145,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
-- [A bucket that was kept is restored all the same (open)](bug-kept-bucket-restored.md)
+- [A bucket that was kept did not serve at once, and was restored all the same](bug-kept-bucket-restored.md)
 - [A start needs room that it cannot make (open)](bug-start-on-a-full-disk.md)
 
 **The gateway**

@@ -1,20 +1,25 @@
-# A bucket that was kept is restored all the same (open)
+# A bucket that was kept did not serve at once, and was restored all the same
 
 ## How it showed
 
 In an independent review, a validator that had lost its disk and kept its bucket downloaded 422 MB of a log of 492 MB, and uploaded every
-object again. The operator's guide says that what is in the bucket need not be restored.
+object again. While too few others ran for a quorum, it served nothing from the bucket. The operator's guide promises otherwise in both.
 
 ## Cause
 
-The whole log grows only by retrieval, in slot order, and a slot counts as restored only once it is in the log.
+The whole log grew only by retrieval. And a chunk was looked up by its header, which only a block gave, and an empty disk gets blocks only from a quorum.
 
 ## Fix
 
-None yet. The log would have to take thinned slots over from the archive, and retrieval would have to skip them. Meanwhile the bucket serves
-peers as soon as the validator has fetched the blocks again, since it looks a chunk up by its header. That takes a quorum of the others, so it is
-not "at once". Nothing is lost but time.
+Rule S10. The log adopts each archived slot that fits its block, and retrieval fetches only what is missing or fails. A peer is served by the header
+that the archive itself has, since the peer verifies the chunk. **Still open:** chunks that were only spilled show no verdict, so their batches are
+downloaded again. That matters to a validator that only votes, while more than f do.
 
 ## Test
 
-`what_an_archive_has_kept_need_not_be_restored`, which is expected to fail.
+`adoption.rs` of the store, `kept_archives.rs` of the simulator, and 200 seeds of `tidelog-sim run --kept-archives`.
+
+## Cost
+
+Each start lists the newest folders of the archive. Adopting reads the whole archive once. The verdict of a thinned slot cannot be computed from
+one chunk, so a kept bucket is trusted for it as a disk is: whoever can forge objects there can make that validator sign a false checkpoint.

@@ -8,6 +8,7 @@
 //! | tell one story | [`Cluster`] |
 //! | let a seed draw the story | [`play`], [`play_all`], or the `tidelog-sim` command |
 //! | let a seed damage a running validator | [`play_ailing`], [`play_all_ailing`], or `tidelog-sim --ailing` |
+//! | let a seed replace disks and keep their archives | [`play_kept_archives`], [`play_all_kept_archives`], or `tidelog-sim --kept-archives` |
 //! | try a very large committee | [`rehearse`] |
 //! | make a validator lie, here or on a real network | [`lies`] |
 //!
@@ -35,11 +36,11 @@ mod witness;
 mod world;
 
 pub use audit::{Outcome, Request};
-pub use chaos::{History, play, play_ailing};
+pub use chaos::{History, play, play_ailing, play_kept_archives};
 pub use cluster::{Cluster, Cut};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
-pub use seeds::{Tally, play_all, play_all_ailing};
+pub use seeds::{Tally, play_all, play_all_ailing, play_all_kept_archives};
 pub use shape::Shape;

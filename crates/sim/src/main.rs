@@ -4,7 +4,9 @@ use std::process::ExitCode;
 
 use clap::{ArgAction, Parser, Subcommand};
 use tidelog_core::Thresholds;
-use tidelog_sim::{play, play_ailing, play_all, play_all_ailing};
+use tidelog_sim::{
+    play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, play_kept_archives,
+};
 use tracing::Level;
 
 /// Plays seeded histories of a Tidelog cluster, and checks every promise in them.
@@ -18,6 +20,9 @@ struct Arguments {
     /// Plays the histories in which one validator is damaged while it runs, and gets results late.
     #[arg(long, global = true, conflicts_with = "nodes")]
     ailing: bool,
+    /// Plays the histories in which disks are lost and their archives are kept.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing"])]
+    kept_archives: bool,
 }
 
 #[derive(Subcommand)]
@@ -49,11 +54,15 @@ fn committee_size(text: &str) -> Result<usize, &'static str> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, nodes, ailing } = Arguments::parse();
+    let Arguments { command, nodes, ailing, kept_archives } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
             let seeds = from..from.saturating_add(seeds);
-            let tally = if ailing { play_all_ailing(seeds) } else { play_all(seeds, nodes) };
+            let tally = match (ailing, kept_archives) {
+                (true, _) => play_all_ailing(seeds),
+                (_, true) => play_all_kept_archives(seeds),
+                _ => play_all(seeds, nodes),
+            };
             print!("{tally}");
             if !tally.failures.is_empty() {
                 return ExitCode::FAILURE;
@@ -61,7 +70,12 @@ fn main() -> ExitCode {
         }
         Command::Replay { seed, verbose } => {
             tell([Level::INFO, Level::DEBUG, Level::TRACE][usize::from(verbose.min(2))]);
-            println!("{:?}", if ailing { play_ailing(seed) } else { play(seed, nodes) });
+            let history = match (ailing, kept_archives) {
+                (true, _) => play_ailing(seed),
+                (_, true) => play_kept_archives(seed),
+                _ => play(seed, nodes),
+            };
+            println!("{history:?}");
         }
         Command::Rehearse => {
             tell(Level::INFO);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidelog_core::View;
 
-use crate::{History, play, play_ailing};
+use crate::{History, play, play_ailing, play_kept_archives};
 
 /// After this many failures the remaining seeds are not played.
 const MOST_FAILURES: usize = 20;
@@ -48,6 +48,11 @@ pub fn play_all(seeds: Range<u64>, n: Option<usize>) -> Tally {
 /// The same for the histories of [`play_ailing`].
 pub fn play_all_ailing(seeds: Range<u64>) -> Tally {
     tally(seeds, " --ailing", play_ailing)
+}
+
+/// Like [`play_all`], for the histories of [`play_kept_archives`].
+pub fn play_all_kept_archives(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --kept-archives", play_kept_archives)
 }
 
 /// `flags` make the command replay a history of `play`.

@@ -33,6 +33,8 @@ pub struct Shape {
     pub chunk_budget: u64,
     /// The budget of each whole log.
     pub log_budget: Option<u64>,
+    /// If archives outlive their disks as buckets do, the share of their objects that is left.
+    pub kept_archives: Option<f64>,
 }
 
 impl Shape {
@@ -50,6 +52,7 @@ impl Shape {
             sync_time: Duration::from_millis(2),
             chunk_budget: 1_000_000_000,
             log_budget: None,
+            kept_archives: None,
         }
     }
 

@@ -9,10 +9,10 @@ use std::{cell::RefCell, collections::BTreeSet, ops::Range, sync::Arc};
 
 use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
-use tidelog_core::{BlockNumber, Body, Contents, FullBlock, Header, Slot, check};
+use tidelog_core::{BlockNumber, FullBlock, Slot};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, LogEntry, Result, Settings, Store,
+    Archive, Disk, Error, Found, Held, Result, Settings, Store,
     archive::packs::Section,
     blocks,
     chunks::{self, Stored},
@@ -218,33 +218,17 @@ impl Inspector<'_> {
         Ok(())
     }
 
-    /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
-    fn is_sound(&self, LogEntry { leaf, recoding, header, bytes, chunks }: LogEntry) -> bool {
-        let Settings { thresholds, me, .. } = self.settings;
-        let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
-        let batch =
-            leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
-        leaf.contents == batch.as_ref().map(Contents::of)
-            && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
-            && (chunks.is_empty()
-                || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
-    }
-
     /// What is held of a slot, if it is what its leaf and its block say.
     fn slot(&self, slot: Slot) -> Result<Option<Held>> {
-        let Settings { thresholds, me, .. } = self.settings;
         let held = self.store.log().read(slot)?;
         let (leaf, header, is_sound) = match held.clone() {
-            Some(Held::Whole(entry)) => (entry.leaf, entry.header, self.is_sound(entry)),
-            Some(Held::Thinned(_)) => match self.store.packs.find(Section::Log, slot)? {
-                Some(Archived::Thinned { leaf, header, chunk }) => {
-                    (leaf, header, chunk.verify(thresholds, &header, me).is_some())
+            Some(Held::Whole(entry)) => (entry.leaf, entry.header, entry.is_sound(&self.settings)),
+            Some(Held::Thinned(_)) => {
+                match self.store.packs.find::<Archived>(Section::Log, slot)? {
+                    Some(it) => (it.leaf(), *it.header(), it.is_sound(&self.settings)),
+                    None => return Ok(None),
                 }
-                Some(Archived::Recoded { leaf, header, recoding }) => {
-                    (leaf, header, recoding.verify(thresholds, &header, me).is_some())
-                }
-                _ => return Ok(None),
-            },
+            }
             _ => return Ok(None),
         };
         let block = self.store.blocks().containing(slot)?;

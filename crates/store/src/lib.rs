@@ -30,6 +30,7 @@ mod foreign;
 mod format;
 mod fsck;
 mod health;
+mod inherited;
 mod log;
 mod losses;
 mod owner;

@@ -1,6 +1,9 @@
 //! The stores of one validator, together.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -37,6 +40,8 @@ pub struct Store {
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
     survey: Survey,
+    /// Where the packs of the archive ended at the opening, once it has said so.
+    pub(crate) inherited_below: OnceLock<Slot>,
     release: Release,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
@@ -96,6 +101,7 @@ impl Store {
             packs,
             scrub: Scrub::new().into(),
             survey: Survey::default(),
+            inherited_below: OnceLock::new(),
             restored: Restored::default(),
             wanted_stand_ins: Wanted::default(),
             earlier_log_length: Mutex::default(),
@@ -288,11 +294,13 @@ impl Store {
             }
             Maintenance::Archive => {
                 self.files.probe();
+                unless_archive(self.find_inherited().map(|()| false))?;
                 self.scrub.lock().step(self);
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 self.survey.step(self)
                     | unless_archive(self.chunks.sweep(&self.packs))?
                     | unless_archive(self.log.thin())?
+                    | unless_archive(self.log.adopt(&self.blocks))?
             }
         };
         self.losses.save()?;

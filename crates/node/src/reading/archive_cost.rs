@@ -25,9 +25,11 @@ pub(super) struct ArchiveCost {
 impl ArchiveCost {
     /// Charges for reading `slot` in `form`. `false` if it must be left out. The first never is.
     pub fn allows(&mut self, store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
-        if is_on_disk(store, form, slot, header) {
-            return true;
-        }
+        is_on_disk(store, form, slot, header) || self.charge(store, slot)
+    }
+
+    /// The same for a read of `slot` that is sure to go to the archive.
+    pub fn charge(&mut self, store: &Store, slot: Slot) -> bool {
         if self.fetches >= FETCHES {
             return false;
         }

@@ -91,9 +91,9 @@ impl LogStores {
     /// Whether `task` is a peer's request that is likely to wait for the archive.
     pub(super) fn waits_for_archive(&self, task: &Task) -> bool {
         let Task::Serve(_, Question::Batches { form, slots, .. }) = task else { return false };
-        slots.iter().any(|slot| {
-            let header = self.block_of(*slot).and_then(|block| block.header(*slot).copied());
-            header.is_some_and(|header| waits_for_archive(&self.store, *form, *slot, &header))
+        slots.iter().any(|slot| match self.ordered_header(*slot) {
+            Some(header) => waits_for_archive(&self.store, *form, *slot, &header),
+            None => self.store.may_have_inherited(*slot),
         })
     }
 
@@ -158,7 +158,7 @@ impl LogStores {
             Question::Batches { form, slots, bytes } => {
                 let (mut room, mut cost) = (bytes as usize, ArchiveCost::default());
                 let holding = |slot| {
-                    let header = *self.block_of(slot)?.header(slot)?;
+                    let header = self.header_to_serve(slot, &mut cost)?;
                     room = room.checked_sub(form.weight(self.thresholds, &header))?;
                     match form {
                         _ if !cost.allows(&self.store, form, slot, &header) => None,
@@ -187,6 +187,18 @@ impl LogStores {
                 let path = or_later(log.path(slot, slots))?;
                 Answer::Leaf(or_later(log.leaf(slot))?, path)
             }
+        })
+    }
+
+    fn ordered_header(&self, slot: Slot) -> Option<Header> {
+        self.block_of(slot)?.header(slot).copied()
+    }
+
+    /// An archive that has outlived the disk serves before the blocks are back (rule S10).
+    fn header_to_serve(&self, slot: Slot, cost: &mut ArchiveCost) -> Option<Header> {
+        self.ordered_header(slot).or_else(|| {
+            let may_look = self.store.may_have_inherited(slot) && cost.charge(&self.store, slot);
+            may_look.then(|| or_later(self.store.archived_header(slot)))?
         })
     }
 
@@ -342,10 +354,11 @@ impl Storage for LogStores {
     }
 
     fn download_end(&self) -> Slot {
-        match self.vote_only {
+        let wanted = match self.vote_only {
             true => vote_only::download_end(*self.restore_to.lock(), &self.store),
             false => Slot(u64::MAX),
-        }
+        };
+        self.store.log().download_end().map_or(wanted, |end| end.min(wanted))
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {

@@ -97,6 +97,10 @@ impl DownloadBuffer {
         self.retrieved
     }
 
+    pub fn is_appending(&self) -> bool {
+        self.appending.is_some()
+    }
+
     /// Takes in new slots before `ordered`, as far as there are room and blocks. It stops after about
     /// as many bytes as are `wanted`.
     pub fn admit(
@@ -249,7 +253,7 @@ impl DownloadBuffer {
         }
     }
 
-    /// The whole log found its own end damaged, and was cut back to `durable` slots.
+    /// Goes on from `durable` slots, since the whole log was cut back or has adopted slots.
     pub fn start_afresh(&mut self, durable: Slot) {
         let Self { slot_bytes, append_retry, .. } = *self;
         *self = Self {

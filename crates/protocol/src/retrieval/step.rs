@@ -201,10 +201,11 @@ pub trait Storage {
         Vec::new()
     }
 
-    /// About where the slots begin that the whole log has not thinned.
+    /// About where the slots begin that the whole log has not thinned or adopted. All before are durable.
     fn first_whole(&self) -> Slot;
 
-    /// The first slot that is not to be downloaded, if the validator only votes (rule S8).
+    /// The first slot that is not to be downloaded, if the validator only votes (rule S8) or its archive
+    /// has the slots from there on (rule S10).
     fn download_end(&self) -> Slot {
         Slot(u64::MAX)
     }

@@ -16,6 +16,7 @@ impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
         let timer = &mut Timer { now, next: None };
         self.follow_cut_back(now, storage.durable());
+        self.follow_adoption(now, storage.first_whole());
         self.policy.advance(now);
         self.act();
         while let Some((peer, id)) = self.policy.next_answer() {
@@ -50,6 +51,16 @@ impl Retriever {
         if durable < self.buffer.retrieved() {
             self.policy.cancel_all(now);
             self.buffer.start_afresh(durable);
+        }
+    }
+
+    /// The whole log also grows by the slots that its archive has kept (rule S10).
+    fn follow_adoption(&mut self, now: Duration, first_whole: Slot) {
+        // What is being appended can be thinned before the outcome is here, and must still be announced.
+        if first_whole > self.buffer.retrieved() && !self.buffer.is_appending() {
+            self.policy.cancel_all(now);
+            self.buffer.start_afresh(first_whole);
+            self.backlog.forget_before(first_whole);
         }
     }
 

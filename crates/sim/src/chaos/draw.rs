@@ -72,6 +72,20 @@ pub(super) fn ailing_shape(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
     if vote_only > 0 && rng.random() { with_small_stores(shape, rng) } else { shape }
 }
 
+/// A cluster whose archives outlive their disks, wholly or in part, and hold most of the log.
+pub(super) fn shape_with_kept_archives(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
+    let (n, liars) = one_of(rng, [(4, 0), (4, 0), (7, 1)]);
+    let shape = self::shape(seed, Some(n), rng);
+    Shape {
+        liars: shape.thresholds().validators().sample(rng, liars),
+        twins: Vec::new(),
+        signatures: Signatures::Modelled,
+        log_budget: Some(one_of(rng, [4000, 32_000])),
+        kept_archives: Some(one_of(rng, [1.0, 1.0, 0.95, 0.7])),
+        ..shape
+    }
+}
+
 fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {
     shape.rules.default_quota.unordered_bytes = one_of(rng, [48_000, 48_000, 200_000]);
     shape.rules.default_quota.batches_per_s = shape.rules.default_quota.batches_per_s.min(20);

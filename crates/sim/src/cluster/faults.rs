@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_core::Quota;
-use tidelog_store::MemoryDisk;
+use tidelog_store::{Archive, Disk, FolderArchive, MemoryDisk};
 
 use super::Cluster;
 use crate::keys::Keys;
@@ -119,13 +119,31 @@ impl Cluster {
         self
     }
 
-    /// Kills a validator, and gives it an empty disk.
+    /// Kills a validator, and gives it a disk that is empty but for an archive that is [kept](crate::Shape::kept_archives).
     pub fn wipe(&mut self, id: u16) -> &mut Self {
         let empty = MemoryDisk::new(self.world.rng.random());
-        self.host_mut(id).disk = Arc::new(empty);
+        let old = std::mem::replace(&mut self.host_mut(id).disk, Arc::new(empty));
+        if let Some(share) = self.world.shape.kept_archives {
+            self.keep_archive(id, &old.snapshot(), share);
+        }
         self.host_mut(id).restoring = true;
         self.world.truth.signed.on_wipe(self.host(id).id);
         self.harm(id).kill(id)
+    }
+
+    /// Copies about this `share` of the objects in the archive of the `old` disk to the new one.
+    fn keep_archive(&mut self, id: u16, old: &MemoryDisk, share: f64) {
+        old.fail_reads(None);
+        old.power_cut();
+        let archive = FolderArchive::new(self.host(id).disk.clone());
+        for path in old.files().into_keys() {
+            if let Some(name) = path.strip_prefix("archive/")
+                && self.world.rng.random_bool(share)
+            {
+                let bytes = old.read(&path, 0, usize::MAX).expect("a copy of a disk can be read");
+                archive.put(name, bytes.into()).expect("a new disk takes writes");
+            }
+        }
     }
 
     /// Stops all validators, and starts them with another quota in their cluster files.

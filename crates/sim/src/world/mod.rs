@@ -69,6 +69,8 @@ pub(crate) struct World {
     pub late_answers: Option<LateAnswers>,
     /// How often a running validator has cut its whole log back.
     pub cut_backs: u64,
+    /// How many slots validators have adopted from their archives.
+    pub adopted: u64,
     pub audit: Audit,
     pub truth: Truth,
     /// Every packet that has left, if somebody listens.
@@ -100,6 +102,7 @@ impl World {
             scheduler: None,
             late_answers: None,
             cut_backs: 0,
+            adopted: 0,
             overheard: None,
             events: 0,
             agenda: BinaryHeap::new(),

@@ -46,6 +46,7 @@ impl World {
         if self.hosts[host].misbehaviour.is_none() {
             step.events.into_iter().for_each(|event| self.read(host, event));
             self.follow_cut_back(host);
+            self.follow_adoption(host);
         }
     }
 
@@ -58,6 +59,22 @@ impl World {
             assert!(*harmed, "validator {id} cuts back a log that was never harmed");
             process.next_slot = retrieved;
             self.cut_backs += 1;
+        }
+    }
+
+    /// Readers are not given the slots that come back from the archive, so the audit is shown their leaves.
+    fn follow_adoption(&mut self, host: HostId) {
+        let Host { id, process: Some(process), .. } = &mut self.hosts[host] else { return };
+        let (first, end, log) =
+            (process.next_slot, process.retriever.retrieved(), process.store.log());
+        if first < end {
+            tracing::info!("its log grows from {first} to {end} slots out of its archive");
+            assert!(end <= log.thinned_below(), "validator {id} skips slots that are not archived");
+            let leaves = (first.0..end.0).filter_map(|slot| log.leaf(Slot(slot)).ok().flatten());
+            leaves.for_each(|leaf| self.audit.on_leaf(leaf));
+            process.next_slot = end;
+            self.adopted += end.0 - first.0;
+            self.read_unannounced(host);
         }
     }
 

@@ -8,7 +8,11 @@ use crate::SECOND;
 
 /// Four validators that have thinned most of the log into their archives.
 fn thinned() -> Cluster {
-    let shape = Shape { chunk_budget: 256_000, log_budget: Some(32_000), ..Shape::of(4) };
+    thinned_of(Shape::of(4))
+}
+
+pub fn thinned_of(shape: Shape) -> Cluster {
+    let shape = Shape { chunk_budget: 256_000, log_budget: Some(32_000), ..shape };
     let mut cluster = Cluster::of(shape);
     for at in (0..4).cycle().take(200) {
         let request = cluster.submit_any(at, 8000);

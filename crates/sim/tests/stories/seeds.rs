@@ -1,7 +1,9 @@
 //! Histories drawn from seeds. `cargo run -p tidelog-sim -- run --seeds N` plays any number more.
 
 use tidelog_core::View;
-use tidelog_sim::{Tally, play, play_ailing, play_all, play_all_ailing, rehearse};
+use tidelog_sim::{
+    Tally, play, play_ailing, play_all, play_all_ailing, play_all_kept_archives, rehearse,
+};
 
 /// How many kinds of each the seeds draw.
 const FAULTS: usize = 22;
@@ -45,6 +47,13 @@ fn histories_of_a_validator_that_is_damaged_while_it_runs_keep_every_promise() {
     for trouble in ailments.into_iter().chain(lies) {
         assert!(tally.troubles[trouble] > 100, "{trouble} is rare");
     }
+}
+
+#[test]
+fn histories_of_archives_that_outlive_their_disks_keep_every_promise() {
+    let tally = play_all_kept_archives(0..200);
+    assert_passed(&tally);
+    assert!(tally.troubles["adopted-slot"] > 10_000, "{:?}", tally.troubles);
 }
 
 #[test]

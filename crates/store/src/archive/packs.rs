@@ -282,14 +282,30 @@ impl Packs {
         Ok(count)
     }
 
+    /// The slot after the last of which `section` may hold anything. Folders that were swept may still
+    /// be there, so it goes back to the last that has a pack.
+    pub fn end(&self, section: Section) -> Result<Slot> {
+        for outer in self.inside(section.name())?.iter().rev() {
+            for folder in self.inside(outer)?.into_iter().rev() {
+                if let Some(end) = self.listing(folder)?.iter().map(|it| it.0.slots().end).max() {
+                    return Ok(Slot(end));
+                }
+            }
+        }
+        Ok(Slot(0))
+    }
+
     /// The folders that hold the packs of `section`.
     fn folders(&self, section: Section) -> Result<Vec<String>> {
-        let inside = |folder: &str| -> Result<Vec<String>> {
-            let (names, _) = self.read("list", folder, || self.archive.list(folder))?;
-            Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
-        };
-        let outer = inside(section.name())?;
-        Ok(outer.iter().map(|outer| inside(outer)).collect::<Result<Vec<_>>>()?.concat())
+        let outer = self.inside(section.name())?;
+        Ok(outer.iter().map(|outer| self.inside(outer)).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// The paths of what `folder` holds, rising.
+    fn inside(&self, folder: &str) -> Result<Vec<String>> {
+        let (mut names, _) = self.read("list", folder, || self.archive.list(folder))?;
+        names.sort_unstable();
+        Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
     }
 
     /// What is wrong with the archive, if anything.

@@ -96,7 +96,7 @@ pub(crate) struct Series<S> {
     files: Files,
     folder: &'static str,
     segment_bytes: u64,
-    /// Changes to its state become durable at the next roll or deletion.
+    /// Changes to its state become durable at the next roll, deletion or [`Self::save`].
     pub manifest: Manifest<S>,
     /// Whether the state is the default one because the manifest was lost.
     pub state_was_lost: bool,
@@ -180,7 +180,8 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         self.files.remove(&path)
     }
 
-    fn save(&self) -> Result<()> {
+    /// Makes the manifest durable as it now is.
+    pub fn save(&self) -> Result<()> {
         note::write(&self.files, &Manifest::<S>::path(self.folder), &self.manifest)
     }
 }

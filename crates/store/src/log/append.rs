@@ -17,7 +17,7 @@ use crate::{
 /// While recovery walks a long run of slots, it holds no more tree nodes than these make.
 const SLOTS_AT_ONCE: u64 = 4096;
 
-/// The log as it was when its last segment began.
+/// The log as it was when its last segment began, or when it last adopted slots.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Closed {
     len: Slot,
@@ -68,7 +68,7 @@ impl Appender {
             appender.write_tables(log)?;
         }
         // A row is written only after its frame is synced, so rows beyond the last frame prove that
-        // frames were lost.
+        // frames were lost, unless they are of adopted slots.
         let known = closed.len.max(Slot(rows));
         appender.bridge(log, known, replay)?;
         let (known, len) = (known.max(log.len()), appender.len());
@@ -141,6 +141,29 @@ impl Appender {
             self.edge.push(leaf.hash());
         }
         self.rows.push((leaf.slot.0, Row { leaf, mended, location, repaired }));
+    }
+
+    /// Adds the `slots` from `first` on, which only the archive has, unless the log has changed meanwhile.
+    ///
+    /// They have no frames, so their hashes are durable before any of their rows. Recovery then
+    /// [bridges](Self::bridge) as many as have rows, and lists for repair one whose row is torn.
+    pub fn adopt(&mut self, log: &WholeLog, first: Slot, slots: &[Archived]) -> Result<()> {
+        let closed = self.series.manifest.state;
+        if self.len() != first || closed.thinned_below != first {
+            return Ok(());
+        }
+        for archived in slots {
+            self.rows.push((self.len().0, Row::archived(archived)));
+            self.edge.push(archived.leaf().hash());
+        }
+        log.tree.write(&mut self.edge)?;
+        log.tree.sync()?;
+        self.write_tables(log)?;
+        log.rows.sync()?;
+        self.series.manifest.state =
+            Closed { len: self.len(), thinned_below: self.len(), ..closed };
+        self.series.save()?;
+        self.publish(log)
     }
 
     /// Makes all that was pushed durable, and then visible.

@@ -4,8 +4,10 @@
 //! and frame; it and the [`tree`] stay for ever, also when old segments are [thinned](thin) into the
 //! archive. A slot that turns out damaged is never served. It is listed until its entry is fetched
 //! from peers, which is then appended like any other. A slot that cannot be read is listed too, until
-//! a read succeeds or a second copy is appended.
+//! a read succeeds or a second copy is appended. Slots that the archive has kept through the loss of
+//! the disk are [adopted](adopt).
 
+mod adopt;
 mod append;
 mod read;
 mod survey;
@@ -18,13 +20,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Header, Leaf, Recoding, Slot, ValidatorId};
+use tidelog_core::{Body, Chunk, Contents, Header, Leaf, Recoding, Slot, ValidatorId, check};
 
-pub(crate) use self::{append::Closed, thin::Archived};
 use self::{
+    adopt::Adoption,
     append::{Appender, Replay},
     tree::Tree,
 };
+pub(crate) use self::{append::Closed, thin::Archived};
 use crate::{
     Error, Result, Settings,
     archive::packs::Packs,
@@ -52,6 +55,21 @@ pub struct LogEntry {
     /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
     /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
     pub chunks: Vec<(ValidatorId, Chunk)>,
+}
+
+impl LogEntry {
+    /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
+    pub(crate) fn is_sound(&self, settings: &Settings) -> bool {
+        let Self { leaf, recoding, header, bytes, chunks } = self.clone();
+        let Settings { thresholds, me, .. } = *settings;
+        let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
+        let batch =
+            leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
+        leaf.contents == batch.as_ref().map(Contents::of)
+            && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
+            && (chunks.is_empty()
+                || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
+    }
 }
 
 /// How a slot was judged (rule F6).
@@ -142,6 +160,7 @@ pub struct WholeLog {
     writer: Writer<Appender>,
     /// Held throughout a thinning.
     thinning: Mutex<()>,
+    adoption: Mutex<Adoption>,
 }
 
 impl WholeLog {
@@ -181,6 +200,7 @@ impl WholeLog {
             extent: Mutex::default(),
             writer: Writer::new(),
             thinning: Mutex::default(),
+            adoption: Mutex::default(),
         }
     }
 

@@ -61,6 +61,20 @@ impl Archived {
         }
     }
 
+    /// Whether it fits its own header. A whole batch must give its leaf, and a chunk must be this validator's.
+    pub fn is_sound(&self, settings: &Settings) -> bool {
+        let (Settings { thresholds, me, .. }, leaf, header) =
+            (*settings, self.leaf(), self.header());
+        let has_sound_bytes = match self {
+            Self::Whole(entry) => entry.is_sound(settings),
+            Self::Thinned { chunk, .. } => chunk.clone().verify(thresholds, header, me).is_some(),
+            Self::Recoded { recoding, .. } => {
+                recoding.clone().verify(thresholds, header, me).is_some()
+            }
+        };
+        has_sound_bytes && leaf.header == header.digest()
+    }
+
     /// The own chunk under the header's root, which only a clean batch gives.
     pub fn into_chunk(self, settings: &Settings) -> Option<Chunk> {
         match self {
@@ -84,10 +98,14 @@ impl WholeLog {
 
     /// Moves the oldest segment to the archive if the log is crowded, and says whether it did.
     pub(crate) fn thin(&self) -> Result<bool> {
-        let _alone = self.thinning.lock();
         if !self.is_crowded() {
             return Ok(false);
         }
+        self.thin_oldest().map(|()| true)
+    }
+
+    pub(super) fn thin_oldest(&self) -> Result<()> {
+        let _alone = self.thinning.lock();
         let segment = self.write(|appender| appender.close_first(self))?;
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
@@ -99,8 +117,7 @@ impl WholeLog {
             self.losses.add(Loss::Unknown);
         }
         self.losses.save()?;
-        self.write(|appender| appender.delete_first(self, thinned_below))?;
-        Ok(true)
+        self.write(|appender| appender.delete_first(self, thinned_below))
     }
 
     /// Lists for repair the slots that `segment` should have held and did not, and returns the

@@ -33,22 +33,6 @@ fn an_archive_that_outlives_the_disk_serves_at_once() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn what_an_archive_has_kept_need_not_be_restored() {
-    let (machine, history) = thinned(Retention::Thin);
-    let thinned_below = machine.open().log().thinned_below();
-    let empty = Arc::new(MemoryDisk::new(0));
-    let (store, _) = Store::open(empty, machine.archive, machine.settings).unwrap();
-    store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.owe_chunks_below(Slot(100));
-    tidy(&store).unwrap();
-    assert!(
-        store.health().restored >= thinned_below,
-        "known issue: it waits for a download of the slots that its archive has"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
 fn a_validator_on_a_full_disk_starts_so_that_it_can_thin_its_log() {
     let machine = Machine::new(settings());
     machine.open().log().append(&History::of(50, 1000).entries(0..100)).unwrap();

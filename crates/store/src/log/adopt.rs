@@ -1,0 +1,111 @@
+//! Growing the log over the slots that its archive has kept through the loss of the disk (rule S10).
+//!
+//! The archive holds each thinned slot with its leaf, so such a slot need be neither downloaded nor
+//! uploaded again. It is **adopted** once it has been read and held against its block. Whatever is
+//! missing or fails is left to retrieval, and adopting goes on behind it.
+
+use std::ops::Range;
+
+use tidelog_core::Slot;
+
+use super::{Archived, WholeLog};
+use crate::{Blocks, Result, archive::packs::Section, format::Draft};
+
+/// The most slots that one piece of maintenance reads.
+const SLOTS_AT_ONCE: u64 = 4096;
+/// About the most that one piece of maintenance holds in memory.
+const BYTES_AT_ONCE: u64 = 16_000_000;
+
+#[derive(Default)]
+pub(super) struct Adoption {
+    /// The archive has nothing of use outside these slots.
+    left: Range<Slot>,
+    /// Whether the last step failed. Retrieval does not wait for an archive that is down or full.
+    has_failed: bool,
+}
+
+/// What the archive has of one slot.
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
+enum Kept {
+    Sound(Archived),
+    Useless,
+    /// That cannot be told before the slot's block is fetched.
+    Unknown,
+}
+
+impl WholeLog {
+    /// The slot before which retrieval should stop, because the archive may give it for nothing.
+    pub fn download_end(&self) -> Option<Slot> {
+        let has_failed = self.adoption.lock().has_failed;
+        self.left_to_adopt().filter(|_| !has_failed).map(|left| left.start)
+    }
+
+    /// Has the log adopt what it lacks of the slots below `end`. Without a budget it does not, since
+    /// the operator then wants every batch on the disk.
+    pub(crate) fn adopt_below(&self, end: Slot) {
+        if self.settings.log_budget.is_some() {
+            self.adoption.lock().left = Slot(0)..end;
+        }
+    }
+
+    fn left_to_adopt(&self) -> Option<Range<Slot>> {
+        let left = self.adoption.lock().left.clone();
+        Some(left.start.max(self.len())..left.end).filter(|left| !left.is_empty())
+    }
+
+    /// Adopts the next slots if the archive has them, and says whether to call again at once.
+    pub(crate) fn adopt(&self, blocks: &Blocks) -> Result<bool> {
+        let Some(left) = self.left_to_adopt() else { return Ok(false) };
+        let outcome =
+            self.adopt_some(left.start..left.end.min(left.start.plus(SLOTS_AT_ONCE)), blocks);
+        self.adoption.lock().has_failed = outcome.is_err();
+        outcome
+    }
+
+    fn adopt_some(&self, slots: Range<Slot>, blocks: &Blocks) -> Result<bool> {
+        let first = slots.start;
+        match self.kept(first, blocks)? {
+            Kept::Unknown => return Ok(false),
+            Kept::Useless => return self.pass_over_useless(slots, blocks).map(|()| true),
+            Kept::Sound(_) if first > self.len() => return Ok(false),
+            Kept::Sound(_) => {}
+        }
+        // All slots on the disk come after those in the archive, so what was downloaded moves there first.
+        // So does the first segment even if it is empty, since the rows of adopted slots name it.
+        let has_first_segment = self.extent.lock().first_segment == 0;
+        if has_first_segment || self.thinned_below() < first {
+            return self.thin_oldest().map(|()| true);
+        }
+        let (mut sound, mut bytes) = (Vec::new(), 0);
+        for slot in (first.0..slots.end.0).map(Slot) {
+            let Kept::Sound(archived) = self.kept(slot, blocks)? else { break };
+            bytes += Draft::size_of(&archived);
+            sound.push(archived);
+            if bytes >= BYTES_AT_ONCE {
+                break;
+            }
+        }
+        self.write(|appender| appender.adopt(self, first, &sound))?;
+        Ok(true)
+    }
+
+    /// Leaves the useless slots at the start of `slots` to retrieval.
+    fn pass_over_useless(&self, slots: Range<Slot>, blocks: &Blocks) -> Result<()> {
+        let mut next = slots.start;
+        while next < slots.end && matches!(self.kept(next, blocks)?, Kept::Useless) {
+            next = next.next();
+        }
+        self.adoption.lock().left.start = next;
+        Ok(())
+    }
+
+    fn kept(&self, slot: Slot, blocks: &Blocks) -> Result<Kept> {
+        let Some(block) = blocks.containing(slot)? else { return Ok(Kept::Unknown) };
+        let archived = self.packs.find::<Archived>(Section::Log, slot)?.filter(|archived| {
+            archived.leaf().slot == slot
+                && block.header(slot) == Some(archived.header())
+                && archived.is_sound(&self.settings)
+        });
+        Ok(archived.map_or(Kept::Useless, Kept::Sound))
+    }
+}
