@@ -151,3 +151,35 @@ fn a_stand_in_that_is_lost_is_made_again() {
     cluster.start(0).run_until("it to be restored", |cluster| cluster.is_restored(0));
     assert_stands_in(&cluster, 0);
 }
+
+fn bytes_in(cluster: &Cluster, id: u16, folder: &str) -> u64 {
+    let files = cluster.disk(id).files().into_iter();
+    files.filter(|(path, _)| path.starts_with(folder)).map(|(_, size)| size).sum()
+}
+
+/// They are k chunks of batches that the liar's quota let into the log, and take no room in the chunk store.
+#[test]
+fn stand_ins_are_kept_once_for_each_unclean_batch_before_the_loss_and_only_until_a_release() {
+    /// Paths, the header and the frames of one stand-in, at n = 7.
+    const OVERHEAD: u64 = 1500;
+    for log_budget in [None, Some(32_000)] {
+        let mut cluster = after_unclean_batches(0, log_budget);
+        cluster.replace_disk(0).run_for(30 * SECOND);
+        let store = cluster.stores(0).store();
+        let is_unclean = |slot: &Slot| store.log().judged(*slot).unwrap() != Some(Judged::Clean);
+        let length =
+            |slot| store.blocks().containing(slot).unwrap().unwrap().header(slot).unwrap().length;
+        let unclean = (0..store.log().len().0).map(Slot).filter(is_unclean);
+        let most: u64 = unclean.map(|slot| u64::from(length(slot)) + OVERHEAD).sum();
+        let kept = bytes_in(&cluster, 0, "archive/spilled");
+        assert!(most / 2 < kept && kept <= most, "it keeps {kept} bytes, of {most} at most");
+        assert!(bytes_in(&cluster, 0, "chunks") < kept / 10);
+
+        let before = cluster.invalid_slots().len();
+        cluster.start(LIAR).run_until("more of them", |it| it.invalid_slots().len() > 2 * before);
+        cluster.kill(LIAR).restart(0).run_until_quiet().run_for(30 * SECOND);
+        assert_eq!(bytes_in(&cluster, 0, "archive/spilled"), kept);
+
+        cluster.release().run_until("a release", |it| bytes_in(it, 0, "archive/spilled") == 0);
+    }
+}
