@@ -27,6 +27,8 @@ pub(crate) const FOLDER: &str = "blocks";
 /// A thousand blocks a second stay below this for seventeen years, and so the index below 16 TiB.
 const BEYOND_ANY_BLOCK: u64 = 1 << 39;
 const CACHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
+/// A slot that is farther than this from a cached block is found sooner by halving all the blocks.
+const NEARBY_SLOTS: u64 = 256;
 /// The newest blocks, which a start needs with the proofs of their decisions. A peer's copy has no
 /// such proof, so it never takes the place of one of these that is merely unreadable.
 const NEEDED_AT_START: u64 = 2 * *Rules::WINDOWS.end() as u64;
@@ -250,16 +252,22 @@ impl Blocks {
 
     /// The block that gave out `slot`, if it is held.
     pub fn containing(&self, slot: Slot) -> Result<Option<Arc<FullBlock>>> {
-        if let Some((_, full)) =
-            self.cache.lock().iter().find(|(_, full)| full.block.contains(slot))
-        {
-            return Ok(Some(full.clone()));
-        }
+        // Most callers go through the slots in order, and each step of the search is a read. So it
+        // sets out from a cached block just before the slot if there is one, with strides that double.
+        let (start, mut stride) = match self.last_cached_up_to(slot) {
+            Some(full) if full.block.contains(slot) => return Ok(Some(full)),
+            Some(full) if slot < full.block.end_slot().plus(NEARBY_SLOTS) => {
+                (full.block.number.next().0, 0)
+            }
+            _ => (0, u64::MAX),
+        };
         // A binary search for the first block that ends after the slot, stepping over gaps.
-        let mut unsearched = 0..self.newest_number().map_or(0, |newest| newest.0 + 1);
+        let mut unsearched = start..self.newest_number().map_or(0, |newest| newest.0 + 1);
         let mut found = None;
         while !unsearched.is_empty() {
-            let middle = unsearched.start.midpoint(unsearched.end);
+            let farthest = unsearched.start.saturating_add(stride);
+            let middle = unsearched.start.midpoint(unsearched.end).min(farthest);
+            stride = stride.saturating_mul(2).max(1);
             let Some(number) = self.first_held(middle..unsearched.end) else {
                 unsearched.end = middle;
                 continue;
@@ -274,6 +282,13 @@ impl Blocks {
         }
         let Some(number) = found else { return Ok(None) };
         Ok(self.get(BlockNumber(number))?.filter(|full| full.block.contains(slot)))
+    }
+
+    /// The newest block in the cache that begins no later than `slot`.
+    fn last_cached_up_to(&self, slot: Slot) -> Option<Arc<FullBlock>> {
+        let cache = self.cache.lock();
+        let earlier = cache.iter().filter(|(_, full)| full.block.first_slot <= slot);
+        earlier.max_by_key(|(number, _)| **number).map(|(_, full)| full.clone())
     }
 
     /// The oldest run of blocks below the newest that should be fetched from peers, because they

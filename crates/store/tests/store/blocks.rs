@@ -85,3 +85,17 @@ fn a_segment_that_cannot_be_followed_to_its_end_is_set_aside_before_it_is_cut() 
     assert_eq!(machine.open().blocks().newest().unwrap(), None);
     assert_eq!(machine.bytes_in("set-aside/blocks"), size);
 }
+
+/// Whoever serves or restores old slots finds their blocks one after the other.
+#[test]
+fn going_through_the_slots_in_order_takes_a_few_reads_a_block_however_many_there_are() {
+    let (machine, history) = (Machine::new(settings()), History::of(4000, 10));
+    machine.open().blocks().backfill(&history.blocks[1..]).unwrap();
+    let store = machine.open();
+    let before = machine.disk.reads();
+    for slot in (2000..4000).map(Slot) {
+        assert!(store.blocks().containing(slot).unwrap().is_some_and(|it| it.block.contains(slot)));
+    }
+    let reads = machine.disk.reads() - before;
+    assert!(reads < 4000, "1,000 blocks took {reads} reads");
+}
