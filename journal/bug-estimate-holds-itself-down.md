@@ -13,15 +13,16 @@ load lasted. Requests for the chunks that only this validator had waited behind 
 
 ## Fix
 
-Chunks are held up only if they take longer than the peer's estimate explains (B2). The estimate still collapses at such a pause, and in two
-runs the validator then needed 15 and 17 s to read again.
+Chunks are timed only from when the socket's limit has let them all go (B2). That is counted tick by tick, at three quarters of the peer's estimate, since a socket can lag
+so far behind it. A first fix allowed only for the bytes that were left, and so called a long backlog held up halfway through (2 MB at 0.15 MB/s after 6.9 s). Dividing
+the whole by the newest estimate would do the same as soon as that rose.
+
+The estimate still collapses at such a pause. In two runs with the first fix, the validator then needed 15 and 17 s to read again.
 
 ## Test
 
-`chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low`, in `net/tests/pacing/turns.rs`.
-Still open: only the bytes that are left count for that time, so a long backlog is called held up halfway through (2 MB at 0.15 MB/s after 6.9 s).
-`nor_do_they_in_the_second_half_of_their_wait` shows it, and is expected to fail.
+`chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low` and the three tests after it, in `net/tests/pacing/turns.rs`.
 
 ## Cost
 
-A shallow queue that only holds chunks up is noticed later, by the time that they take at the estimate. [The runs on shaped links](../docs/results/fixes.md) at n = 16 include this fix. It was not run at n = 128.
+A shallow queue that only holds chunks up is noticed later, by four thirds of the time that they take at the estimate. [The runs on shaped links](../docs/results/fixes.md) at n = 16 include the first fix. It was not run at n = 128.

@@ -11,6 +11,7 @@ use super::grants::Grants;
 use super::parameters::*;
 use super::queue::{self, Delay, Loss};
 use super::stamp::Stamp;
+use super::unreported::Unreported;
 use super::uploads::{Upload, Uploads};
 use crate::Channel;
 
@@ -40,10 +41,7 @@ struct Path {
     /// What the next stamp reports.
     echo_us: Option<u32>,
     received: usize,
-    /// What the peer has been sent and has not reported, so that it cannot report more.
-    unreported: usize,
-    /// So much of that had been sent at this time.
-    oldest: Option<(usize, Duration)>,
+    unreported: Unreported,
     is_held_up: bool,
     stamped_at: Duration,
     /// The peer's own word on its link.
@@ -127,8 +125,7 @@ impl Pacing {
     /// The connection for chunks is new or gone. What it lost will never be reported, and must not
     /// look held up for ever.
     pub fn reset_chunks(&mut self, peer: ValidatorId) {
-        let path = &mut self.paths[peer.index()];
-        (path.unreported, path.oldest) = (0, None);
+        self.paths[peer.index()].unreported = Unreported::default();
     }
 
     /// The bulk connection is new or gone, and with it all uploads and credit.
@@ -145,7 +142,7 @@ impl Pacing {
     /// A message that is no part of an upload has been written.
     pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, channel: Channel) {
         let bytes = bytes + MESSAGE_OVERHEAD;
-        self.paths[to.index()].unreported += reported(channel, bytes);
+        self.paths[to.index()].unreported.bytes += reported(channel, bytes);
         self.votes.add(if channel == Channel::Chunks { 0 } else { bytes });
         self.up.charge(now, bytes);
     }
@@ -215,9 +212,7 @@ impl Pacing {
         if path.out.has_jumped(&path.back) {
             (path.out, path.back) = Default::default();
         }
-        let delivered = path.unreported.min(stamp.received as usize);
-        path.unreported -= delivered;
-        path.oldest = path.oldest.filter(|it| it.0 > delivered).map(|it| (it.0 - delivered, it.1));
+        let delivered = path.unreported.on_report(stamp.received as usize);
         self.up.delivered.add(delivered + self.uploads.set_arrived(from, stamp.downloaded));
         path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
         path.pace = f64::from(stamp.pace_kb) * 1e3;
@@ -299,15 +294,10 @@ impl Pacing {
         let (up, down) = (queue(|it| &it.out), queue(|it| &it.back));
         for path in &mut self.paths {
             path.loss.tick(seconds);
-            let is_chunk = path.unreported > SMALLEST_TURN / 4;
-            path.oldest = path.oldest.or(is_chunk.then_some((path.unreported, now)));
-            let allowed = 2 * path.round_trip() + interval + AVERAGE;
-            // The socket keeps to the peer's estimate. If that wait counted, it would hold the estimate down.
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
-            let is_late = |(bytes, sent): (usize, Duration)| {
-                now > sent + allowed + Duration::from_secs_f64(bytes as f64 / limit)
-            };
-            path.is_held_up = are_owed && path.oldest.is_some_and(is_late);
+            path.unreported.tick(now, limit * seconds);
+            let allowed = 2 * path.round_trip() + interval + AVERAGE;
+            path.is_held_up = are_owed && path.unreported.age(now) > allowed;
         }
         let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
@@ -339,7 +329,7 @@ impl Pacing {
                 actions.push(Action::Stamp(id));
             }
             let under_way = self.uploads.under_way(id);
-            if path.unreported + under_way > SMALLEST_TURN / 4 {
+            if path.unreported.bytes + under_way > SMALLEST_TURN / 4 {
                 actions.push(Action::Count(id));
             }
             if let Some(downlink) = path.downlink {

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `stamp` | the few bytes that ride on control messages, from which all else is learned |
 //! | `queue` | turns their one-way delays into the queue on one direction of the own link |
+//! | `unreported` | whether the chunks for a peer are overdue, which is another sign of a queue |
 //! | `capacity` | the one feedback loop: what that direction carries |
 //! | `budget` | spends it: first on all that is sent unasked, and the rest on downloads |
 //! | `uploads` | whose download gets the uplink's next turn |
@@ -23,6 +24,7 @@ mod machine;
 mod parameters;
 mod queue;
 mod stamp;
+mod unreported;
 mod uploads;
 
 pub use machine::{Action, Bandwidth, Pacing};

@@ -23,6 +23,9 @@ pub const FORGETTING: f64 = 0.003;
 pub const FULL: Duration = Duration::from_millis(15);
 /// So does a greater share of lost packets.
 pub const LOSS: f64 = 0.05;
+/// A socket passes at least this share of its limit, which counts headers too, and is set anew only
+/// when it is off by a fifth.
+pub const SOCKET_SHARE: f64 = 0.75;
 /// A queue is to be gone in about this long, so a longer one has a stronger effect.
 pub const DRAIN: Duration = Duration::from_millis(400);
 /// In seconds. A queue that passes sooner on a link that was not used up is taken for the peers'.

@@ -182,23 +182,18 @@ fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
     assert_eq!(pair.source.bandwidth().queue, Duration::ZERO);
 }
 
-/// When a downlink is first called full within `millis`, while 2 MB of chunks for each peer go out at
-/// just the peers' low estimates. That takes 13 s.
-fn first_called_full(millis: u32) -> Option<Duration> {
-    const DOWNLINK_KB: u32 = 150;
+/// When a downlink is first called full within `millis`, while 2 MB of chunks go out to each peer.
+/// At each millisecond, `kb` gives the peers' estimates and what arrives, in kilobytes a second.
+fn first_called_full(millis: u32, kb: fn(u32) -> (u32, u32)) -> Option<Duration> {
     const STEP_MS: u32 = 10;
     let mut pacing = Pacing::new(4);
     (1..4).for_each(|peer| pacing.on_sent(ms(0), id(peer), 2_000_000, Channel::Chunks));
-    // The sockets keep to the peers' estimates, and all that they send arrives.
-    let report = Stamp {
-        downlink_kb: DOWNLINK_KB,
-        received: DOWNLINK_KB * STEP_MS,
-        ..Stamp::decode(&[0; _])
-    };
     (1..millis / STEP_MS).map(|step| ms(u64::from(STEP_MS * step))).find(|&now| {
-        for peer in (1..4).map(id) {
-            pacing.on_stamp(now, peer, Stamp { sent_us: now.as_micros() as u32, ..report });
-        }
+        let (sent_us, (downlink_kb, arriving_kb)) =
+            (now.as_micros() as u32, kb(now.as_millis() as u32));
+        let received = arriving_kb * STEP_MS;
+        let report = Stamp { sent_us, downlink_kb, received, ..Stamp::decode(&[0; _]) };
+        (1..4).for_each(|peer| _ = pacing.on_stamp(now, id(peer), report));
         pacing.poll(now, |_| true, &mut Vec::new());
         pacing.stamp(now, id(1)).heavy_loss
     })
@@ -206,12 +201,24 @@ fn first_called_full(millis: u32) -> Option<Duration> {
 
 #[test]
 fn chunks_that_wait_only_for_the_limit_of_a_low_estimate_do_not_keep_it_low() {
-    assert_eq!(first_called_full(5_000), None);
+    assert_eq!(first_called_full(5_000, |_| (150, 150)), None);
 }
 
-/// Their allowance counts from the sending, but is for the bytes that are left, and so shrinks.
+/// At 150 KB a second, they take 13 s.
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_do_they_in_the_second_half_of_their_wait() {
-    assert_eq!(first_called_full(14_000), None, "known issue: a downlink is called full");
+    assert_eq!(first_called_full(14_000, |_| (150, 150)), None);
+}
+
+#[test]
+fn nor_do_they_once_the_estimate_has_risen_or_if_the_socket_lags_behind_it() {
+    let rising = |millis| if millis < 8_000 { (150, 150) } else { (400, 400) };
+    assert_eq!(first_called_full(14_000, rising), None);
+    assert_eq!(first_called_full(20_000, |_| (150, 120)), None);
+}
+
+#[test]
+fn chunks_that_take_far_longer_than_the_estimate_explains_are_held_up() {
+    let called_full = first_called_full(14_000, |_| (2000, 150));
+    assert!(called_full.is_some_and(|at| at < ms(2000)), "{called_full:?}");
 }
