@@ -51,7 +51,9 @@ impl Delivery {
         self.mean += (latest - self.mean) * seconds / self.seconds.min(1.0);
         // Reports from before a collapse come late, and must not hold the estimate up.
         let keeps_up = self.seconds > AVERAGE.as_secs_f64() && 1.5 * self.mean > FLOOR * estimate;
-        self.best = if keeps_up { self.best.max(self.mean) } else { 0.0 };
+        // More than the estimate is a rush. A floor under that could lie above what the link carries,
+        // and the queue would then never go.
+        self.best = if keeps_up { self.best.max(self.mean.min(estimate)) } else { 0.0 };
         // A longer route looks like a queue until it is forgotten. Without a floor, each step down
         // would lower what is delivered, and so call for the next.
         (BACK_OFF * self.mean).max(FLOOR * self.best)
@@ -107,5 +109,21 @@ impl Capacity {
     /// The rate to spend now: the estimate, less what drains the queue.
     pub fn usable(&self) -> f64 {
         self.rate * (1.0 - self.queue.saturating_sub(FULL).div_duration_f64(DRAIN)).max(FLOOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rush_of_late_reports_does_not_hold_the_estimate_above_a_full_link() {
+        const LINK: f64 = 1_250_000.0;
+        let mut capacity = Capacity { rate: 1.15 * LINK, ..Capacity::new() };
+        for tick in 0..100 {
+            let delivered = if tick < 10 { 2.0 * LINK } else { LINK };
+            capacity.learn(TICK.as_secs_f64(), 4 * FULL, delivered, delivered);
+        }
+        assert!(capacity.rate < LINK, "{}", capacity.rate / LINK);
     }
 }
