@@ -193,6 +193,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A long round trip kept validators from connecting](bug-long-round-trips.md)
 - [A short pause of the machine collapsed its uplink](bug-paused-machine.md)
 - [A low estimate of a downlink held itself down, and reading stood still](bug-estimate-holds-itself-down.md)
+- [A rush of reports held an estimate above its link](bug-estimate-above-the-link.md)
+- [Liars and their victims made an idle link look full](bug-idle-link-looks-full.md)
 - [Liars could fill a link with bytes that nobody asked for](bug-unasked-bytes.md)
 - [A power cut undid steps of the ceremony](bug-ceremony-power-cut.md)
 - [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)

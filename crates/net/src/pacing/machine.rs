@@ -46,6 +46,7 @@ struct Path {
     stamped_at: Duration,
     /// The peer's own word on its link.
     downlink: Option<f64>,
+    is_peer_full: bool,
     pace: f64,
     /// Whether its bulk socket holds far more than the pace explains.
     is_backlogged: bool,
@@ -195,6 +196,7 @@ impl Pacing {
             downlink_kb: (self.down.capacity.usable() / 1e3) as u32,
             pace_kb: (self.down.pace_of(to) / 1e3) as u32,
             is_busy: now < self.busy_until,
+            is_full: self.up.capacity.queue.max(self.down.capacity.queue) > FULL,
         }
     }
 
@@ -215,6 +217,7 @@ impl Pacing {
         let delivered = path.unreported.on_report(stamp.received as usize);
         self.up.delivered.add(delivered + self.uploads.set_arrived(from, stamp.downloaded));
         path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
+        path.is_peer_full = stamp.is_full;
         path.pace = f64::from(stamp.pace_kb) * 1e3;
         path.busy_until = if stamp.is_busy { now + BUSY } else { now };
         self.uploads.set_credit(from, stamp.credit)
@@ -288,10 +291,11 @@ impl Pacing {
         let is_measured = now < self.busy_until;
         let are_owed = is_measured && now > self.busy_since + DRAIN + interval;
         let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
-        let queue = |delay: fn(&Path) -> &Delay| {
-            is_measured.then(|| queue::common(self.paths.iter().map(delay), due, self.f)).flatten()
+        let queue = |delay: fn(&Path) -> Delay| {
+            let paths = self.paths.iter().map(|it| (delay(it), it.is_peer_full));
+            is_measured.then(|| queue::common(paths, due, self.f)).flatten()
         };
-        let (up, down) = (queue(|it| &it.out), queue(|it| &it.back));
+        let (up, down) = (queue(|it| it.out), queue(|it| it.back));
         for path in &mut self.paths {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
@@ -299,7 +303,9 @@ impl Pacing {
             let allowed = 2 * path.round_trip() + interval + AVERAGE;
             path.is_held_up = are_owed && path.unreported.age(now) > allowed;
         }
-        let overflow = |is_heavy: fn(&Path) -> _| queue::overflow(self.paths.iter().map(is_heavy));
+        let overflow = |is_heavy: fn(&Path) -> _| {
+            queue::overflow(self.paths.iter().map(|it| (is_heavy(it), it.is_peer_full)), self.f)
+        };
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
         let held_up = overflow(|it| it.is_held_up);
         self.up

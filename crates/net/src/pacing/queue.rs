@@ -5,6 +5,10 @@
 //! queue is what nearly all paths have in common: the (f + 1)-th shortest. Liars can move that
 //! neither below nor above what some honest peer saw.
 //!
+//! But f liars can flood f honest peers, and then those do see a queue. So a peer says when its own
+//! link is full. Unless the paths to more than f *other* peers show the queue, it is believed only if
+//! more than 2f paths do, which liars and their victims together are not.
+//!
 //! Random loss delays a few stamps, and leaves that figure alone. But a queue can be so shallow that
 //! it overflows before it shows, and drops large packets while stamps slip through. So it also counts
 //! as a queue if most paths lose far more of their data than a wide-area network does, or if their
@@ -49,11 +53,15 @@ impl Loss {
     }
 }
 
-/// The queue that heavy loss stands for. It takes half of all the paths: f + 1 would let liars
-/// turn one honest peer's hiccup into a full link.
-pub(super) fn overflow(paths: impl ExactSizeIterator<Item = bool>) -> Duration {
+/// The queue that heavy loss stands for, given whether each path has it and whether its peer's link is
+/// full. It takes half of all the paths: f + 1 would let liars turn one honest peer's hiccup into a
+/// full link.
+pub(super) fn overflow(paths: impl ExactSizeIterator<Item = (bool, bool)>, f: usize) -> Duration {
     let all = paths.len();
-    if 2 * paths.filter(|is_heavy| *is_heavy).count() >= all { 4 * FULL } else { Duration::ZERO }
+    let heavy: Vec<_> = paths.filter(|(is_heavy, _)| *is_heavy).collect();
+    let unexplained = heavy.iter().filter(|(_, is_peer_full)| !is_peer_full).count();
+    let is_own = 2 * heavy.len() >= all && (unexplained > f || heavy.len() > 2 * f);
+    if is_own { 4 * FULL } else { Duration::ZERO }
 }
 
 impl Delay {
@@ -85,15 +93,20 @@ impl Delay {
     }
 }
 
-/// The queue that all but `f` of the paths have, if more than that many are known. Each should have
-/// had a sample since `due`, and a missing one is late by at least the time since then.
-pub(super) fn common<'a>(
-    delays: impl Iterator<Item = &'a Delay>,
+/// The queue that all but `f` of the paths have, if more than that many are known. Each comes with
+/// whether its peer's link is full. Each should have had a sample since `due`, and a missing one is
+/// late by at least the time since then.
+pub(super) fn common(
+    paths: impl Iterator<Item = (Delay, bool)>,
     due: Duration,
     f: usize,
 ) -> Option<Duration> {
-    let known = delays.filter_map(|delay| delay.0);
     let queue = |it: Known| it.excess.max(due.saturating_sub(it.at));
-    let mut queues: Vec<_> = known.map(queue).collect();
-    (queues.len() > f).then(|| *queues.select_nth_unstable(f).1)
+    let known = paths.filter_map(|(delay, is_peer_full)| Some((queue(delay.0?), is_peer_full)));
+    let mut queues: Vec<_> = known.collect();
+    queues.sort_unstable();
+    let (common, _) = *queues.get(f)?;
+    let unexplained = queues.iter().filter(|(queue, is_peer_full)| *queue > FULL && !is_peer_full);
+    let is_doubtful = common > FULL && unexplained.count() <= f;
+    Some(if is_doubtful { queues[f.saturating_sub(1)].0 } else { common })
 }

@@ -23,6 +23,8 @@ pub struct Stamp {
     pub pace_kb: u32,
     /// Whether the sender's link is busy, so that it wants regular stamps.
     pub is_busy: bool,
+    /// Whether the sender finds its own link full, which explains a queue on this path.
+    pub is_full: bool,
 }
 
 impl Stamp {
@@ -45,7 +47,8 @@ impl Stamp {
         bytes[..Self::BYTES - 1].copy_from_slice(words.map(u32::to_be_bytes).as_flattened());
         bytes[Self::BYTES - 1] = u8::from(self.echo_us.is_some())
             | u8::from(self.is_busy) << 1
-            | u8::from(self.heavy_loss) << 2;
+            | u8::from(self.heavy_loss) << 2
+            | u8::from(self.is_full) << 3;
         bytes
     }
 
@@ -63,6 +66,7 @@ impl Stamp {
             heavy_loss: flags & 4 != 0,
             downloaded: word(6),
             is_busy: flags & 2 != 0,
+            is_full: flags & 8 != 0,
         }
     }
 }

@@ -10,14 +10,16 @@ use crate::cluster::Direction::{Down, Up};
 use crate::cluster::*;
 use crate::network::MBPS;
 
-const LIES: [(&str, Lie); 19] = [
+const GLOOM: Lie =
+    |it, _| Some(Stamp { sent_us: 0, echo_us: Some(it.sent_us), heavy_loss: true, ..it });
+const DENIAL: Lie = |it, _| Some(Stamp { echo_us: Some(0), credit: 0, ..it });
+
+const LIES: [(&str, Lie); 21] = [
     ("no queue anywhere", |it, _| {
         let sent_us = it.sent_us.wrapping_mul(2);
         Some(Stamp { sent_us, echo_us: Some(0), heavy_loss: false, is_busy: false, ..it })
     }),
-    ("a queue everywhere", |it, _| {
-        Some(Stamp { sent_us: 0, echo_us: Some(it.sent_us), heavy_loss: true, ..it })
-    }),
+    ("a queue everywhere", GLOOM),
     ("chunks reported in lumps", |it, _| {
         let is_time = (it.sent_us / 1_000_000).is_multiple_of(5);
         Some(Stamp { received: if is_time { u32::MAX } else { 0 }, ..it })
@@ -42,6 +44,8 @@ const LIES: [(&str, Lie); 19] = [
         let credit = it.credit.wrapping_add(1 << 30);
         Some(Stamp { downloaded: it.downloaded & !0xf_ffff, credit, pace_kb: u32::MAX, ..it })
     }),
+    ("a full link", |it, _| Some(Stamp { is_full: true, ..it })),
+    ("a full link, and no queue", |it, _| Some(Stamp { is_full: true, echo_us: Some(0), ..it })),
     ("noise", |_, rng| Some(Stamp::decode(&rng.random()))),
 ];
 
@@ -76,7 +80,7 @@ fn lying_sources_neither_slow_the_others_nor_hide_a_queue() {
 }
 
 #[test]
-fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
+pub fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
     no_lie_does_much_harm(Up);
 }
 
@@ -144,14 +148,76 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
     }
 }
 
+/// Runs for 20 s, while the last f validators tell a `lie` and flood the f before them. The flood is
+/// on validator 0's paths to those, and keeps rising until it overflows.
+fn run_with_floods(cluster: &mut Cluster, n: usize, direction: Direction, lie: Lie) {
+    let f = (n - 1) / 3;
+    cluster.watch(direction, 1);
+    for flood_ms in [30, 60, 120, 1000].repeat(5) {
+        for liar in n - f..n {
+            cluster[liar].lie = Some(lie);
+            let victim = &mut cluster[liar - f];
+            let link = if direction == Up { &mut victim.down } else { &mut victim.up };
+            (link.mbps, link.flood) = (200.0, ms(flood_ms));
+        }
+        cluster.watch(direction, 1);
+    }
+}
+
+#[test]
+fn liars_that_flood_f_others_do_not_make_an_idle_uplink_look_full() {
+    for n in [4, 7, 16] {
+        let mut cluster = Cluster::through(n, Up, 200.0);
+        run_with_floods(&mut cluster, n, Up, GLOOM);
+        let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
+        assert!(mbps > 100.0, "with {n} validators, 200 Mbps are taken for {mbps:.1}");
+    }
+}
+
+#[test]
+fn nor_a_downlink() {
+    let mut cluster = Cluster::through(7, Down, 200.0);
+    run_with_floods(&mut cluster, 7, Down, GLOOM);
+    let mbps = cluster[0].pacing.bandwidth().downlink / MBPS;
+    assert!(mbps > 100.0, "200 Mbps are taken for {mbps:.1}");
+}
+
+#[test]
+fn a_link_that_is_full_meanwhile_is_used_and_keeps_a_short_queue() {
+    for direction in [Down, Up] {
+        let mut cluster = Cluster::through(7, direction, 50.0);
+        run_with_floods(&mut cluster, 7, direction, GLOOM);
+        let seen = cluster.watch(direction, 3);
+        assert!(seen.share > 0.5 && seen.median_queue_ms < 60, "{seen:?}");
+    }
+}
+
+/// Validator 0's uplink is too thin for its readers, and the last two of them deny its queue.
+fn beside_deniers() -> Cluster {
+    let mut cluster = Cluster::through(7, Up, 50.0);
+    for liar in 5..7 {
+        // With another clock, such an echo would be taken for a jump.
+        cluster[liar].clock = cluster[0].clock;
+        cluster[liar].lie = Some(DENIAL);
+    }
+    cluster
+}
+
+#[test]
+fn liars_that_flood_fewer_than_f_others_do_not_hide_a_queue() {
+    let mut cluster = beside_deniers();
+    (cluster[4].down.mbps, cluster[4].down.flood) = (200.0, ms(100));
+    cluster.watch(Up, 20);
+    let seen = cluster.watch(Up, 3);
+    assert!(seen.median_queue_ms < 60, "{seen:?}");
+}
+
+/// The stamps are then just those of an idle link in gloom, with liars and honest peers exchanged.
 #[test]
 #[should_panic(expected = "known issue")]
-fn liars_that_flood_f_others_do_not_make_an_idle_uplink_look_full() {
-    let mut cluster = Cluster::through(7, Up, 200.0);
-    // Four paths of six show a growing queue: two by a lie, and two at their own end.
-    let gloom: Lie = |it, _| Some(Stamp { echo_us: Some(it.sent_us), heavy_loss: true, ..it });
-    (3..7).for_each(|peer| cluster[peer].lie = Some(gloom));
-    cluster.watch(Up, 20);
-    let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
-    assert!(mbps > 50.0, "known issue: an uplink of 200 Mbps is taken for {mbps:.1}");
+fn nor_do_liars_that_flood_f_others_hide_one() {
+    let mut cluster = beside_deniers();
+    run_with_floods(&mut cluster, 7, Up, DENIAL);
+    let seen = cluster.watch(Up, 3);
+    assert!(seen.median_queue_ms < 60, "known issue: a queue is hidden: {seen:?}");
 }

@@ -53,6 +53,8 @@ pub struct Link {
     pub mbps: f64,
     /// The longest queue that it holds.
     pub depth: Duration,
+    /// A flood keeps its queue this long, as far as it holds that.
+    pub flood: Duration,
     /// The bytes of downloads that have passed, with their headers.
     pub downloaded: usize,
     /// Each packet's length. One without a segment is traffic that pacing does not see.
@@ -64,7 +66,15 @@ pub struct Link {
 impl Link {
     pub fn new(mbps: f64) -> Self {
         let (depth, packets) = (Duration::from_millis(250), VecDeque::new());
-        Self { mbps, depth, downloaded: 0, packets, bytes: 0, allowance: 0.0 }
+        Self {
+            mbps,
+            depth,
+            flood: Duration::ZERO,
+            downloaded: 0,
+            packets,
+            bytes: 0,
+            allowance: 0.0,
+        }
     }
 
     pub fn queue(&self) -> Duration {
@@ -78,6 +88,13 @@ impl Link {
 
     pub fn push_unseen(&mut self, bytes: usize) {
         self.push_packet(bytes, None);
+    }
+
+    /// Adds what the flood brings in one step, and returns its bytes.
+    pub fn top_up(&mut self) -> usize {
+        let before = self.bytes;
+        while self.queue() < self.flood && self.push_packet(PAYLOAD_BYTES + HEADER_BYTES, None) {}
+        self.bytes - before
     }
 
     fn push_packet(&mut self, bytes: usize, segment: Option<Segment>) -> bool {
