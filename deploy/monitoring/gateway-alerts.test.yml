@@ -18,6 +18,7 @@ tests:
       - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
       - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
       - { series: 'tidelog_gateway_outdated{instance="outdated"}', values: 1x30 }
+      - { series: 'tidelog_gateway_unknown_total{instance="upgraded"}', values: 1x30 }
       - { series: 'tidelog_gateway_moved{instance="moved"}', values: 1x30 }
       - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
       - { series: 'tidelog_gateway_pending{instance="stuck"}', values: 500x30 }
@@ -37,6 +38,7 @@ tests:
           - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
           - { labels: '{alertname="GatewayOutdated", instance="outdated"}', value: 1 }
+          - { labels: '{alertname="GatewayUnknownPayments", instance="upgraded"}', value: 1 }
           - { labels: '{alertname="GatewayNotCleared", instance="moved"}', value: 1 }
           - { labels: '{alertname="GatewayFull", instance="full"}', value: 1 }
           - { labels: '{alertname="GatewayStuck", instance="stuck"}', value: 1 }

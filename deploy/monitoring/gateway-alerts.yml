@@ -26,6 +26,13 @@ groups:
           summary: "{{ $labels.instance }} runs on an old outbox, or a copy of its outbox pays too"
           description: It takes no more keys, and some may have been paid twice. See "An old or copied outbox" in docs/gateway.md.
 
+      - alert: GatewayUnknownPayments
+        expr: tidelog_gateway_unknown_total > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has found payments in its name that it does not know"
+          description: Unless a stranger made them, it runs on a backup or a copy from before an upgrade. See "An old or copied outbox" in docs/gateway.md. A restart resets the count.
+
       - alert: GatewayNotCleared
         expr: tidelog_gateway_moved == 1
         for: 2m

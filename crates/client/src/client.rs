@@ -148,11 +148,10 @@ impl Client {
     }
 
     /// Follows every copy that is listed under `topic`, valid or not, with proof that none is missing.
-    /// It ends before the slot `until`, if there is one.
-    pub fn follow_topic(&self, topic: Bytes, from: Slot, until: Option<Slot>) -> Reader {
+    pub fn follow_topic(&self, topic: Bytes, from: Slot) -> Reader {
         let read =
             Read { from: Position { slot: from, index: 0 }, follow: true, ..Read::default() };
-        let scope = Scope { topic: Some(topic), until, ..Scope::default() };
+        let scope = Scope { topic: Some(topic), ..Scope::default() };
         Reader::new(self.validators.clone(), read, scope)
     }
 
@@ -237,6 +236,11 @@ impl Client {
             }
         }
         Ok(false)
+    }
+
+    /// The validator that it asks first.
+    pub fn home(&self) -> ValidatorId {
+        self.validators.options.home
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.

@@ -16,13 +16,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidelog_client::{Client, Saved, Saves, Sender};
+use tidelog_client::{Client, Saved, Saves};
 use tidelog_core::{Payment, Slot, Validity};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing};
+use crate::dispatch::Dispatch;
 use crate::metrics::Metrics;
 use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement};
 
@@ -58,9 +59,11 @@ impl Queues {
     /// Returns the settlements of what needs no more than `saved`, and queues the rest.
     fn sort(&self, saved: &Saved, was_sent_once: bool) -> Vec<Settlement> {
         let mut settlements = Vec::new();
-        // A lone seal has no outcome.
-        for copies in Copies::split(saved).into_iter().filter(|it| it.validity != NEVER_VALID) {
+        for copies in Copies::split(saved) {
             match copies.timing() {
+                _ if copies.validity == NEVER_VALID => {
+                    settlements.push(Settlement::expired(copies.envelopes().to_vec()));
+                }
                 Timing::Valid if was_sent_once => settlements.extend(copies.settlements()),
                 Timing::Valid | Timing::Late => drop(self.doubtful.send(copies)),
                 Timing::Early => drop(self.early.send(copies)),
@@ -86,16 +89,17 @@ impl Courier {
     }
 
     async fn deliver(&self) -> Result<Infallible, Refusal> {
-        let earlier =
-            self.outbox.call(|outbox, _| Ok(with_seal(outbox.unsettled(), outbox))).await?;
+        let (earlier, sealer) = self.outbox.call(|it, _| Ok((it.unsettled(), it.sealer()))).await?;
         let sent_before = earlier.len() as u64;
         let (sender, saves) = self.client.pipeline();
+        let (dispatch, released) = Dispatch::new(sender, sealer);
         let (doubtful, to_search) = mpsc::unbounded_channel();
         let (early, to_resend) = mpsc::unbounded_channel();
         let queues = Queues { doubtful, early };
         tokio::select! {
-            failure = self.send(sender, earlier) => failure,
-            failure = self.receive(saves, sent_before, &queues) => failure,
+            failure = self.send(&dispatch, earlier) => failure,
+            never = dispatch.forward(released) => Ok(never),
+            failure = self.receive(saves, sent_before, &dispatch, &queues) => failure,
             failure = self.resend(to_resend, &queues) => failure,
             failure = self.search(to_search) => failure,
         }
@@ -103,22 +107,18 @@ impl Courier {
 
     async fn send(
         &self,
-        mut sender: Sender,
-        mut payments: Vec<Payment>,
+        dispatch: &Dispatch,
+        earlier: Vec<Payment>,
     ) -> Result<Infallible, Refusal> {
+        // All that may have been sent before gets the lowest numbers, by which `receive` knows it.
+        dispatch.send(earlier).await;
+        dispatch.flush().await;
         let mut condition = self.outbox.condition();
         loop {
-            // A stopped pipeline tells `receive` why.
-            let envelopes = payments.iter().map(|payment| payment.bytes().clone()).collect();
-            if sender.send(envelopes).await.is_err() {
-                return std::future::pending().await;
-            }
             until_unstamped(&mut condition).await;
             let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
-            let stamp =
-                move |outbox: &mut Outbox, _| Ok(with_seal(outbox.stamp(validity)?, outbox));
-            payments = self.outbox.call(stamp).await?;
+            dispatch.send(self.outbox.call(move |it, _| it.stamp(validity)).await?).await;
         }
     }
 
@@ -126,6 +126,7 @@ impl Courier {
         &self,
         mut saves: Saves,
         sent_before: u64,
+        dispatch: &Dispatch,
         queues: &Queues,
     ) -> Result<Infallible, Refusal> {
         loop {
@@ -134,6 +135,7 @@ impl Courier {
             let mut settlements = Vec::new();
             for saved in [first].into_iter().chain(ready).take(GROUP) {
                 let saved = saved?;
+                dispatch.on_saved(saved.numbers.clone());
                 let was_sent_once = !saved.resent && saved.numbers.start >= sent_before;
                 settlements.extend(queues.sort(&saved, was_sent_once));
             }
@@ -174,7 +176,8 @@ impl Courier {
     }
 
     pub async fn settle(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
-        for settlement in &settlements {
+        // A lone seal is no payment.
+        for settlement in settlements.iter().filter(|it| it.validity() != Some(NEVER_VALID)) {
             let counter = match settlement.outcome(0) {
                 Outcome::Saved(_) => &self.metrics.saved,
                 Outcome::Expired => &self.metrics.expired,
@@ -186,11 +189,6 @@ impl Courier {
         };
         self.outbox.call(settle).await
     }
-}
-
-/// A lone seal goes ahead of its `payments` in the same stream, so that it is saved when they are.
-fn with_seal(payments: Vec<Payment>, outbox: &Outbox) -> Vec<Payment> {
-    outbox.lone_seal().into_iter().chain(payments).collect()
 }
 
 async fn find_head<F>(ask: impl Fn() -> F) -> Slot

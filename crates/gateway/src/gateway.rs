@@ -82,7 +82,12 @@ impl Gateway {
             read_access,
         };
         let shared = Shared::new(payments, client.clone());
-        let lookout = Lookout { client: client.separate(), outbox: outbox.clone(), sealer };
+        let lookout = Lookout {
+            client: client.separate(),
+            outbox: outbox.clone(),
+            sealer,
+            metrics: metrics.clone(),
+        };
         let courier = Courier { searcher: client.separate(), client, outbox, settings, metrics };
         Ok(Self { listener, shared, courier, lookout })
     }
@@ -102,6 +107,7 @@ impl Gateway {
             never = self.listener.serve(port::routes(self.shared)) => never,
             never = self.courier.run() => never,
             never = self.lookout.run() => never,
+            never = self.lookout.read_unsealed() => never,
             never = outbox.keep_time() => never,
         }
     }

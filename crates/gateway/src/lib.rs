@@ -15,6 +15,7 @@
 mod bookmark;
 mod copies;
 mod courier;
+mod dispatch;
 mod error;
 mod gateway;
 mod lookout;
@@ -27,6 +28,7 @@ mod reads;
 mod refusal;
 pub mod request;
 mod searches;
+mod unsealed;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]

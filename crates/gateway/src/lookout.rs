@@ -2,8 +2,13 @@
 //!
 //! Every slot is read once, with proof that no seal is left out, and the outbox remembers how far that
 //! has got. An outbox at home does not wait for this. A moved one does: see [`Standing`].
+//!
+//! It follows the topic of seals, whose proof needs f + 1 validators that download. Whenever that does not
+//! keep up with the log, it catches up by a [`Scan`](tidelog_client::Scan), which needs only one, gives a
+//! page on a thin link its time, and takes turns among validators.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_client::{Client, Page};
@@ -12,22 +17,24 @@ use tokio::time::{sleep, timeout};
 
 use crate::Refusal;
 use crate::courier::pause;
+use crate::metrics::Metrics;
 use crate::outbox::{Handle, Sealer, Standing, Usage};
 
 /// After a failure.
 const PAUSE: Duration = Duration::from_secs(1);
-/// A read is begun anew after this long, so that a liar who trickles cannot keep it.
-const LONGEST_READ: Duration = Duration::from_secs(60);
+/// Following the topic may take this long to reach a slot that is ordered.
+const LONGEST_LAG: Duration = Duration::from_secs(5);
 
 pub struct Lookout {
     /// With connections of its own, so that a long read never holds up receipts.
     pub client: Client,
     pub outbox: Handle,
     pub sealer: Sealer,
+    pub metrics: Metrics,
 }
 
 impl Lookout {
-    pub async fn run(self) -> Infallible {
+    pub async fn run(&self) -> Infallible {
         loop {
             if let Err(failure) = self.look().await {
                 tracing::debug!(%failure, "cannot read the outbox's seals");
@@ -36,10 +43,9 @@ impl Lookout {
         }
     }
 
-    /// Reads for as long as the outbox keeps its standing, or for a while.
+    /// Reads for as long as the outbox keeps its standing, or until it has caught up.
     async fn look(&self) -> Result<(), Refusal> {
-        let ask = self.outbox.call(|it, _| Ok((it.usage(), it.unread(), it.last_stamped_at())));
-        let (usage, unread, last_stamped_at) = ask.await?;
+        let (usage, unread) = self.outbox.call(|it, _| Ok((it.usage(), it.unread()))).await?;
         let Some(unread) = unread else {
             let head = self.client.head().await?;
             return self.outbox.call(move |outbox, _| outbox.inspect(&[], head)).await;
@@ -49,54 +55,96 @@ impl Lookout {
             Standing::Moved => self.check(Standing::Moved, unread).await,
             Standing::Checked if usage.has_held => self.check(Standing::Checked, unread).await,
             Standing::Checked => tokio::select! {
-                read = self.follow(unread, None) => read,
+                read = self.keep_up(unread) => read,
                 () = self.until(|usage| usage.has_held || usage.standing == Standing::Moved) => Ok(()),
             },
-            // Validators take turns at a read that has an end.
-            Standing::AtHome => {
-                self.follow(unread, last_stamped_at.filter(|it| *it > unread)).await
-            }
+            Standing::AtHome => self.keep_up(unread).await,
         }
     }
 
     /// Reads all that was saved from `unread` until this call, for an outbox in `standing`.
     async fn check(&self, standing: Standing, unread: Slot) -> Result<(), Refusal> {
-        let head = self.client.fresh_head().await?;
+        self.scan(unread..self.client.fresh_head().await?).await?;
+        self.outbox.call(move |it, _| it.pass_check(standing)).await
+    }
+
+    async fn keep_up(&self, unread: Slot) -> Result<(), Refusal> {
+        let missed = tokio::select! {
+            ended = self.follow(unread) => return ended,
+            missed = self.until_behind() => missed?,
+        };
+        self.scan(missed).await
+    }
+
+    /// Waits until some slots that are proven to exist have not been read in time, and returns them.
+    async fn until_behind(&self) -> Result<Range<Slot>, Refusal> {
+        loop {
+            let stamped_at = self.outbox.call(|it, _| Ok(it.last_stamped_at())).await?;
+            let (claimed, ()) = tokio::join!(self.claimed_length(), sleep(LONGEST_LAG));
+            let unread = self.outbox.call(|it, _| Ok(it.unread())).await?.unwrap_or_default();
+            if let Some(stamped_at) = stamped_at.filter(|it| unread < *it) {
+                return Ok(unread..stamped_at);
+            }
+            // A head costs a slot, so an idle log is not asked for one.
+            if unread < claimed
+                && let Ok(head) = self.client.fresh_head().await
+            {
+                return Ok(unread..head.next());
+            }
+        }
+    }
+
+    /// How many slots are ordered, by the word of home or of a random other validator.
+    async fn claimed_length(&self) -> Slot {
+        let ask = async |validator| {
+            let status = timeout(LONGEST_LAG, self.client.status(validator)).await;
+            status.ok().and_then(Result::ok).map_or(0, |it| it.ordered)
+        };
+        let home = self.client.home();
+        let (own, other) = tokio::join!(ask(home), ask(self.client.another(home)));
+        Slot(own.max(other))
+    }
+
+    /// Reads `slots`, or until the outbox is outdated.
+    async fn scan(&self, slots: Range<Slot>) -> Result<(), Refusal> {
         // The goal stays the same through failures, or a reader that lags would never reach it.
-        let (mut scan, mut has_failed) =
-            (self.client.scan(&self.sealer.topic(), unread..head), false);
+        let (mut scan, mut has_failed) = (self.client.scan(&self.sealer.topic(), slots), false);
         loop {
             match scan.next().await {
-                Ok(Some(page)) if self.show(&page).await? != standing => return Ok(()),
+                Ok(Some(page)) if self.is_outdated_by(&page).await? => return Ok(()),
                 Ok(Some(_)) => {}
-                Ok(None) => return self.outbox.call(move |it, _| it.pass_check(standing)).await,
-                Err(error) => pause("check the moved outbox", &error, &mut has_failed).await,
+                Ok(None) => return Ok(()),
+                Err(error) => pause("read the outbox's seals", &error, &mut has_failed).await,
             }
         }
     }
 
-    /// Reads by topic, for at most [`LONGEST_READ`] and until the outbox is outdated.
-    async fn follow(&self, from: Slot, until: Option<Slot>) -> Result<(), Refusal> {
-        let mut pages = self.client.follow_topic(self.sealer.topic().into(), from, until);
-        let read = async {
-            while let Some(page) = pages.next().await.transpose()? {
-                if let Standing::Outdated(_) = self.show(&page).await? {
-                    break;
-                }
+    /// Reads by topic, until the outbox is outdated.
+    async fn follow(&self, from: Slot) -> Result<(), Refusal> {
+        let mut pages = self.client.follow_topic(self.sealer.topic().to_vec().into(), from);
+        while let Some(page) = pages.next().await.transpose()? {
+            if self.is_outdated_by(&page).await? {
+                break;
             }
-            Ok(())
-        };
-        timeout(LONGEST_READ, read).await.unwrap_or(Ok(()))
+        }
+        Ok(())
     }
 
-    /// Shows the outbox its seals in `page`, and returns its standing after that.
-    async fn show(&self, page: &Page) -> Result<Standing, Refusal> {
-        let (mut seals, next) = (Vec::new(), page.next);
+    /// Shows the outbox its seals in `page`.
+    async fn is_outdated_by(&self, page: &Page) -> Result<bool, Refusal> {
+        let (mut seals, mut unproven, next) = (Vec::new(), Vec::new(), page.next);
         for (position, bytes) in page.entries() {
-            let found = Payment::parse(bytes.clone()).map(|it| self.sealer.seals(&it));
-            seals.extend(found.into_iter().flatten().map(|seal| (position.slot, seal)));
+            let listed = Payment::parse(bytes.clone()).filter(|it| self.sealer.lists(it));
+            let Some(payment) = listed else { continue };
+            match self.sealer.seals(&payment) {
+                // A copy of a folder of the first format has drawn another secret.
+                found if found.is_empty() => unproven.push((position, payment)),
+                found => seals.extend(found.into_iter().map(|it| (position.slot, it))),
+            }
         }
-        self.outbox.call(move |it, _| it.inspect(&seals, next).map(|()| it.usage().standing)).await
+        self.report_unknown(unproven).await?;
+        let inspect = self.outbox.call(move |it, _| it.inspect(&seals, next).map(|()| it.usage()));
+        Ok(matches!(inspect.await?.standing, Standing::Outdated(_)))
     }
 
     async fn until(&self, holds: impl Fn(&Usage) -> bool) {

@@ -23,6 +23,7 @@ pub struct Metrics {
     pub saved: Counter,
     pub expired: Counter,
     pub searched: Counter,
+    pub unknown: Counter,
     pub entries_read: Counter,
     pub answer_seconds: Histogram,
     pub searching: Gauge,
@@ -56,6 +57,8 @@ impl Metrics {
             counter
         };
         let searched = counter("searched", "Payments that were looked for in the log");
+        let help = "Payments in the name of a converted outbox that it does not know";
+        let unknown = counter("unknown", help);
         let entries_read = counter("entries_read", "Verified entries sent to applications");
 
         let mut gauge = |name, help| {
@@ -91,6 +94,7 @@ impl Metrics {
             saved: settled("saved"),
             expired: settled("expired"),
             searched,
+            unknown,
             entries_read,
             answer_seconds,
             searching,

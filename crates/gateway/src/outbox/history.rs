@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::Payment;
+use tidelog_core::{Payment, Slot};
 use tidelog_store::{Disk, Location, RecordLog};
 
 use super::index::{Index, KeyHash, Place};
@@ -182,6 +182,18 @@ impl History {
 
     pub fn newest_time(&self) -> u64 {
         self.closed.iter().map(|segment| segment.end_time).fold(self.recent_time, u64::max)
+    }
+
+    /// A slot that the log had reached when the latest payments were settled, or the first.
+    pub fn newest_slot(&mut self) -> Result<Slot, Error> {
+        let Some(newest) = self.recent.values().map(|place| place.record).max() else {
+            return Ok(Slot(0));
+        };
+        let settlement = self.read(newest)?;
+        Ok(match settlement.outcome(0) {
+            Outcome::Saved(position) => position.slot,
+            Outcome::Expired => settlement.validity().map_or(Slot(0), |it| it.expiry),
+        })
     }
 
     /// A record from the future would keep itself and all later ones until then.

@@ -10,7 +10,7 @@ use tidelog_core::{Payment, PaymentError, Slot, Validity};
 use crate::Refusal;
 
 /// Starts a gateway's own topic. No text in UTF-8 has this byte, so no application's topic does.
-const OWN_TOPIC: u8 = 0xff;
+pub const OWN_TOPIC: u8 = 0xff;
 /// What stands in an envelope until it is stamped.
 const UNSTAMPED: Validity = Validity { expiry: Slot(0), lifetime: 1 };
 
@@ -21,6 +21,13 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The byte `kind`, and then the name.
+    pub(super) fn topic(&self, kind: u8) -> [u8; 9] {
+        let mut topic = [kind; 9];
+        topic[1..].copy_from_slice(&self.name.to_be_bytes());
+        topic
+    }
+
     /// Checks the topics and the data that an application gives, and puts them in an envelope.
     pub fn draft(&self, key: &str, topics: &[String], data: &[u8]) -> Result<Draft, Refusal> {
         let most_topics = Payment::MAX_TOPICS - 1;
@@ -31,8 +38,7 @@ impl Identity {
         if data.is_empty() {
             return invalid("a payment must have at least one byte of data".into());
         }
-        let mut own = [OWN_TOPIC; 9];
-        own[1..].copy_from_slice(&self.name.to_be_bytes());
+        let own = self.topic(OWN_TOPIC);
         let topics = topics.iter().map(String::as_bytes).chain([&own[..]]);
         match Payment::new(UNSTAMPED, key.as_bytes(), topics, data) {
             Ok(payment) => Ok(Draft(payment)),

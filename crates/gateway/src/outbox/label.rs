@@ -1,5 +1,6 @@
 //! The record that makes a folder an outbox, and says whose it is and where it is at home.
 
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -17,10 +18,22 @@ use crate::Error;
 const FOLDER: &str = "identity";
 /// With one of these missing, keys would be forgotten unnoticed.
 const LOGS: [&str; 2] = [pending::FOLDER, history::FOLDER];
-/// The layout of all records in the folder. The first has no seals, and its label is an [`Owner`]
-/// alone. An outbox is made in that, and gets the rest of its label when it is first opened.
+/// The layout of all records in the folder. The first has no seals, and its label is an [`Owner`] alone.
+/// In the second a payment could be saved without its seal.
 const FIRST_FORMAT: u32 = 1;
-const FORMAT: u32 = 2;
+const SECOND_FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
+/// An outbox is made with an [`Owner`] alone, and gets the rest of its label when it is first opened.
+const UNOPENED: u32 = 0;
+
+/// What a folder was before it was opened. Unless it had the present format, its label has yet to be written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    New,
+    FirstFormat,
+    SecondFormat,
+    Present,
+}
 
 /// What a label of any format begins with.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -31,7 +44,7 @@ struct Owner {
 }
 
 /// The last one in its log counts.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Label {
     owner: Owner,
     secret: [u8; 32],
@@ -39,6 +52,8 @@ pub struct Label {
     pub home: Home,
     /// Where the log has shown that this folder is old, or that a copy of it pays.
     pub outdated_at: Option<Slot>,
+    /// If it was converted: the slots that are left to be read for payments without a seal.
+    pub unsealed: Option<Range<Slot>>,
 }
 
 /// What a folder keeps through restarts and renames, and no copy of it has. The number of its device
@@ -72,25 +87,26 @@ impl Label {
         }
         LOGS.into_iter().try_for_each(|folder| open(disk, folder).map(drop))?;
         let identity = Identity { name: rand::random() };
-        append(disk, &Owner { format: FIRST_FORMAT, cluster, identity })?;
+        append(disk, &Owner { format: UNOPENED, cluster, identity })?;
         Ok(true)
     }
 
-    /// That of the outbox in `folder`, and whether it is only just made and has yet to be written.
+    /// That of the outbox in `folder`.
     pub fn read(
         disk: &Arc<dyn Disk>,
         folder: &Path,
         cluster: Digest,
-    ) -> Result<(Self, bool), Error> {
+    ) -> Result<(Self, Origin), Error> {
         let (location, owner) = Owner::read(disk, cluster)?;
-        match owner.format {
-            FORMAT => Ok((open(disk, FOLDER)?.read(location)?, false)),
-            FIRST_FORMAT => {
-                let (owner, home) = (Owner { format: FORMAT, ..owner }, Home::of(folder)?);
-                Ok((Self { owner, secret: rand::random(), home, outdated_at: None }, true))
-            }
-            unknown => Err(Error::Format(unknown)),
-        }
+        let (origin, (_, secret, home, outdated_at)) = match owner.format {
+            FORMAT => return Ok((open(disk, FOLDER)?.read(location)?, Origin::Present)),
+            SECOND_FORMAT => (Origin::SecondFormat, open(disk, FOLDER)?.read(location)?),
+            FIRST_FORMAT => (Origin::FirstFormat, (owner, rand::random(), Home::of(folder)?, None)),
+            UNOPENED => (Origin::New, (owner, rand::random(), Home::of(folder)?, None)),
+            unknown => return Err(Error::Format(unknown)),
+        };
+        let owner = Owner { format: FORMAT, ..owner };
+        Ok((Self { owner, secret, home, outdated_at, unsealed: None }, origin))
     }
 
     pub fn write(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {

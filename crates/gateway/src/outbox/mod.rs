@@ -10,12 +10,13 @@
 //! while no validator is within reach, and does not age while it waits in the queue.
 //!
 //! It must also know every key that was ever paid in its name, which a backup or a copy does not. So each
-//! stamping leaves a [`Seal`] in the log, and what is found there decides its [`Standing`].
+//! stamping leaves a [seal](Sealer) in the log, and what is found there decides its [`Standing`].
 //!
 //! [`Outbox`] is synchronous, and meets its records through a [`Disk`](tidelog_store::Disk), so tests
 //! cut its power at every write. Nothing that it returns may be acted on before the next
 //! [`Outbox::sync`]. The thread behind `Handle` sees to that.
 
+mod evidence;
 mod history;
 mod identity;
 mod index;
@@ -32,7 +33,7 @@ mod usage;
 pub use self::identity::{Draft, Identity};
 pub use self::pending::Promise;
 pub(crate) use self::seal::NEVER_VALID;
-pub use self::seal::{Seal, Sealer};
+pub use self::seal::{Sealer, Sighting};
 pub(crate) use self::settlement::shifted;
 pub use self::settlement::{Outcome, Settlement};
 pub use self::standing::Standing;

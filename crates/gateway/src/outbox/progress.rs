@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_core::Slot;
 
-use super::seal::Seal;
+use super::seal::Serial;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -14,30 +14,29 @@ pub struct Progress {
     pub history_end: (u32, u64),
     /// It is proved that no slot before this holds a seal that this folder has not made.
     pub unread: Slot,
-    /// The latest seal of each of its runs, for as long as a seal of that run means anything.
-    seals: Vec<Seal>,
+    /// The latest serial of each of its runs, for as long as a seal of that run means anything.
+    serials: Vec<Serial>,
 }
 
 impl Progress {
-    pub fn add(&mut self, mut seal: Seal) {
-        if let Some(earlier) = self.seals.pop_if(|it| it.run == seal.run) {
-            seal.slot = seal.slot.max(earlier.slot);
+    pub fn add(&mut self, mut serial: Serial) {
+        if let Some(earlier) = self.serials.pop_if(|it| it.run == serial.run) {
+            serial.slot = serial.slot.max(earlier.slot);
         }
-        self.seals.push(seal);
+        self.serials.push(serial);
     }
 
-    pub fn latest_seal(&self) -> Option<Seal> {
-        self.seals.last().copied()
+    pub fn latest_serial(&self) -> Option<Serial> {
+        self.serials.last().copied()
     }
 
-    /// Whether `seal`, in `slot` of the log, is from a stamping that this folder knows nothing of.
-    pub fn is_foreign(&self, seal: Seal, slot: Slot) -> bool {
-        let covers = |own: &Seal| own.run == seal.run && own.serial >= seal.serial;
-        !seal.has_lapsed_at(slot) && !self.seals.iter().any(covers)
+    /// Whether this folder has made a stamping with the run and the number of `serial`.
+    pub fn has_reached(&self, serial: Serial) -> bool {
+        self.serials.iter().any(|own| own.run == serial.run && own.number >= serial.number)
     }
 
     pub fn read_until(&mut self, next: Slot) {
         self.unread = self.unread.max(next);
-        self.seals.retain(|seal| !seal.has_lapsed_at(self.unread));
+        self.serials.retain(|serial| !serial.has_lapsed_at(self.unread));
     }
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_client::Saved;
-use tidelog_core::{Position, Proof, Receipt, Thresholds};
+use tidelog_core::{Payment, Position, Proof, Receipt, Thresholds, Validity};
 
 /// What has become of a payment, for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +54,11 @@ impl Settlement {
     /// How many payments it is about.
     pub fn count(&self) -> usize {
         self.envelopes.len()
+    }
+
+    /// That of its first payment.
+    pub(crate) fn validity(&self) -> Option<Validity> {
+        Some(Payment::parse(self.envelopes.first()?.clone())?.validity())
     }
 
     /// The outcome of the payment at `offset`.

@@ -4,6 +4,7 @@
 //! still runs. Only the log can tell which. It is asked twice: before the folder takes a new key, and
 //! again before it first stamps one, since a copy that was idle until then has left nothing in the log.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -67,6 +68,15 @@ impl Residence {
         }
         self.is_checked = true;
         Ok(())
+    }
+
+    pub fn unsealed_slots(&self) -> Option<Range<Slot>> {
+        self.label.unsealed.clone()
+    }
+
+    pub fn leave_unsealed(&mut self, slots: Range<Slot>) -> Result<(), Error> {
+        self.label.unsealed = Some(slots);
+        self.label.write(&self.disk)
     }
 
     pub fn outdate(&mut self, slot: Slot) -> Result<(), Error> {

@@ -15,9 +15,9 @@ use tidelog_store::Disk;
 use super::history::{self, History};
 use super::identity::{Draft, Identity};
 use super::index::KeyHash;
-use super::label::Label;
+use super::label::{Label, Origin};
 use super::pending::{Pending, Promise};
-use super::seal::{Seal, Sealer};
+use super::seal::Sealer;
 use super::settlement::{Outcome, Settlement};
 use super::standing::{Residence, Standing};
 use super::usage::{Limits, Usage};
@@ -58,14 +58,14 @@ pub enum Known {
 /// One gateway's payments. See the [module](super).
 pub struct Outbox {
     sealer: Sealer,
-    residence: Residence,
+    pub(super) residence: Residence,
     /// Whether its secret was drawn at this opening, and it has yet to learn where the log ends.
-    is_unseen: bool,
+    pub(super) is_unseen: bool,
     /// The time in the last progress that was written.
     noted_at: u64,
     limits: Limits,
-    pending: Pending,
-    history: History,
+    pub(super) pending: Pending,
+    pub(super) history: History,
     /// After a failed write, memory and disk may disagree, so nothing more is synced.
     failure: Option<Error>,
 }
@@ -96,7 +96,7 @@ impl Outbox {
         cluster: Digest,
         limits: Limits,
     ) -> Result<Self, Error> {
-        let (label, is_new) = Label::read(&disk, folder, cluster)?;
+        let (mut label, origin) = Label::read(&disk, folder, cluster)?;
         let sealer = label.sealer();
         let segment_bytes = (limits.disk_bytes / SEGMENTS).min(LARGEST_SEGMENT);
         let mut history = History::open(disk.clone(), folder, sealer.identity.name, segment_bytes)?;
@@ -105,7 +105,10 @@ impl Outbox {
         if history.end() < pending.progress.history_end {
             return Err(Error::PutBack(history::FOLDER));
         }
-        if is_new {
+        if let Origin::FirstFormat | Origin::SecondFormat = origin {
+            label.unsealed = Some(history.newest_slot()?..Slot(u64::MAX));
+        }
+        if origin != Origin::Present {
             label.write(&disk)?;
         }
         if !pending.has_progress() {
@@ -118,7 +121,7 @@ impl Outbox {
         let noted_at = pending.progress.time;
         history.date_no_later_than(noted_at);
         let residence = Residence::new(disk, folder, label)?;
-        let (is_unseen, failure) = (is_new, None);
+        let (is_unseen, failure) = (matches!(origin, Origin::New | Origin::FirstFormat), None);
         Ok(Self { sealer, residence, is_unseen, noted_at, limits, pending, history, failure })
     }
 
@@ -254,11 +257,12 @@ impl Outbox {
     }
 
     /// Gives the oldest payments without a validity this one, and returns them for sending.
+    /// If none has room for their seal, that comes last, in an envelope that is settled like theirs.
     pub fn stamp(&mut self, validity: Validity) -> Result<Vec<Payment>, Refusal> {
         if self.residence.standing() != Standing::AtHome {
             return Ok(Vec::new());
         }
-        let stamped = self.pending.stamp(validity);
+        let stamped = self.pending.stamp(validity, self.history.end().0);
         self.or_halt(stamped)
     }
 
@@ -267,51 +271,12 @@ impl Outbox {
         self.pending.stamped()
     }
 
-    /// The latest seal, if none of its payments had room for it. It must be sent just ahead of them.
-    pub fn lone_seal(&self) -> Option<Payment> {
-        self.pending.lone_seal.map(|seal| self.sealer.alone(seal))
-    }
-
     /// Records the outcome of some of those. A second word on one of them halts the outbox.
     pub fn settle(&mut self, settlement: Settlement, now: u64) -> Result<(), Refusal> {
         self.advance(now)?;
         let is_first = settlement.envelopes.iter().all(|it| self.pending.begin_settling(it));
         let written =
             if is_first { self.history.push(settlement, now) } else { Err(Error::Unasked) };
-        self.or_halt(written)
-    }
-
-    /// The first slot that has not been searched for seals. `None` if there can be none in the log yet.
-    pub fn unread(&self) -> Option<Slot> {
-        (!self.is_unseen).then_some(self.pending.progress.unread)
-    }
-
-    /// A slot that was about to be ordered when payments were last stamped.
-    pub fn last_stamped_at(&self) -> Option<Slot> {
-        self.pending.progress.latest_seal().map(|seal| seal.slot)
-    }
-
-    /// Takes all `seals` that the log holds from [`unread`](Self::unread) until `next`, each with its
-    /// slot. One that this folder has not made outdates it.
-    pub fn inspect(&mut self, seals: &[(Slot, Seal)], next: Slot) -> Result<(), Refusal> {
-        let progress = &mut self.pending.progress;
-        let mut written = Ok(());
-        if let Some((slot, _)) = seals.iter().find(|(at, seal)| progress.is_foreign(*seal, *at)) {
-            written = self.residence.outdate(*slot);
-            self.pending.break_unstamped_promises();
-        } else {
-            progress.read_until(next);
-            if std::mem::take(&mut self.is_unseen) {
-                written = self.pending.note_progress();
-            }
-        }
-        self.or_halt(written)
-    }
-
-    /// Notes that the log was inspected up to a head that was asked for in the standing `since`.
-    pub fn pass_check(&mut self, since: Standing) -> Result<(), Refusal> {
-        let is_due = since == self.residence.standing();
-        let written = if is_due { self.residence.pass_check() } else { Ok(()) };
         self.or_halt(written)
     }
 
@@ -348,7 +313,7 @@ impl Outbox {
         self.failure.is_some()
     }
 
-    fn or_halt<T>(&mut self, result: Result<T, Error>) -> Result<T, Refusal> {
+    pub(super) fn or_halt<T>(&mut self, result: Result<T, Error>) -> Result<T, Refusal> {
         result.map_err(|error| Refusal::Halted(self.failure.insert(error).to_string()))
     }
 }

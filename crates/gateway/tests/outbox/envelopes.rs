@@ -56,9 +56,12 @@ fn a_payment_without_room_for_a_seal_or_a_salt_is_sent_without() {
     for spare in 0..64 {
         let draft = draft(&outbox, spare as u64, 0, largest - spare).unwrap();
         outbox.accept(&[draft], 0).unwrap();
-        sent.extend(outbox.stamp(validity(1)).unwrap());
-        assert_eq!(sent[spare].data().len(), largest - spare);
-        assert_eq!(sent[spare].topics().count() > 1, spare >= 10, "a salt takes 10 bytes");
+        let stamped = outbox.stamp(validity(1)).unwrap();
+        let payment = &stamped[0];
+        assert_eq!(payment.data().len(), largest - spare);
+        assert_eq!(payment.topics().count() > 1, spare >= 10, "a salt takes 10 bytes");
+        assert_eq!(stamped.iter().flat_map(|it| outbox.sealer().seals(it)).count(), 1);
+        sent.extend(stamped);
     }
     outbox.sync().unwrap();
     drop(outbox);

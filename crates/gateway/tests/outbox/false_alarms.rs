@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_gateway::Refusal;
-use tidelog_gateway::outbox::{Limits, Outbox, Seal, Standing};
+use tidelog_gateway::outbox::{Limits, Outbox, Sighting, Standing};
 
 use crate::fixture::{Folder, HOUR, LIMITS, data_of, saved_at, validity};
 
@@ -22,7 +22,7 @@ struct World {
     head: u64,
     keys: u64,
     /// Every seal that was sent, and the slots into which it was put, also by a stranger who repeats it.
-    seals: Vec<(Slot, Seal)>,
+    seals: Vec<(Slot, Sighting)>,
     envelopes: BTreeMap<Vec<u8>, Payment>,
     settled_at: BTreeMap<String, u64>,
 }
@@ -47,7 +47,8 @@ fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option
     // The first one stays pending for long.
     for payment in outbox.unsettled().iter().skip(usize::from(rng.random_ratio(9, 10))) {
         outbox.settle(saved_at(1, payment), now).ok()?;
-        settled.push((String::from_utf8(payment.key().to_vec()).unwrap(), world.uptime));
+        // The key of a lone seal is no text.
+        settled.extend(String::from_utf8(payment.key().to_vec()).map(|key| (key, world.uptime)));
     }
     if rng.random() {
         let unread = outbox.unread().unwrap_or_default();
@@ -61,7 +62,7 @@ fn round(outbox: &mut Outbox, world: &mut World, rng: &mut ChaCha8Rng) -> Option
     assert_eq!(outbox.usage().standing, Standing::AtHome);
     world.settled_at.extend(settled);
     let repeated = world.seals.choose(rng).map(|(_, seal)| *seal);
-    let sent = Vec::from_iter(outbox.lone_seal().into_iter().chain(outbox.unsettled()));
+    let sent = outbox.unsettled();
     let seals = sent.iter().flat_map(|payment| outbox.sealer().seals(payment));
     world.seals.extend(seals.chain(repeated).map(|seal| (Slot(world.head), seal)));
     for payment in sent {

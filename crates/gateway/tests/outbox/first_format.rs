@@ -83,6 +83,19 @@ fn one_date_that_is_far_ahead_neither_makes_young_keys_old_nor_keeps_it_full() {
     }
 }
 
+#[test]
+fn it_is_to_read_the_log_from_its_last_payment_and_a_new_outbox_is_not() {
+    let folder = written(|_| today());
+    for _ in 0..2 {
+        let mut outbox = folder.open();
+        assert_eq!(outbox.unsealed_slots(), Some(Slot(SETTLED - 1)..Slot(u64::MAX)));
+        for (key, head, is_unknown) in [("3", 3, false), ("sent", 500, false), ("3", 4, true)] {
+            assert_eq!(outbox.is_stranger_to(&envelope(key, validity(head))), Ok(is_unknown));
+        }
+    }
+    assert_eq!(Folder::new(0).open().unsealed_slots(), None);
+}
+
 /// It has no secret, so it could not tell a true seal from a stranger's.
 #[test]
 #[should_panic(expected = "known issue")]
@@ -91,5 +104,5 @@ fn a_backup_in_this_format_recognises_the_seals_of_its_original() {
     let backup = Folder::of(original.disk.snapshot());
     let sealed = original.open().stamp(validity(600)).unwrap().remove(0);
     let seals = backup.open().sealer().seals(&sealed);
-    assert!(!seals.is_empty(), "known issue: a backup from before seals raises no alarm");
+    assert!(!seals.is_empty(), "known issue: a backup from before seals warns, and does not stop");
 }

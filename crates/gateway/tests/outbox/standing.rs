@@ -1,11 +1,12 @@
 //! What an outbox makes of being moved, and of the seals that the log shows it.
 
 use futures::FutureExt;
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::{Payment, Slot, Validity, codec};
 use tidelog_gateway::Refusal;
-use tidelog_gateway::outbox::{Answer, Outbox, Standing};
+use tidelog_gateway::outbox::{Answer, Limits, Outbox, Standing};
+use tidelog_store::RecordLog;
 
-use crate::fixture::{Folder, at, offer, outcome, pay, validity};
+use crate::fixture::{Folder, HOUR, LIMITS, at, offer, outcome, pay, saved_at, validity};
 
 fn sent(outbox: &mut Outbox, key: &str) -> Payment {
     offer(outbox, key, 0).unwrap();
@@ -91,9 +92,8 @@ fn a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log() 
     assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
 }
 
-/// To close this, each payment would need a seal, and the gateway would download all its payments again.
+/// What carries no seal is held until the seal is saved, as `gateway::seals` in the cluster tests shows.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_backup_is_outdated_by_any_part_of_a_later_sending() {
     let original = Folder::new(0);
     let mut outbox = original.open();
@@ -101,7 +101,73 @@ fn a_backup_is_outdated_by_any_part_of_a_later_sending() {
     offer(&mut outbox, "lost with the gateway", 0).unwrap();
     let saved = sent(&mut outbox, "saved");
     let standing = show(&mut backup.open(), 20, &saved);
-    assert_eq!(standing, Standing::Outdated(Slot(20)), "known issue: only the first has a seal");
+    assert_eq!(standing, Standing::Outdated(Slot(20)));
+}
+
+#[test]
+fn at_a_high_rate_only_one_payment_of_a_sending_has_to_be_downloaded_again() {
+    let folder = Folder::new(0);
+    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, ..LIMITS };
+    let mut outbox = folder.open_with(limits).unwrap();
+    let mut seals = |sending: u64, second| {
+        for key in 0..400 {
+            offer(&mut outbox, &format!("{sending}-{key}"), second).unwrap();
+        }
+        let sent = outbox.stamp(validity(10)).unwrap();
+        sent.iter().filter(|it| outbox.sealer().lists(it)).count()
+    };
+    assert_eq!([seals(0, 0), seals(1, 0), seals(2, 0), seals(3, 1)], [400, 400, 1, 400]);
+}
+
+/// Leaves `folder` as if it had gone on with the run that sealed `payment`, and far beyond its serial.
+fn resume(folder: &Folder, payment: &Payment) {
+    const PROGRESS_RECORD: u32 = 4;
+    let seal = payment.topics().find(|it| it[0] == 0xfb).unwrap();
+    let (run, number, slot, ..): (u64, u64, Slot, [u8; 8], u32, [u8; 16]) =
+        codec::decode(&seal[1..]).unwrap();
+    let progress = (0u64, (0u32, 0u64), Slot(0), vec![(run, number + 100, slot)]);
+    let mut pending = RecordLog::open(folder.disk.clone(), "pending", u64::MAX).unwrap();
+    pending.push(&(PROGRESS_RECORD, progress)).unwrap();
+    pending.sync().unwrap();
+}
+
+#[test]
+fn a_machine_that_is_resumed_with_its_memory_is_outdated_though_it_repeats_the_serials() {
+    for (topics, its_key) in [(0, "key"), (0, "another"), (7, "key")] {
+        let pay = |outbox: &mut Outbox, key| {
+            let topics = Vec::from_iter((0..topics).map(|it| it.to_string()));
+            outbox.accept(&[outbox.identity().draft(key, &topics, b"10").unwrap()], 0).unwrap();
+            outbox.stamp(validity(10)).unwrap().pop().unwrap()
+        };
+        let mut folder = Folder::new(0);
+        let mut original = folder.open();
+        original.sync().unwrap();
+        let snapshot = folder.disk.snapshot();
+        let sealed = pay(&mut original, "key");
+        drop(original);
+
+        folder.disk = snapshot.into();
+        resume(&folder, &sealed);
+        let mut resumed = folder.open();
+        let own = pay(&mut resumed, its_key);
+        assert_eq!(show(&mut resumed, 20, &own), Standing::AtHome);
+        assert_eq!(show(&mut resumed, 21, &sealed), Standing::Outdated(Slot(21)));
+    }
+}
+
+#[test]
+fn repeating_the_seal_of_a_key_that_is_forgotten_or_used_again_shows_nothing() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    let old = sent(&mut outbox, "old");
+    outbox.settle(saved_at(11, &old), 0).unwrap();
+    for number in 0..300 {
+        pay(&mut outbox, number..number + 1, number * HOUR).unwrap();
+        assert_eq!(show(&mut outbox, 20 + number, &old), Standing::AtHome);
+    }
+    assert_eq!(outcome(&mut outbox, "old"), None);
+    offer(&mut outbox, "old", 300 * HOUR).unwrap();
+    assert_eq!(show(&mut outbox, 400, &old), Standing::AtHome);
 }
 
 #[test]
@@ -110,7 +176,7 @@ fn nobody_else_can_make_a_seal_and_repeating_one_shows_nothing() {
     let mut outbox = folder.open();
     let own = sent(&mut outbox, "own");
     assert_eq!(outbox.sealer().seals(&own).len(), 1);
-    let with = |topics| Payment::new(own.validity(), b"other", topics, b"other").unwrap();
+    let with = |topics| Payment::new(own.validity(), b"own", topics, b"other").unwrap();
     let topics = Vec::from_iter(own.topics().map(<[u8]>::to_vec));
     for (which, topic) in topics.iter().enumerate() {
         for bit in 0..8 * topic.len() {
@@ -119,6 +185,8 @@ fn nobody_else_can_make_a_seal_and_repeating_one_shows_nothing() {
             assert_eq!(show(&mut outbox, 20, &with(changed)), Standing::AtHome);
         }
     }
+    let moved = Payment::new(own.validity(), b"other", &topics, b"other").unwrap();
+    assert_eq!(show(&mut outbox, 20, &moved), Standing::AtHome);
     let stranger = sent(&mut Folder::new(0).open(), "stranger");
     assert_eq!(show(&mut outbox, 20, &stranger), Standing::AtHome);
 

@@ -5,12 +5,9 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
-use tidelog_node::port::Tamper;
-use tidelog_store::{Disk, FolderDisk};
+use tidelog_store::{Disk, FolderDisk, RecordLog};
 
 use super::harness::*;
 use crate::harness::{Cluster, TIMEOUT};
@@ -28,11 +25,24 @@ fn with_topics(count: usize) -> String {
 
 /// Leaves "outbox" and its copy "copy", which both have paid the key "before".
 async fn with_a_copy() -> Cluster {
-    let cluster = Cluster::running(4);
+    copied_in(Cluster::running(4)).await
+}
+
+async fn copied_in(cluster: Cluster) -> Cluster {
     let (gateway, app) = start(&cluster, &[]);
     app.pay("before", "", "10").await;
     drop(gateway);
     copy(&cluster, "outbox", "copy");
+    cluster
+}
+
+fn with_one_that_downloads() -> Cluster {
+    let mut cluster = Cluster::created(4);
+    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
+        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
+    }
+    cluster.start_all();
     cluster
 }
 
@@ -73,12 +83,7 @@ async fn a_moved_folder_answers_its_keys_with_no_validator_and_pays_once_the_log
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_validator_that_downloads_is_enough_to_clear_a_moved_folder_and_to_expose_an_old_one() {
-    let mut cluster = Cluster::created(4);
-    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
-        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
-        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
-    }
-    cluster.start_all();
+    let cluster = with_one_that_downloads();
     let (gateway, app) = start(&cluster, &[]);
     app.pay("before", "", "10").await;
     drop(gateway);
@@ -88,40 +93,6 @@ async fn one_validator_that_downloads_is_enough_to_clear_a_moved_folder_and_to_e
     let (_moved, app) = start_in(&cluster, "moved", 0, &[]);
     app.pay("since", "", "10").await;
     let (_backup, app) = start_in(&cluster, "backup", 1, &[]);
-    is_turned_away(&app, "since").await;
-}
-
-/// Loses what is sent to it, if that is nothing but seals. So does a gateway's death, if they are sent apart.
-struct LosesLoneSeals;
-
-impl Tamper for LosesLoneSeals {
-    fn submission(&self, request: &mut SubmitRequest) {
-        let is_seal =
-            |it: &Bytes| Payment::parse(it.clone()).is_some_and(|it| it.data().is_empty());
-        if request.transactions.iter().all(is_seal) {
-            request.transactions.fill("something else".into());
-        }
-    }
-
-    fn answer(&self, _: &mut SubmitResponse) {}
-
-    fn read(&self, _: &mut ReadRequest) {}
-
-    fn page(&self, _: &ReadRequest, _: &mut Page) {}
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_seal_that_no_payment_has_room_for_is_saved_with_them() {
-    let (cluster, _stop) = tampered(LosesLoneSeals);
-    let (gateway, app) = start(&cluster, &["--via", "0"]);
-    app.pay("before", "", "10").await;
-    drop(gateway);
-    copy(&cluster, "outbox", "copy");
-    let (gateway, app) = start(&cluster, &["--via", "0"]);
-    app.pay("since", &with_topics(6), "10").await;
-    drop(gateway);
-
-    let (_gateway, app) = start_in(&cluster, "copy", 0, &[]);
     is_turned_away(&app, "since").await;
 }
 
@@ -168,7 +139,15 @@ async fn a_running_original_stops_once_its_copy_has_paid() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_is_put_back_in_place_finds_that_out_unasked() {
-    let cluster = with_a_copy().await;
+    put_back_in_place(with_a_copy().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_does_while_only_one_validator_downloads() {
+    put_back_in_place(copied_in(with_one_that_downloads()).await).await;
+}
+
+async fn put_back_in_place(cluster: Cluster) {
     let (gateway, app) = start(&cluster, &[]);
     app.pay("since", "", "10").await;
     drop(gateway);
@@ -193,6 +172,33 @@ async fn a_stranger_who_writes_to_the_outbox_s_topics_does_not_keep_it_from_bein
     copy(&cluster, "outbox", "copy");
     let (_gateway, app) = start_in(&cluster, "copy", 0, &[]);
     app.pay("new", "", "10").await;
+}
+
+/// Makes `folder` an empty outbox of the first format, with the name 7.
+fn of_the_first_format(cluster: &Cluster, folder: &str) {
+    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&cluster.path(folder)).unwrap());
+    let open = |name| RecordLog::open(disk.clone(), name, u64::MAX).unwrap();
+    let [mut identity, ..] = ["identity", "pending", "settled"].map(open);
+    identity.push(&(1u32, committee(cluster).id(), 7u64)).unwrap();
+    identity.sync().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_seals_reports_what_was_paid_since_and_no_stranger_can_stop_it_so() {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "backup");
+    let (client, own_topic) = (direct(&cluster, 1), [0xff, 0, 0, 0, 0, 0, 0, 0, 7]);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let unsealed = |key| Payment::new(validity, key, [own_topic], b"10").unwrap();
+    client.pay(&unsealed(b"since")).await.unwrap();
+
+    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
+    app.until_metric("unknown_total", 1).await;
+    app.pay("own", "", "10").await;
+    client.pay(&unsealed(b"under way")).await.unwrap();
+    app.until_metric("unknown_total", 2).await;
+    assert!(logged(&cluster).contains("a backup or a copy from before an upgrade"));
+    assert_eq!(app.metric("outdated").await, 0);
 }
 
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.

@@ -4,28 +4,28 @@
 //! has, and a segment is deleted once all its payments are there.
 
 mod deleting;
+mod stamping;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::Payment;
 use tidelog_store::{Disk, Location, RecordLog};
 use tokio::sync::SetOnce;
 
+use self::stamping::{Carriers, Stamp};
 use super::identity::Draft;
 use super::index::KeyHash;
 use super::progress::Progress;
-use super::seal::{Seal, Sealer};
+use super::seal::{Binding, Seal, Sealer, Serial};
 use super::settlement::Outcome;
 use crate::Error;
 
 pub const FOLDER: &str = "pending";
 /// About what a payment takes in memory beside its bytes.
 const OVERHEAD_BYTES: u64 = 256;
-/// How much is stamped at a time, so that the rest does not age while the validator is behind.
-const STAMPED_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -33,23 +33,21 @@ enum Record {
     Accepted(Vec<Bytes>),
     /// How the first format stamped, with no seal.
     Stamped(Stamp),
-    /// The payment with the key `carrier` gets the seal, and the others its salt.
-    Sealed {
+    /// How the second format stamped. The payment with the key `carrier` got a seal with no binding.
+    Unbound {
         stamp: Stamp,
-        seal: Seal,
+        serial: Serial,
         carrier: Option<KeyHash>,
     },
     /// Stamped payments from a segment that is to be deleted.
     Kept(Vec<Bytes>),
     Progress(Progress),
-}
-
-/// The validity of each group up to `through` that had none.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Stamp {
-    through: Location,
-    expiry: Slot,
-    lifetime: u16,
+    Sealed {
+        stamp: Stamp,
+        serial: Serial,
+        binding: Binding,
+        carriers: Carriers,
+    },
 }
 
 /// The future outcome of a pending payment.
@@ -99,10 +97,10 @@ pub struct Pending {
     segment_bytes: u64,
     weight: u64,
     sealer: Sealer,
-    /// The run and the serial of the next seal.
-    next_seal: (u64, u64),
-    /// The latest seal, if none of its payments had room for it.
-    pub lone_seal: Option<Seal>,
+    /// The run and the number of the next stamping.
+    next_serial: (u64, u64),
+    /// The latest second of the outbox's time in which anything was stamped, and how many bytes.
+    stamped_in: (u64, usize),
     pub progress: Progress,
     has_progress: bool,
 }
@@ -125,8 +123,8 @@ impl Pending {
             segment_bytes,
             weight: 0,
             sealer,
-            next_seal: (rand::random(), 0),
-            lone_seal: None,
+            next_serial: (rand::random(), 0),
+            stamped_in: (0, 0),
             progress: Progress::default(),
             has_progress: false,
         };
@@ -144,23 +142,40 @@ impl Pending {
         record: Record,
         mut settled_in: impl FnMut(KeyHash) -> Result<Option<u32>, Error>,
     ) -> Result<(), Error> {
-        let stage = if let Record::Kept(_) = record { Stage::Stamped } else { Stage::Accepted };
-        match record {
-            Record::Accepted(envelopes) | Record::Kept(envelopes) => {
-                let mut open = Vec::new();
-                for payment in envelopes.into_iter().filter_map(Payment::parse) {
-                    let key = KeyHash::of(payment.key());
-                    match settled_in(key)? {
-                        Some(history) => self.note_settled(location.segment, history),
-                        None => open.push((key, payment)),
-                    }
-                }
-                self.insert(location, open, stage);
+        let (envelopes, stage) = match record {
+            Record::Accepted(envelopes) => (envelopes, Stage::Accepted),
+            Record::Kept(envelopes) => (envelopes, Stage::Stamped),
+            Record::Sealed { stamp, serial, binding, carriers } => {
+                let seal = Seal { serial, binding: Some(binding) };
+                self.give_seal(stamp, seal, carriers);
+                let lone = (carriers == Carriers::None).then(|| self.sealer.alone(seal));
+                (Vec::from_iter(lone.map(|it| it.bytes().clone())), Stage::Stamped)
             }
-            Record::Stamped(stamp) => drop(self.give_validity(stamp, |_| None)),
-            Record::Sealed { stamp, seal, carrier } => drop(self.give_seal(stamp, seal, carrier)),
-            Record::Progress(progress) => (self.progress, self.has_progress) = (progress, true),
+            Record::Unbound { stamp, serial, carrier } => {
+                let seal = Seal { serial, binding: None };
+                let open =
+                    self.give_seal(stamp, seal, carrier.map_or(Carriers::None, Carriers::One));
+                let lone = (carrier.is_none() && !open.is_empty()).then(|| self.sealer.alone(seal));
+                (Vec::from_iter(lone.map(|it| it.bytes().clone())), Stage::Stamped)
+            }
+            Record::Stamped(stamp) => {
+                self.give_validity(stamp, |_, _, _| None);
+                return Ok(());
+            }
+            Record::Progress(progress) => {
+                (self.progress, self.has_progress) = (progress, true);
+                return Ok(());
+            }
+        };
+        let mut open = Vec::new();
+        for payment in envelopes.into_iter().filter_map(Payment::parse) {
+            let key = KeyHash::of(payment.key());
+            match settled_in(key)? {
+                Some(history) => self.note_settled(location.segment, history),
+                None => open.push((key, payment)),
+            }
         }
+        self.insert(location, open, stage);
         Ok(())
     }
 
@@ -204,67 +219,6 @@ impl Pending {
             let entry = Entry { payment, stage, group, place, promise };
             self.entries.insert(key, entry);
         }
-    }
-
-    /// Gives the oldest groups that have no validity this one, and returns their payments.
-    pub fn stamp(&mut self, validity: Validity) -> Result<Vec<Payment>, Error> {
-        let (run, serial) = self.next_seal;
-        let seal = Seal { run, serial, slot: validity.first() };
-        let has_room =
-            |key: &KeyHash| self.sealer.attach(seal, &self.entries[key].payment).is_some();
-        let (mut through, mut carrier, mut bytes) = (None, None, 0);
-        for (group, keys) in &self.unstamped {
-            through = Some(*group);
-            carrier = carrier.or_else(|| keys.iter().copied().find(has_room));
-            bytes += keys.iter().map(|key| self.entries[key].payment.bytes().len()).sum::<usize>();
-            if bytes >= STAMPED_BYTES {
-                break;
-            }
-        }
-        let Some(through) = through else { return Ok(Vec::new()) };
-        let stamp = Stamp { through, expiry: validity.expiry, lifetime: validity.lifetime };
-        self.log.push(&Record::Sealed { stamp, seal, carrier })?;
-        self.next_seal.1 += 1;
-        Ok(self.give_seal(stamp, seal, carrier))
-    }
-
-    fn give_seal(&mut self, stamp: Stamp, seal: Seal, carrier: Option<KeyHash>) -> Vec<Payment> {
-        self.progress.add(seal);
-        self.lone_seal = carrier.is_none().then_some(seal);
-        if let Some(entry) = carrier.and_then(|key| self.entries.get_mut(&key))
-            && let Some(sealed) = self.sealer.attach(seal, &entry.payment)
-        {
-            self.weight += weight(&sealed) - weight(&entry.payment);
-            entry.payment = sealed;
-        }
-        let salt = self.sealer.salt(seal);
-        self.give_validity(stamp, |key| (Some(key) != carrier).then_some(&salt))
-    }
-
-    /// Each payment also gets the topic that `salt` gives for its key, if it has room for that.
-    fn give_validity<'a>(
-        &mut self,
-        Stamp { through, expiry, lifetime }: Stamp,
-        salt: impl Fn(KeyHash) -> Option<&'a [u8]>,
-    ) -> Vec<Payment> {
-        let (validity, mut stamped) = (Validity { expiry, lifetime }, Vec::new());
-        while let Some((_, keys)) = self.unstamped.pop_front_if(|(group, _)| *group <= through) {
-            for key in keys {
-                let entry = self.entries.get_mut(&key).expect("only stamped payments are settled");
-                let draft = &entry.payment;
-                let with = |salt: Option<&[u8]>| {
-                    Payment::new(validity, draft.key(), draft.topics().chain(salt), &draft.data())
-                };
-                let payment = with(salt(key))
-                    .or_else(|_| with(None))
-                    .expect("the lifetime was checked at the start, and the rest in the draft");
-                self.weight += weight(&payment) - weight(draft);
-                entry.payment = payment;
-                entry.stage = Stage::Stamped;
-                stamped.push(entry.payment.clone());
-            }
-        }
-        stamped
     }
 
     pub fn is_stamped(&self, key: KeyHash) -> bool {
