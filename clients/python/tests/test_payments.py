@@ -9,7 +9,7 @@ from itertools import islice, takewhile
 import pytest
 from test_vectors import CLUSTER, VECTORS
 
-from tidelog import Client, Entry, Expired, Payment, Status, Unproven, verify_payment
+from tidelog import Client, Entry, Expired, Payment, Saved, Status, Unproven, verify_payment
 from tidelog.log import counted
 from tidelog.memos import Memos
 from tidelog.payments import Deduplicator, ValidCopy
@@ -170,20 +170,38 @@ def test_a_late_copy_proves_nothing_and_its_payer_learns_whether_an_earlier_one_
 
 
 def test_somebody_who_foresees_a_payment_cannot_stop_it(cluster):
-    client = Client(cluster, [0, 1])
+    client = Client(cluster, 0)
     payment = Payment.after(client.head() + 20, "rent", b"10")
-    Client(cluster, 0).submit(payment.envelope)
-    with pytest.raises(ValueError, match="valid only from"):
-        Client(cluster, 0).pay(payment)
+    with pytest.raises(TimeoutError):
+        Client(cluster, 0, timeout=2).submit(payment.envelope)
     while client.head() < payment.valid_slots.start:
         pass
     assert client.pay(payment).counts
 
 
-def test_a_payer_that_gets_only_early_receipts_learns_the_outcome_at_the_expiry(cluster):
+def early_receipt(payment):
+    """What a liar can prove that has ordered `payment` too early."""
+    return Saved(payment.valid_slots.start - 1, 0, payment.envelope, lambda _: {})
+
+
+def test_a_payer_that_gets_an_early_receipt_sends_again(cluster, monkeypatch):
+    client = Client(cluster, [0, 1])
+    payment = Payment.after(client.head() + 20, "fee", b"10")
+    lies, submit = [early_receipt(payment)] * 2, client.submit
+    monkeypatch.setattr(client, "submit", lambda it: lies.pop() if lies else submit(it))
+    with pytest.raises(ValueError, match="valid only from"):
+        client.pay(payment)
+    while client.head() < payment.valid_slots.start:
+        pass
+    assert client.pay(payment).counts
+
+
+def test_a_payer_that_gets_only_early_receipts_learns_the_outcome_at_the_expiry(
+    cluster, monkeypatch
+):
     client = Client(cluster, 0, timeout=120)
     payment = Payment.after(client.head() + 20, "lease", b"10", lifetime=5)
-    assert client.submit(payment.envelope).slot < payment.valid_slots.start
+    monkeypatch.setattr(client, "submit", lambda _: early_receipt(payment))
     while client.head() < payment.valid_slots.start:
         pass
     with pytest.raises(Expired):

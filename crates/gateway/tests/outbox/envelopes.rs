@@ -67,17 +67,3 @@ fn a_payment_without_room_for_a_seal_or_a_salt_is_sent_without() {
     drop(outbox);
     assert!(folder.open_with(limits).unwrap().unsettled() == sent);
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn the_envelope_of_a_payment_with_the_most_topics_cannot_be_foreseen() {
-    let original = Folder::new(0);
-    let twin = Folder::of(original.disk.snapshot());
-    // Both have the name that the log shows to everybody, and each draws its own secret.
-    let [sent, guessed] = [original, twin].map(|folder| {
-        let mut outbox = folder.open();
-        outbox.accept(&[draft(&outbox, 0, Payment::MAX_TOPICS - 1, 10).unwrap()], 0).unwrap();
-        outbox.stamp(validity(1)).unwrap().remove(0)
-    });
-    assert!(sent != guessed, "known issue: it has no room for a salt");
-}

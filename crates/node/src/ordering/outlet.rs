@@ -39,6 +39,7 @@ impl Outlet {
                 match event {
                     Event::Block(block) => {
                         self.quota_use.on_ordered(Instant::now(), &block.headers);
+                        drop(self.port.send(Event::Block(block.clone())));
                         self.reading.block(block);
                     }
                     // The port is gone only when the validator is stopping.

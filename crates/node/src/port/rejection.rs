@@ -2,9 +2,10 @@
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use serde::Serialize;
 use tidelog_api::RETRY_ADVICE;
-use tidelog_core::MAX_TRANSACTION_BYTES;
+use tidelog_core::{MAX_TRANSACTION_BYTES, Payment, Slot};
 use tidelog_listener::Denial;
 use tonic::Code;
 use utoipa::ToSchema;
@@ -46,6 +47,18 @@ impl Rejection {
             0 => Err(Self::Invalid("a transaction must have at least one byte".into())),
             1..=MAX_TRANSACTION_BYTES => Ok(()),
             _ => Err(Self::TooLarge),
+        }
+    }
+
+    /// Whether `transaction` cannot be a payment's copy that comes too early, if it gets the slot `next`
+    /// or a later one. The retry cache would answer its payer with that copy (rule E4).
+    pub fn check_start(transaction: &Bytes, next: Slot) -> Result<(), Self> {
+        let validity = Payment::parse(transaction.clone()).map(|it| it.validity());
+        match validity.filter(|it| it.contains(it.expiry)).map(|it| it.first()) {
+            Some(first) if first > next => Err(Self::Unavailable(format!(
+                "this payment is not valid before slot {first}, and the next slot here is {next}"
+            ))),
+            _ => Ok(()),
         }
     }
 

@@ -15,7 +15,7 @@ use tidelog_api::{
     MAX_REQUEST_BYTES, Numbers, PageProof, Placement, ReceiptWish, Refused, SavedCompact,
     SavedPages, SubmitRequest, SubmitResponse,
 };
-use tidelog_core::{Digest, Quota};
+use tidelog_core::{Digest, Quota, Slot};
 use tidelog_listener::{Charge, Messages, grpc};
 use tokio::sync::mpsc;
 
@@ -107,18 +107,28 @@ impl Session {
         let Quota { bytes_per_s, transactions_per_s, .. } = self.shared.quota;
         let most_bytes = (bytes_per_s / GROUPS_PER_S).min(GROUP_BYTES) as usize;
         let most_transactions = (transactions_per_s / GROUPS_PER_S) as usize;
+        let takes_early = self.shared.tamper.as_ref().is_some_and(|it| it.takes_early_payments());
+        let next_slot =
+            if takes_early { Slot(u64::MAX) } else { self.services.submissions.ordered() };
         let mut first = request.first;
-        let mut transactions = request.transactions.into_iter().peekable();
-        while let Some(head) = transactions.next() {
+        let mut transactions = request
+            .transactions
+            .into_iter()
+            .map(|it| (Rejection::check_start(&it, next_slot), it))
+            .peekable();
+        // Payments that come too early get groups of their own, so that no other is refused with them.
+        while let Some((start, head)) = transactions.next() {
             let (mut bytes, mut group) = (head.len(), vec![head]);
             while group.len() < most_transactions
-                && let Some(next) = transactions.next_if(|next| bytes + next.len() <= most_bytes)
+                && let Some((_, next)) = transactions.next_if(|(its, next)| {
+                    its.is_ok() == start.is_ok() && bytes + next.len() <= most_bytes
+                })
             {
                 bytes += next.len();
                 group.push(next);
             }
             let count = group.len() as u32;
-            match self.permit.room(count, bytes) {
+            match start.and_then(|()| self.permit.room(count, bytes)) {
                 Ok(room) => self.services.submissions.submit(mailbox, first, group, room).await?,
                 Err(why) => self.refuse(Numbers { first, count }, why).await,
             }

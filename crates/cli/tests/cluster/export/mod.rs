@@ -132,8 +132,8 @@ fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_kil
 fn a_copy_of_a_payment_that_an_earlier_run_exported_gets_no_row() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
-    let payment =
-        Payment::new(Validity::after(Slot(0), 1000), b"key", ["bob"], b"\0'\\\xff").unwrap();
+    let from_the_start = Validity { expiry: Slot(999), lifetime: 1000 };
+    let payment = Payment::new(from_the_start, b"key", ["bob"], b"\0'\\\xff").unwrap();
     let submit = |node| {
         block_on(async {
             save(&client(&cluster, node)(), vec![payment.bytes().clone(), "plain".into()]).await

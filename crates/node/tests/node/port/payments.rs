@@ -1,10 +1,15 @@
 //! Payments count once, whoever repeats them (rules E3 and E4).
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use tidelog_api::tidelog_client::TidelogClient;
+use tidelog_api::{Numbers, Page, ReadRequest, SubmitRequest, SubmitResponse, submit_response};
 use tidelog_client::{Client, Entry, Error, Options, Outcome, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
+use tidelog_node::port::{PortConfig, Tamper};
 
-use crate::cluster::{Cluster, pinned, positions, save};
+use crate::cluster::{Cluster, own_address, pinned, positions, save};
 
 /// One payment for each of `topics`, valid for `lifetime` slots from now.
 pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
@@ -79,9 +84,26 @@ async fn after_its_expiry_a_payment_has_counted_or_never_will() {
     assert_eq!(counted(&client, Slot(0), Some("alice")).await.unwrap(), [receipt.position()]);
 }
 
+/// Orders payments before their validity, as only a liar does.
+struct TooEarly;
+
+impl Tamper for TooEarly {
+    fn takes_early_payments(&self) -> bool {
+        true
+    }
+
+    fn submission(&self, _: &mut SubmitRequest) {}
+
+    fn answer(&self, _: &mut SubmitResponse) {}
+
+    fn read(&self, _: &mut ReadRequest) {}
+
+    fn page(&self, _: &ReadRequest, _: &mut Page) {}
+}
+
 #[tokio::test]
 async fn a_copy_that_comes_too_early_voids_nothing() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start_at(own_address(), PortConfig::default(), Some(Arc::new(TooEarly)));
     let client = cluster.pinned(0);
     let validity = Validity::after(client.head().await.unwrap().plus(20), 1000);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
@@ -98,22 +120,59 @@ async fn a_copy_that_comes_too_early_voids_nothing() {
     assert_eq!(client.outcomes(&[payment]).await.unwrap(), [Outcome::Counted(position)]);
 }
 
-/// Each takes the payer's sending for a retry (G8), so none orders a valid copy.
+/// Sends `transactions` to `validator` once, and returns the numbers of those that it refuses.
+async fn refused(cluster: &Cluster, validator: usize, transactions: Vec<Bytes>) -> Vec<u64> {
+    let mut stub = TidelogClient::connect(cluster.addresses[validator].clone()).await.unwrap();
+    let request = SubmitRequest { transactions, ..SubmitRequest::default() };
+    let mut answers = stub.submit(futures::stream::iter([request])).await.unwrap().into_inner();
+    let mut refused = Vec::new();
+    while let Some(answer) = answers.message().await.unwrap() {
+        if let Some(submit_response::Outcome::Refused(it)) = answer.outcome {
+            let Numbers { first, count } = it.numbers.unwrap();
+            refused.extend(first..first + u64::from(count));
+        }
+    }
+    refused
+}
+
+/// Had they been ordered, each validator would take the payer's sending for a retry (G8).
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn nor_do_early_copies_at_every_validator() {
     let cluster = Cluster::start();
     let client = cluster.roaming();
     let validity = Validity::after(client.head().await.unwrap().plus(40), 10);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
     for validator in 0..4 {
-        let early = cluster.pinned(validator).submit(payment.bytes().clone()).await.unwrap();
-        assert!(early.position.slot < validity.first());
+        let group = vec!["before".into(), payment.bytes().clone(), "after".into()];
+        assert_eq!(refused(&cluster, validator, group).await, [1]);
+        let url = format!("{}/v1/transactions", cluster.addresses[validator]);
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let posted = http.post(url).body(payment.bytes().clone()).send().await;
+        assert_eq!(posted.unwrap().status(), 503);
     }
     pass(&client, validity.first()).await;
-    let paid = client.pay(&payment).await;
-    assert!(!matches!(paid, Err(Error::Expired(_))), "known issue: a foreseen payment expires");
-    paid.unwrap();
+    client.pay(&payment).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_payment_that_is_not_valid_yet_holds_up_no_other_and_is_saved_once_it_is() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let validity = Validity::after(client.head().await.unwrap().plus(20), Validity::LONGEST);
+    let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
+    let (mut sender, mut saves) = client.pipeline();
+    sender.send(vec![payment.bytes().clone(), "plain".into()]).await.unwrap();
+    assert_eq!(saves.next().await.unwrap().unwrap().numbers, 1..2);
+    pass(&client, validity.first()).await;
+    assert!(validity.contains(saves.next().await.unwrap().unwrap().position.slot));
+}
+
+#[tokio::test]
+async fn a_validator_that_restarts_in_an_idle_log_takes_a_payment_that_is_valid() {
+    let mut cluster = Cluster::start();
+    let payments = make(&cluster.pinned(0), Validity::LONGEST, &[&[]]).await;
+    cluster.restart_as(0, false);
+    cluster.pinned(0).pay(&payments[0]).await.unwrap();
 }
 
 #[tokio::test]
