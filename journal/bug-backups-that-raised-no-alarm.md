@@ -13,7 +13,7 @@ No payment is sent without evidence: it carries the seal, or is held until the s
 double all waits. So the first 1 MiB of each second carries seals, and the rest is held. To read all payments only for a while after each start would miss a resumed machine, which has no start.
 
 A seal now has a hash of its sending, and its MAC covers the key that carries it. The outbox looks that key up, and must find the same seal there. That takes no randomness, which a resumed machine repeats too,
-and no list of seals. The seal also names the last segment of the history, so a key that is forgotten by now raises no false alarm. A background read that is 5 s behind turns to a scan, which has no time limit.
+and no list of seals. The seal also names the last segment of the history, so a key that is forgotten by now raises no false alarm. The background read has no time limit, and turns to a scan when it is silent and 5 s behind.
 
 A folder that is converted reads its own topic once, and raises an alert for what it does not know. It cannot stop for that, [since strangers could make it](../docs/guarantees.md#what-no-protocol-can-do).
 

@@ -14,6 +14,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidelog_api::{self as api, ReadRequest, digest, present};
 use tidelog_core::{Position, Slot, ValidatorId};
 use tokio::time::Instant;
@@ -98,6 +99,8 @@ pub struct Reader {
     rotation: Rotation,
     timer: PageTimer,
     answer: Option<Answer>,
+    /// That of the latest answer.
+    arrived: Arc<Mutex<Arrived>>,
     next: Slot,
     remaining: u64,
     /// The verified barrier's slot.
@@ -123,6 +126,7 @@ impl Reader {
             auditor: Auditor::new(validators.committee.clone()),
             repeats: read.mark_repeats.map(Repeats::new),
             answer: None,
+            arrived: Arc::default(),
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
@@ -173,6 +177,12 @@ impl Reader {
         None
     }
 
+    /// Tells how many bytes of the latest answer have come, also while a page is waited for.
+    pub fn meter(&self) -> impl Fn() -> u64 + use<> {
+        let arrived = self.arrived.clone();
+        move || arrived.lock().bytes()
+    }
+
     /// Closes the stream, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
         (self.answer, self.ended) = (None, false);
@@ -201,8 +211,10 @@ impl Reader {
                 let (mut stub, request) =
                     (self.validators.stub(validator), self.request(&challenge));
                 let response = answered(validator, limit, stub.read(request)).await?;
+                let arrived: Arrived = response.extensions().get().cloned().unwrap_or_default();
+                *self.arrived.lock() = arrived.clone();
                 self.answer.insert(Answer {
-                    arrived: response.extensions().get().cloned().unwrap_or_default(),
+                    arrived,
                     pages: response.into_inner(),
                     challenge,
                     from: self.next,

@@ -3,15 +3,15 @@
 //! Every slot is read once, with proof that no seal is left out, and the outbox remembers how far that
 //! has got. An outbox at home does not wait for this. A moved one does: see [`Standing`].
 //!
-//! It follows the topic of seals, whose proof needs f + 1 validators that download. Whenever that does not
-//! keep up with the log, it catches up by a [`Scan`](tidelog_client::Scan), which needs only one, gives a
-//! page on a thin link its time, and takes turns among validators.
+//! It follows the topic of seals, whose proof needs f + 1 validators that download. While that is
+//! silent and the log is ahead, it catches up by a [`Scan`](tidelog_client::Scan), which needs only one.
+//! Neither has a time limit, so a page on a thin link arrives in the end.
 
 use std::convert::Infallible;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_client::{Client, Page};
+use tidelog_client::{Client, Page, Reader};
 use tidelog_core::{Payment, Slot};
 use tokio::time::{sleep, timeout};
 
@@ -22,8 +22,9 @@ use crate::outbox::{Handle, Sealer, Standing, Usage};
 
 /// After a failure.
 const PAUSE: Duration = Duration::from_secs(1);
-/// Following the topic may take this long to reach a slot that is ordered.
+/// Following the topic is given up if for this long the log is ahead, and less than this much arrives.
 const LONGEST_LAG: Duration = Duration::from_secs(5);
+const LEAST_BYTES: u64 = 20_000;
 
 pub struct Lookout {
     /// With connections of its own, so that a long read never holds up receipts.
@@ -69,18 +70,24 @@ impl Lookout {
     }
 
     async fn keep_up(&self, unread: Slot) -> Result<(), Refusal> {
+        let pages = self.client.follow_topic(self.sealer.topic().to_vec().into(), unread);
+        let arrived = pages.meter();
         let missed = tokio::select! {
-            ended = self.follow(unread) => return ended,
-            missed = self.until_behind() => missed?,
+            ended = self.follow(pages) => return ended,
+            missed = self.until_behind(arrived) => missed?,
         };
         self.scan(missed).await
     }
 
     /// Waits until some slots that are proven to exist have not been read in time, and returns them.
-    async fn until_behind(&self) -> Result<Range<Slot>, Refusal> {
+    async fn until_behind(&self, arrived: impl Fn() -> u64) -> Result<Range<Slot>, Refusal> {
         loop {
             let stamped_at = self.outbox.call(|it, _| Ok(it.last_stamped_at())).await?;
+            let before = arrived();
             let (claimed, ()) = tokio::join!(self.claimed_length(), sleep(LONGEST_LAG));
+            if arrived() >= before + LEAST_BYTES {
+                continue;
+            }
             let unread = self.outbox.call(|it, _| Ok(it.unread())).await?.unwrap_or_default();
             if let Some(stamped_at) = stamped_at.filter(|it| unread < *it) {
                 return Ok(unread..stamped_at);
@@ -120,8 +127,7 @@ impl Lookout {
     }
 
     /// Reads by topic, until the outbox is outdated.
-    async fn follow(&self, from: Slot) -> Result<(), Refusal> {
-        let mut pages = self.client.follow_topic(self.sealer.topic().to_vec().into(), from);
+    async fn follow(&self, mut pages: Reader) -> Result<(), Refusal> {
         while let Some(page) = pages.next().await.transpose()? {
             if self.is_outdated_by(&page).await? {
                 break;

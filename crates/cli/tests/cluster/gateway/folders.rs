@@ -1,13 +1,15 @@
 //! A gateway on a folder that is moved, old, copied or full.
 
-use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
 use tidelog_store::{Disk, FolderDisk, RecordLog};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use super::harness::*;
 use crate::harness::{Cluster, TIMEOUT};
@@ -147,14 +149,52 @@ async fn so_it_does_while_only_one_validator_downloads() {
     put_back_in_place(copied_in(with_one_that_downloads()).await).await;
 }
 
-async fn put_back_in_place(cluster: Cluster) {
-    let (gateway, app) = start(&cluster, &[]);
-    app.pay("since", "", "10").await;
+#[tokio::test(flavor = "multi_thread")]
+async fn and_on_a_link_so_thin_that_the_page_with_the_seal_takes_over_a_minute() {
+    const BYTES_PER_SECOND: u32 = 14_000;
+    let cluster = with_a_copy().await;
+    pay_and_put_back(&cluster, &"1".repeat(900_000)).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = cluster_file(&cluster).addresses[0].client.replace("http://", "");
+    cluster.edit(".tidelog/cluster.toml", &port, &listener.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(throttle(near, port.clone(), BYTES_PER_SECOND));
+        }
+    });
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    app.until_metric("outdated", 1).await;
+}
+
+/// Connects `near` to `far`, whose answers it passes on slowly.
+async fn throttle(mut near: TcpStream, far: String, bytes_per_second: u32) -> io::Result<()> {
+    let mut far = TcpStream::connect(far).await?;
+    let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
+    let mut ticks = tokio::time::interval(Duration::from_millis(100));
+    let mut buffer = vec![0; bytes_per_second as usize / 10];
+    let slowly = async {
+        while let length @ 1.. = answers.read(&mut buffer).await? {
+            to_near.write_all(&buffer[..length]).await?;
+            ticks.tick().await;
+        }
+        Ok(())
+    };
+    tokio::try_join!(tokio::io::copy(&mut requests, &mut to_far), slowly).map(drop)
+}
+
+/// Pays `data` under the key "since", and then puts "copy" in the place of "outbox".
+async fn pay_and_put_back(cluster: &Cluster, data: &str) {
+    let (gateway, app) = start(cluster, &[]);
+    app.pay("since", "", data).await;
     drop(gateway);
     for part in ["pending", "settled", "index"] {
         fs::remove_dir_all(cluster.path(&format!("outbox/{part}"))).unwrap();
-        copy(&cluster, &format!("copy/{part}"), "outbox");
+        copy(cluster, &format!("copy/{part}"), "outbox");
     }
+}
+
+async fn put_back_in_place(cluster: Cluster) {
+    pay_and_put_back(&cluster, "10").await;
     let (_gateway, app) = start(&cluster, &[]);
     app.until_metric("outdated", 1).await;
     is_turned_away(&app, "since").await;
@@ -176,7 +216,7 @@ async fn a_stranger_who_writes_to_the_outbox_s_topics_does_not_keep_it_from_bein
 
 /// Makes `folder` an empty outbox of the first format, with the name 7.
 fn of_the_first_format(cluster: &Cluster, folder: &str) {
-    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&cluster.path(folder)).unwrap());
+    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(cluster.path(folder)).unwrap());
     let open = |name| RecordLog::open(disk.clone(), name, u64::MAX).unwrap();
     let [mut identity, ..] = ["identity", "pending", "settled"].map(open);
     identity.push(&(1u32, committee(cluster).id(), 7u64)).unwrap();

@@ -188,7 +188,7 @@ pub fn position(answer: &Value) -> Position {
     Position { slot, index: answer["index"].as_u64().unwrap() as u32 }
 }
 
-fn cluster_file(cluster: &Cluster) -> tidelog_core::Cluster {
+pub fn cluster_file(cluster: &Cluster) -> tidelog_core::Cluster {
     tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap()
 }
 

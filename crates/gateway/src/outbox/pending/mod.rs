@@ -4,51 +4,28 @@
 //! has, and a segment is deleted once all its payments are there.
 
 mod deleting;
+mod record;
 mod stamping;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_core::Payment;
 use tidelog_store::{Disk, Location, RecordLog};
 use tokio::sync::SetOnce;
 
-use self::stamping::{Carriers, Stamp};
+use self::record::{Carriers, Record};
 use super::identity::Draft;
 use super::index::KeyHash;
 use super::progress::Progress;
-use super::seal::{Binding, Seal, Sealer, Serial};
+use super::seal::{Seal, Sealer};
 use super::settlement::Outcome;
 use crate::Error;
 
 pub const FOLDER: &str = "pending";
 /// About what a payment takes in memory beside its bytes.
 const OVERHEAD_BYTES: u64 = 256;
-
-#[derive(Serialize, Deserialize)]
-enum Record {
-    /// A group of drafts.
-    Accepted(Vec<Bytes>),
-    /// How the first format stamped, with no seal.
-    Stamped(Stamp),
-    /// How the second format stamped. The payment with the key `carrier` got a seal with no binding.
-    Unbound {
-        stamp: Stamp,
-        serial: Serial,
-        carrier: Option<KeyHash>,
-    },
-    /// Stamped payments from a segment that is to be deleted.
-    Kept(Vec<Bytes>),
-    Progress(Progress),
-    Sealed {
-        stamp: Stamp,
-        serial: Serial,
-        binding: Binding,
-        carriers: Carriers,
-    },
-}
 
 /// The future outcome of a pending payment.
 #[derive(Clone, Debug, Default)]

@@ -3,12 +3,11 @@
 //! The gateway downloads each payment that carries a seal again, and each that does not has to wait until
 //! the seal is saved. So all carry it at low rates, and at high rates one of each stamping does.
 
-use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tidelog_core::{Payment, Slot, Validity};
-use tidelog_store::Location;
+use tidelog_core::{Payment, Validity};
 
-use super::{Pending, Record, Stage, weight};
+use super::record::{Carriers, Record, Stamp};
+use super::{Pending, Stage, weight};
 use crate::Error;
 use crate::outbox::index::KeyHash;
 use crate::outbox::seal::{Binding, Seal, Serial};
@@ -17,24 +16,6 @@ use crate::outbox::seal::{Binding, Seal, Serial};
 const STAMPED_BYTES: usize = 1 << 20;
 /// How much may be stamped in a second with a seal on every payment: over 3,000 of 250 bytes.
 const SEALED_BYTES_PER_SECOND: usize = 1 << 20;
-
-/// The validity of each group up to `through` that had none.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Stamp {
-    through: Location,
-    expiry: Slot,
-    lifetime: u16,
-}
-
-/// Which payments of a stamping carry its seal.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Carriers {
-    /// All that have room for it, which some have.
-    All,
-    One(KeyHash),
-    /// None has room, so it gets an envelope of its own, which is pending like a payment.
-    None,
-}
 
 impl Pending {
     /// Gives the oldest groups that have no validity this one, and returns what is to be sent.

@@ -122,7 +122,8 @@ async fn a_copy_that_comes_too_early_voids_nothing() {
 
 /// Sends `transactions` to `validator` once, and returns the numbers of those that it refuses.
 async fn refused(cluster: &Cluster, validator: usize, transactions: Vec<Bytes>) -> Vec<u64> {
-    let mut stub = TidelogClient::connect(cluster.addresses[validator].clone()).await.unwrap();
+    let mut stub =
+        TidelogClient::connect(format!("http://{}", cluster.addresses[validator])).await.unwrap();
     let request = SubmitRequest { transactions, ..SubmitRequest::default() };
     let mut answers = stub.submit(futures::stream::iter([request])).await.unwrap().into_inner();
     let mut refused = Vec::new();
@@ -139,13 +140,14 @@ async fn refused(cluster: &Cluster, validator: usize, transactions: Vec<Bytes>) 
 #[tokio::test]
 async fn nor_do_early_copies_at_every_validator() {
     let cluster = Cluster::start();
+    cluster.wait_until_ready().await;
     let client = cluster.roaming();
     let validity = Validity::after(client.head().await.unwrap().plus(40), 10);
     let payment = Payment::new(validity, b"17", ["alice"], b"10").unwrap();
     for validator in 0..4 {
         let group = vec!["before".into(), payment.bytes().clone(), "after".into()];
         assert_eq!(refused(&cluster, validator, group).await, [1]);
-        let url = format!("{}/v1/transactions", cluster.addresses[validator]);
+        let url = format!("http://{}/v1/transactions", cluster.addresses[validator]);
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
         let posted = http.post(url).body(payment.bytes().clone()).send().await;
         assert_eq!(posted.unwrap().status(), 503);
