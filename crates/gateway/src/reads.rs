@@ -92,7 +92,6 @@ impl Reads {
     pub fn keep(&self, mut cursor: Cursor) {
         // This closes its stream, which would hold up the others of its connection.
         cursor.reader.resume(false, false);
-        cursor.ahead.entries.shrink_to_fit();
         let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
         kept.truncate(KEPT - 1);
         let mut total = bytes;
@@ -174,6 +173,7 @@ impl Cursor {
             self.ahead.retrieved = self.ahead.retrieved.max(self.ahead.next);
         }
         let entries = Vec::from_iter(self.ahead.entries.drain(..length));
+        self.ahead.entries.shrink_to_fit();
         let Ahead { next, retrieved, current, .. } = self.ahead;
         let following = self.ahead.entries.first().map(|it| it.position);
         let splits = |at: &Position| entries.last().is_some_and(|it| it.position.slot == at.slot);

@@ -50,13 +50,20 @@ pub fn count(mut message: &[u8], field: u32) -> Result<usize, Denial> {
 }
 
 /// Sends `messages` up to the first error, and then the status.
-pub fn respond<T: Message, E: Into<Status>>(
+pub fn respond<T: Message + 'static, E: Into<Status> + 'static>(
     messages: impl Stream<Item = Result<T, E>> + Send + 'static,
+) -> Response {
+    respond_encoded(messages.map(|message| message.map(|it| encode(&it))))
+}
+
+/// The same for messages that have been through [`encode`].
+pub fn respond_encoded<E: Into<Status> + 'static>(
+    messages: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
 ) -> Response {
     let frames = stream::unfold(Some(Box::pin(messages)), async |messages| {
         let mut messages = messages?;
         let status = match messages.next().await {
-            Some(Ok(message)) => return Some((Frame::data(encode(&message)), Some(messages))),
+            Some(Ok(message)) => return Some((Frame::data(message), Some(messages))),
             Some(Err(why)) => why.into(),
             None => Status::ok(""),
         };
@@ -73,7 +80,8 @@ pub fn respond_with(message: impl Message + 'static) -> Response {
     respond(stream::iter([Ok::<_, Status>(message)]))
 }
 
-fn encode(message: &impl Message) -> Bytes {
+/// `message` as gRPC frames it.
+pub fn encode(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
     bytes.put_u8(0);

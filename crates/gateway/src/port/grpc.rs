@@ -1,5 +1,6 @@
 //! The service of `proto/tidelog/gateway/v1/gateway.proto`, with standard health and reflection.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -7,9 +8,13 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use bytes::Bytes;
 use futures::stream;
 use tidelog_client::Select;
-use tidelog_listener::grpc::{SMALL_REQUEST_BYTES, only_message, respond, respond_with};
+use tidelog_listener::Charge;
+use tidelog_listener::grpc::{
+    SMALL_REQUEST_BYTES, encode, only_message, respond, respond_encoded, respond_with,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
@@ -86,25 +91,50 @@ async fn read(
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = Cursor::new(&shared.reads.client.separate(), select, from.index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
-    let read = Read { cursor, remaining, _place: shared.reads.permit()?, shared, permit };
-    Ok(respond(stream::try_unfold(read, Read::next)))
+    let _place = shared.reads.permit()?;
+    let read = Read { cursor, remaining, unsent: VecDeque::new(), shared, permit, _place };
+    Ok(respond_encoded(stream::try_unfold(read, Read::next)))
 }
 
 struct Read {
     cursor: Cursor,
     remaining: u64,
+    /// Encoded pages. The application may be slow to take them, and as entries they could take ten times as much.
+    unsent: VecDeque<(Bytes, Charge)>,
     shared: Arc<Shared>,
     permit: Permit,
     _place: OwnedSemaphorePermit,
 }
 
 impl Read {
-    async fn next(mut self) -> Result<Option<(api::Page, Self)>, Refusal> {
-        let is_at_limit = self.remaining == 0 && !self.cursor.is_inside_batch();
-        if is_at_limit || !(self.cursor.has_advanced() || self.cursor.advance().await?) {
-            return Ok(None);
+    async fn next(mut self) -> Result<Option<(Bytes, Self)>, Refusal> {
+        if self.unsent.is_empty() && self.wants_more() {
+            drop(self.permit.answers().charge(0).await);
+            if self.cursor.advance().await? {
+                self.encode_all();
+            }
         }
-        drop(self.permit.answers().charge(0).await);
+        // The connection charges a page from here on.
+        Ok(self.unsent.pop_front().map(|(page, _charge)| (page, self)))
+    }
+
+    fn wants_more(&self) -> bool {
+        self.remaining > 0 || self.cursor.is_inside_batch()
+    }
+
+    /// Makes pages of what the cursor has read, and at least one.
+    fn encode_all(&mut self) {
+        loop {
+            let page = encode(&self.page());
+            let charge = self.permit.answers().overdraw(page.len());
+            self.unsent.push_back((page, charge));
+            if !(self.cursor.has_advanced() && self.wants_more()) {
+                return;
+            }
+        }
+    }
+
+    fn page(&mut self) -> api::Page {
         let Page { entries, next, retrieved, current } =
             self.cursor.page_within(self.remaining.max(1), PAGE_BYTES);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
@@ -115,8 +145,7 @@ impl Read {
             data: entry.data(),
             topics: reads::topics(entry),
         });
-        let page = api::Page { entries: entries.collect(), next, retrieved: retrieved.0, current };
-        Ok(Some((page, self)))
+        api::Page { entries: entries.collect(), next, retrieved: retrieved.0, current }
     }
 }
 

@@ -73,6 +73,21 @@ async fn reads_that_end_before_a_batch_of_many_tiny_transactions_do_not_each_kee
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nor_do_followers_that_have_got_to_it() {
+    let (cluster, _stop) = with_crowding();
+    submit_at(&cluster, "0");
+    let (gateway, app) = start(&cluster, &["--node", "1"]);
+    let mut followers = Vec::new();
+    for _ in 0..32 {
+        let pages = app.grpc().read(ReadRequest { follow: true, ..ReadRequest::default() }).await;
+        let mut pages = pages.unwrap().into_inner();
+        while pages.message().await.unwrap().unwrap().entries.is_empty() {}
+        followers.push(pages);
+    }
+    assert!(peak_mb(&gateway) < 1000, "{} MB", peak_mb(&gateway));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_stock_client_reads_past_a_batch_of_many_tiny_transactions() {
     let (cluster, _stop) = with_crowding();
     submit_at(&cluster, "1");
