@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use pair::{DIALER, End, GENEROUS, LISTENER, config, key, listen};
 use tidelog_fuzz::{Edit, RUNTIME, bend};
 use tidelog_net::pacing::Stamp;
-use tidelog_net::{Event, Limits, MAX_BULLETIN_BYTES};
+use tidelog_net::{Event, Limits, MAX_BULLETIN_BYTES, WIRE_VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -54,7 +54,7 @@ async fn say(address: SocketAddr, bytes: &[u8]) -> std::io::Result<()> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
-    let hello = [&b"TLOG\0\x02"[..], &[1; 32], &[0], &[0; 40]].concat();
+    let hello = [&b"TLOG"[..], &WIRE_VERSION.to_be_bytes(), &[1; 32], &[0], &[0; 40]].concat();
     let sent = [&bend(&hello, input.0.as_slice()), input.1].concat();
     let End { mut ordering, mut bulk, .. } = RUNTIME.block_on(async {
         let (socket, address) = listen().await;

@@ -41,6 +41,7 @@ mod token;
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
 pub use channel::{Channel, Limits, PerChannel};
 pub use flush_first::FlushFirst;
+pub use handshake::WIRE_VERSION;
 pub use inbox::{Event, Inbox};
 pub use listener::max_descriptors;
 pub use mesh::{Inboxes, Mesh, MeshConfig, Outbox, Peer};
