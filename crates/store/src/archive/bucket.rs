@@ -1,7 +1,8 @@
 //! The archive of a production validator: a bucket of S3, or of anything that speaks its protocol.
 
 use std::{
-    io,
+    error::Error as _,
+    io, iter,
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -55,8 +56,19 @@ impl BucketArchive {
         if let Some(runtime) = &self.runtime {
             runtime.spawn(async move { answer.send(call.await).ok() });
         }
-        Ok(answered.recv().map_err(io::Error::other)??)
+        answered.recv().map_err(io::Error::other)?.map_err(with_root_cause)
     }
+}
+
+/// The library says only "error sending request" of a refused connection, a timeout and a bad certificate alike.
+fn with_root_cause(error: object_store::Error) -> io::Error {
+    let root = iter::successors(error.source(), |cause| (*cause).source()).last();
+    let root = root.map(ToString::to_string).unwrap_or_default();
+    let error = io::Error::from(error);
+    if error.to_string().contains(&root) {
+        return error;
+    }
+    io::Error::new(error.kind(), format!("{error}: {root}"))
 }
 
 fn configure<'a>(
@@ -74,7 +86,22 @@ fn configure<'a>(
     for (key, value) in options {
         builder = builder.with_config(key.parse()?, value);
     }
+    check_endpoint(&builder)?;
     Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
+}
+
+/// The library accepts an endpoint that it may not use, and then fails each request with "builder error".
+fn check_endpoint(builder: &AmazonS3Builder) -> io::Result<()> {
+    let setting = |key| builder.get_config_value(&key);
+    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
+    let allows_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    if endpoint.is_some_and(|it| it.starts_with("http://"))
+        && allows_http.as_deref() == Some("false")
+    {
+        let remedy = "write https://, or add the option allow_http = \"true\"";
+        return Err(io::Error::other(format!("its endpoint has no TLS: {remedy}")));
+    }
+    Ok(())
 }
 
 impl Archive for BucketArchive {

@@ -1,4 +1,4 @@
-//! Validators that were given one prefix of a bucket by mistake.
+//! Buckets that were set up wrongly, as when several validators were given one prefix.
 
 use std::{
     collections::BTreeMap,
@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidelog_core::ValidatorId;
-use tidelog_store::{BucketArchive, MemoryDisk, Settings, Store};
+use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
 use crate::history::settings;
 
@@ -93,4 +93,27 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     let refusal = claims[1 - winner].as_ref().unwrap_err();
     assert!(refusal.contains(&format!("it belongs to validator {winner}")), "{refusal}");
     assert_eq!(*server.puts.lock(), 1, "the name of the owner was overwritten");
+}
+
+#[test]
+fn an_endpoint_without_tls_is_refused_unless_that_is_allowed() {
+    let options = [("endpoint", "http://127.0.0.1:9"), ("allow_http", "false")];
+    let refusal = BucketArchive::new("s3://acme/tidelog", options).err().unwrap().to_string();
+    assert!(refusal.contains(r#"allow_http = "true""#), "{refusal}");
+}
+
+#[test]
+fn a_request_that_fails_says_why() {
+    // It never answers, though the kernel accepts connections for it.
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", server.local_addr().unwrap());
+    let options = [
+        ("endpoint", &*endpoint),
+        ("allow_http", "true"),
+        ("skip_signature", "true"),
+        ("timeout", "10ms"),
+    ];
+    let bucket = BucketArchive::new("s3://acme/tidelog", options).unwrap();
+    let failure = bucket.get("owner").unwrap_err().to_string();
+    assert!(failure.contains("timed out"), "{failure}");
 }
