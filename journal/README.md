@@ -142,6 +142,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Unclean batches beside a lost pack: no cue for ever, or a false one](bug-unclean-chunks-beside-lost-packs.md)
 - [Writes that reported success, and went astray](bug-writes-that-went-astray.md)
 - [Validators that shared a prefix all claimed it](bug-shared-prefix.md)
+- [A bucket's failures did not say what was wrong](bug-bucket-errors-without-a-cause.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
@@ -186,6 +187,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A home that dawdled kept its clients](bug-home-that-dawdles.md)
 - [A look back began anew at each restart](bug-look-back-begins-anew.md)
 - [An exporter that was frozen in a `COPY` held up its spare](bug-an-exporter-frozen-in-a-copy.md)
+- [Building an index ended the exporter](bug-an-index-ends-the-exporter.md)
+- [A frozen database held the exporter for ever](bug-a-frozen-database.md)
 
 **The mesh and the founding**
 
@@ -204,6 +207,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 **Tests**
 
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
+- [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)
 - [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)
 - [The simulator's audit missed a slot](bug-simulator-missed-a-slot.md)
 - [A fault of the simulator outlasted its own end by an hour](bug-simulator-s-endless-queue.md)

@@ -3,6 +3,7 @@
 //! A server on another machine is reached only over TLS, with its certificate and its name verified,
 //! unless the address says `sslmode=disable`. There is no mode that encrypts without verifying.
 
+use std::cmp::Reverse;
 use std::error::Error as _;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -14,14 +15,21 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::hosts::first_to_connect;
+
 const ADDRESS_VARIABLE: &str = "TIDELOG_DATABASE";
 /// After this long, each side gives up on a machine that does not answer.
-const SILENCE: Duration = Duration::from_secs(30);
+pub const SILENCE: Duration = Duration::from_secs(30);
+/// SQL for a text that tells the session with this `pid` from those of all other servers.
+pub const SESSION_NAME: &str =
+    "concat_ws(' ', pid, extract(epoch FROM pg_postmaster_start_time()))";
 
 #[derive(clap::Args)]
 pub struct Database {
@@ -41,22 +49,13 @@ pub struct Database {
 
 impl Database {
     /// Reads the files anew each time, so that a password or a certificate can change in between.
-    pub async fn connect(&self) -> Result<Client> {
+    pub async fn connect(&self) -> Result<Session> {
         let config = self.config()?;
         let tls = self.tls(config.get_ssl_mode())?;
-        let connected = tokio::time::timeout(SILENCE, config.connect(tls)).await;
-        let (client, connection) = connected.map_err(io::Error::from)??;
-        // If it fails, so does the client's next call.
-        tokio::spawn(connection);
-        // An exporter that is cut off in a transaction would otherwise block its successor for hours.
-        let (seconds, third) = (SILENCE.as_secs(), SILENCE.as_secs() / 3);
-        let settings = format!(
-            "SET idle_in_transaction_session_timeout = '{seconds}s'; SET tcp_user_timeout = '{seconds}s';
-             SET tcp_keepalives_idle = {third}; SET tcp_keepalives_interval = {third};
-             SET default_transaction_isolation = 'read committed'"
-        );
-        client.batch_execute(&settings).await?;
-        Ok(client)
+        let open = async |host| {
+            timeout(SILENCE, Session::open(host, tls.clone())).await.map_err(io::Error::from)?
+        };
+        first_to_connect(&config, open).await.map_err(sum_up)
     }
 
     fn config(&self) -> Result<Config> {
@@ -91,13 +90,6 @@ impl Database {
         if config.get_application_name().is_none() {
             config.application_name("tidelog export");
         }
-        // Of several hosts, that finds the primary.
-        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
-        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
-        config
-            .tcp_user_timeout(SILENCE)
-            .keepalives_idle(SILENCE / 3)
-            .keepalives_interval(SILENCE / 3);
         Ok(config)
     }
 
@@ -119,6 +111,46 @@ impl Database {
             .with_context(|| format!("{} holds no key in PEM", path.display()))?;
         Ok(MakeRustlsConnect::new(builder.with_client_auth_cert(certificates(path, &pem)?, key)?))
     }
+}
+
+/// A connection to a primary.
+pub struct Session {
+    pub client: Client,
+    /// Its [`SESSION_NAME`].
+    pub name: String,
+    /// Dropping this closes the socket, even if an answer is still owed.
+    _driver: JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+impl Session {
+    async fn open(mut host: Config, tls: MakeRustlsConnect) -> Result<Self> {
+        host.connect_timeout(host.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
+        host.target_session_attrs(TargetSessionAttrs::ReadWrite)
+            .tcp_user_timeout(SILENCE)
+            .keepalives_idle(SILENCE / 3)
+            .keepalives_interval(SILENCE / 3);
+        let (client, connection) = host.connect(tls).await?;
+        // If it fails, so does the client's next call.
+        let _driver = JoinSet::from_iter([connection]);
+        // An exporter that is cut off in a transaction would otherwise block its successor for hours.
+        let (seconds, third) = (SILENCE.as_secs(), SILENCE.as_secs() / 3);
+        let settings = format!(
+            "SET idle_in_transaction_session_timeout = '{seconds}s'; SET tcp_user_timeout = '{seconds}s';
+             SET tcp_keepalives_idle = {third}; SET tcp_keepalives_interval = {third};
+             SET default_transaction_isolation = 'read committed'"
+        );
+        client.batch_execute(&settings).await?;
+        let own_name = format!("SELECT {SESSION_NAME} FROM pg_backend_pid() AS pid");
+        let name = client.query_one(&own_name, &[]).await?.try_get(0)?;
+        Ok(Self { client, name, _driver })
+    }
+}
+
+/// One error that names the failure of each host. It is passing if any is, and a server's own word if it can be.
+fn sum_up(mut failures: Vec<anyhow::Error>) -> anyhow::Error {
+    failures.sort_by_key(|it| Reverse((is_passing(it), state_of(it).is_some())));
+    let sum = failures.into_iter().reduce(|sum, other| sum.context(format!("{other:#}; and")));
+    sum.expect("at least one host is tried")
 }
 
 /// A Unix socket never has TLS, and loopback only if it is `wanted`.
@@ -144,6 +176,11 @@ fn certificates(path: &Path, pem: &str) -> Result<Vec<CertificateDer<'static>>> 
     Ok(found)
 }
 
+/// The code of an error that a server has sent.
+pub fn state_of(error: &anyhow::Error) -> Option<&SqlState> {
+    error.downcast_ref().and_then(tokio_postgres::Error::code)
+}
+
 /// Whether `error` is of a database that is unreachable, restarting, overloaded, full or no longer primary.
 pub fn is_passing(error: &anyhow::Error) -> bool {
     // TLS reports a bad certificate as invalid data.
@@ -167,11 +204,11 @@ pub fn is_passing(error: &anyhow::Error) -> bool {
 
 /// Adds what a user can do about an error of the database.
 pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
-    let Some(cause) = error.downcast_ref::<tokio_postgres::Error>() else {
+    if !error.is::<tokio_postgres::Error>() && !is_passing(&error) {
         return error;
-    };
+    }
     let text = format!("{error:#}");
-    let remedy = match cause.code().map(SqlState::code) {
+    let remedy = match state_of(&error).map(SqlState::code) {
         _ if is_passing(&error) => {
             "make sure that it runs, and run this again; --follow waits for it"
         }

@@ -7,8 +7,15 @@
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-/// A write waits this long for a lock, and then looks whether its holder has moved since the last look.
+use super::database::state_of;
+
+/// A write waits this long for the position's lock, and then looks whether its holder has moved since the last look.
 pub const LIMIT_WAIT: &str = "SET LOCAL lock_timeout = '15s'";
+/// For any other lock, as that of an index which is being built, it waits as the server's settings say.
+pub const LIFT_LIMIT: &str = "SET LOCAL lock_timeout TO DEFAULT";
+
+/// How long to wait for a session to be gone, so that the next look does not find it.
+const ENDING_MS: u32 = 10_000;
 
 /// Each session that waits for its client in a `COPY` into the table, and a text that changes if that moves.
 const COPIERS: &str = "
@@ -25,7 +32,7 @@ impl Copiers {
     /// Ends those that have not moved since the last call. If it may not, the exporter goes on waiting.
     pub async fn end_frozen(&mut self, client: &Client, table: &str) {
         let end = format!(
-            "SELECT progress, CASE WHEN progress = ANY($2) THEN pg_terminate_backend(pid) END
+            "SELECT progress, CASE WHEN progress = ANY($2) THEN pg_terminate_backend(pid, {ENDING_MS}) END
              FROM ({COPIERS}) AS copiers"
         );
         let found = client.query(&end, &[&table, &self.0]).await.unwrap_or_default();
@@ -34,6 +41,5 @@ impl Copiers {
 }
 
 pub fn is_lock_timeout(error: &anyhow::Error) -> bool {
-    let state = error.downcast_ref().and_then(tokio_postgres::Error::code);
-    state == Some(&SqlState::LOCK_NOT_AVAILABLE)
+    state_of(error) == Some(&SqlState::LOCK_NOT_AVAILABLE)
 }

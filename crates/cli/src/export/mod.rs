@@ -6,7 +6,9 @@
 
 mod database;
 mod frozen;
+mod hosts;
 mod table;
+mod watch;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -24,6 +26,7 @@ use crate::access::{self, Access};
 use crate::state;
 use database::{Database, is_passing};
 use table::{Names, Rows, Source, Table};
+use watch::Watch;
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
 const GATHERING: Duration = Duration::from_millis(100);
@@ -70,10 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut has_connected, mut reported) = (false, String::new());
     let next = loop {
         let (passing, error) = match database.connect().await {
-            Ok(mut connection) => {
+            Ok(mut session) => {
                 has_connected = true;
                 reported.clear();
-                match export.over(&mut connection).await {
+                let watch =
+                    Watch { database: &database, session: &session.name, table: &names.rows };
+                match export.over(&mut session.client, watch).await {
                     Ok(next) => break next,
                     Err(error) => (is_passing(&error), error),
                 }
@@ -111,8 +116,12 @@ struct Export<'a> {
 
 impl Export<'_> {
     /// Exports until the log ends or something fails, and returns the table's position.
-    async fn over(&mut self, connection: &mut tokio_postgres::Client) -> Result<Slot> {
-        let from = self.table.open(connection).await?;
+    async fn over(
+        &mut self,
+        connection: &mut tokio_postgres::Client,
+        watch: Watch<'_>,
+    ) -> Result<Slot> {
+        let from = watch.over(self.table.open(connection)).await?;
         if self.follow {
             say(&format!("exporting to {} from slot {from}", self.table.names.rows));
         }
@@ -120,7 +129,7 @@ impl Export<'_> {
         loop {
             let start = Instant::now();
             let (rows, last) = feed.take();
-            let mut write = pin!(self.table.append(connection, &rows));
+            let mut write = pin!(watch.over(self.table.append(connection, &rows)));
             let written = loop {
                 tokio::select! {
                     written = &mut write => break written?,

@@ -14,7 +14,7 @@ use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
 
-use super::frozen::{Copiers, LIMIT_WAIT, is_lock_timeout};
+use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
 use crate::read::printable;
 
 const SUFFIX: &str = "_position";
@@ -126,23 +126,21 @@ impl Table<'_> {
     /// Adds those of `rows` that the table lacks, unless that would leave a gap.
     pub async fn append(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
         let mut copiers = Copiers::default();
-        loop {
-            match self.append_unless_locked(client, rows).await {
-                Err(error) if is_lock_timeout(&error) => {
-                    copiers.end_frozen(client, &self.names.rows).await
-                }
-                written => return written,
+        // Only this is ever tried again on one connection. A `COPY` that fails at its start leaves the
+        // library out of step with the server.
+        let (transaction, next) = loop {
+            let transaction = client.transaction().await?;
+            transaction.batch_execute(LIMIT_WAIT).await?;
+            match self.lock_position(&transaction).await {
+                Err(error) if is_lock_timeout(&error) => transaction.rollback().await?,
+                next => break (transaction, next?),
             }
-        }
-    }
-
-    async fn append_unless_locked(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
-        let transaction = client.transaction().await?;
-        transaction.batch_execute(LIMIT_WAIT).await?;
-        let next = self.lock_position(&transaction).await?;
+            copiers.end_frozen(client, &self.names.rows).await;
+        };
         if !(rows.from..rows.next).contains(&next) {
             return Ok(Written { next, rows: 0 });
         }
+        transaction.batch_execute(LIFT_LIMIT).await?;
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new).await? };
         let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);

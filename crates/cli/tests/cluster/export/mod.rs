@@ -1,6 +1,7 @@
 //! `tidelog export`, into a real PostgreSQL server. `checks/all` installs one.
 
 mod access;
+mod hangs;
 mod load;
 mod postgres;
 
@@ -23,10 +24,13 @@ struct Exporter {
 
 impl Exporter {
     fn start(cluster: &Cluster, postgres: &Postgres, args: &[&str]) -> Self {
+        Self::at(cluster, &postgres.address(), args)
+    }
+
+    fn at(cluster: &Cluster, address: &str, args: &[&str]) -> Self {
         let log = cluster.path("export.log");
         let file = File::options().create(true).append(true).open(&log).unwrap();
-        let mut command =
-            cluster.command(&["export", "--follow", "--database", &postgres.address()]);
+        let mut command = cluster.command(&["export", "--follow", "--database", address]);
         Self { process: Process(command.args(args).stderr(file).spawn().unwrap()), log }
     }
 

@@ -1,0 +1,86 @@
+//! Finding the primary among the hosts of an address.
+//!
+//! The library tries them strictly in turn, so a frozen server, whose machine still accepts connections,
+//! would hide all that come after it. Here each host has only a head start on the next.
+
+use std::time::Duration;
+
+use anyhow::{Error, Result};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio_postgres::Config;
+use tokio_postgres::config::{Host, SslMode};
+
+/// Far longer than a sound server takes, so that the order of the hosts still counts.
+const HEAD_START: Duration = Duration::from_secs(5);
+
+/// The first connection that `connect` makes, or else the failure of each host.
+pub async fn first_to_connect<T>(
+    config: &Config,
+    connect: impl AsyncFn(Config) -> Result<T>,
+) -> Result<T, Vec<Error>> {
+    let hosts = split(config);
+    let are_several = hosts.len() > 1;
+    let attempt = async |(number, host)| {
+        connect(host).await.map_err(|error| {
+            if are_several { error.context(format!("host {number}")) } else { error }
+        })
+    };
+    let mut untried = (1_usize..).zip(hosts).map(attempt);
+    let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
+    loop {
+        trying.extend(untried.next());
+        match tokio::time::timeout(HEAD_START, trying.next()).await {
+            Ok(Some(Ok(connection))) => return Ok(connection),
+            Ok(Some(Err(failure))) => failures.push(failure),
+            Ok(None) => return Err(failures),
+            Err(_still_trying) => {}
+        }
+    }
+}
+
+/// The settings for each host alone. Lists that do not fit together are left for the library to refuse.
+fn split(all: &Config) -> Vec<Config> {
+    let (hosts, addresses, ports) = (all.get_hosts(), all.get_hostaddrs(), all.get_ports());
+    let count = hosts.len().max(addresses.len());
+    let fits = |length| length == 0 || length == count;
+    if count < 2 || !fits(hosts.len()) || !fits(addresses.len()) {
+        return vec![all.clone()];
+    }
+    if ports.len() != 1 && !fits(ports.len()) {
+        return vec![all.clone()];
+    }
+    let alone = |index| {
+        let mut one = without_hosts(all);
+        match (hosts.get(index), addresses.get(index)) {
+            (Some(Host::Tcp(name)), _) => one.host(name),
+            (Some(Host::Unix(path)), None) => one.host_path(path).ssl_mode(SslMode::Disable),
+            _ => &mut one,
+        };
+        if let Some(address) = addresses.get(index) {
+            one.hostaddr(*address);
+        }
+        if let Some(port) = ports.get(index).or(ports.first()) {
+            one.port(*port);
+        }
+        one
+    };
+    (0..count).map(alone).collect()
+}
+
+/// The library cannot take a host out. The caller sets all else anew for each host.
+fn without_hosts(all: &Config) -> Config {
+    let mut rest = Config::new();
+    rest.ssl_mode(all.get_ssl_mode())
+        .ssl_negotiation(all.get_ssl_negotiation())
+        .channel_binding(all.get_channel_binding())
+        .load_balance_hosts(all.get_load_balance_hosts())
+        .keepalives(all.get_keepalives());
+    all.get_user().map(|it| rest.user(it));
+    all.get_password().map(|it| rest.password(it));
+    all.get_dbname().map(|it| rest.dbname(it));
+    all.get_options().map(|it| rest.options(it));
+    all.get_application_name().map(|it| rest.application_name(it));
+    all.get_connect_timeout().map(|it| rest.connect_timeout(*it));
+    all.get_keepalives_retries().map(|it| rest.keepalives_retries(it));
+    rest
+}

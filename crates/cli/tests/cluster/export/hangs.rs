@@ -1,0 +1,137 @@
+//! Servers and connections that neither answer nor fail, and writes that only take long.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread;
+
+use super::load::expected;
+use super::postgres::Postgres;
+use super::{Exporter, assert_rows, export};
+use crate::harness::{Cluster, until};
+
+/// A proxy that loses one connection: the first on which a client says `word`. Both of its ends stay
+/// open, and hear nothing more.
+struct Proxy {
+    word: &'static [u8],
+    has_lost_one: AtomicBool,
+}
+
+impl Proxy {
+    /// Starts it in front of the server at `port`, and returns its own.
+    fn start(self: Arc<Self>, port: u16) -> u16 {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let own_port = listener.local_addr().unwrap().port();
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+                let proxy = self.clone();
+                thread::spawn(move || proxy.serve(&client, &server));
+            }
+        });
+        own_port
+    }
+
+    fn serve(&self, client: &TcpStream, server: &TcpStream) {
+        let is_lost = AtomicBool::new(false);
+        let relay = |mut from: &TcpStream, mut to: &TcpStream| {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(count @ 1..) = from.read(&mut buffer) {
+                let has_word = buffer[..count].windows(self.word.len()).any(|it| it == self.word);
+                if has_word && !self.has_lost_one.swap(true, SeqCst) {
+                    is_lost.store(true, SeqCst);
+                }
+                if !is_lost.load(SeqCst) {
+                    to.write_all(&buffer[..count]).ok();
+                }
+            }
+            if !is_lost.load(SeqCst) {
+                to.shutdown(Shutdown::Both).ok();
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| relay(server, client));
+            relay(client, server);
+        });
+    }
+}
+
+fn a_follower_outlasts_a_connection_that_hangs_at(word: &'static [u8]) {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    cluster.submit(1, "pay alice 10");
+    let proxy = Arc::new(Proxy { word, has_lost_one: false.into() });
+    let port = proxy.clone().start(cluster.spare_port());
+    let address = format!("host=127.0.0.1 port={port} user=postgres");
+    let mut exporter = Exporter::at(&cluster, &address, &[]);
+    let all = expected(&cluster, 0, None);
+    exporter.until_beyond(&postgres, "tidelog", all.next - 1);
+    assert!(proxy.has_lost_one.load(SeqCst));
+    assert_rows(&postgres, "tidelog", &all.rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_follower_outlasts_a_connection_that_hangs_before_a_transaction() {
+    a_follower_outlasts_a_connection_that_hangs_at(b"START TRANSACTION");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_follower_outlasts_a_connection_that_hangs_in_a_copy() {
+    a_follower_outlasts_a_connection_that_hangs_at(b"PGCOPY");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_frozen_host_does_not_hide_the_primary_behind_it() {
+    let cluster = Cluster::running(4);
+    let _postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    // The kernel accepts connections for it, and nobody reads them.
+    let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (first, second) = (frozen.local_addr().unwrap(), cluster.spare_port());
+    let address = format!("postgresql://postgres@{first},127.0.0.1:{second}/postgres");
+    assert!(cluster.ok(&["export", "--database", &address]).starts_with("exported 1 rows"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_refusal_names_the_failure_of_each_host() {
+    let cluster = Cluster::created(4);
+    let _postgres = Postgres::running(cluster.spare_port());
+    let address = format!("host=127.0.0.1,/nowhere port={} user=nobody", cluster.spare_port());
+    let refusal = cluster.refusal(&["export", "--database", &address]);
+    assert!(refusal.contains("role \"nobody\" does not exist"), "{refusal}");
+    assert!(refusal.contains("host 2: error connecting to server"), "{refusal}");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    cluster.submit(1, "pay alice 10");
+    // This is the lock of `CREATE INDEX`.
+    let _builder =
+        postgres.silent_session("BEGIN; LOCK tidelog IN SHARE MODE; SELECT pg_sleep(1000)");
+    let builder = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    until("it has the lock", || postgres.query(&format!("SELECT count(*) {builder}")) == "1");
+
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    // That is longer than it waits for the position, and than it takes to ask after its session.
+    let overdue = "SELECT count(*) FROM pg_stat_activity
+                   WHERE wait_event = 'relation' AND query_start < now() - interval '40 s'";
+    until("its COPY has waited long", || {
+        exporter.assert_running();
+        postgres.query(overdue) == "1"
+    });
+    postgres.query(&format!("SELECT pg_terminate_backend(pid) {builder}"));
+    let all = expected(&cluster, 0, None);
+    exporter.until_beyond(&postgres, "tidelog", all.next - 1);
+    assert_rows(&postgres, "tidelog", &all.rows);
+    assert!(!exporter.logged().contains("waiting"), "{}", exporter.logged());
+}
