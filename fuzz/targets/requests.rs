@@ -28,12 +28,18 @@ fn decode(request: Vec<u8>) {
     HEAP.set_limit(usize::MAX).unwrap();
 }
 
-// The fuzzer's inputs are short, so an item is repeated: as the request, and as its one payment.
-libfuzzer_sys::fuzz_target!(|input: (u32, &[u8])| {
-    let (count, item) = input;
-    let list = item.repeat(count as usize % (1_000_000 / item.len().max(1) + 1));
+fn wrap(field: u32, value: &[u8]) -> Vec<u8> {
     let mut wrapped = Vec::new();
-    encode(1, &list, &mut wrapped);
-    decode(wrapped);
+    encode(field, &value.to_vec(), &mut wrapped);
+    wrapped
+}
+
+// The fuzzer's inputs are short, so an item is repeated: as the request, and as its one payment.
+// It may first be made a field, since chance seldom gives the tiny well-formed items that cost the most.
+libfuzzer_sys::fuzz_target!(|input: (u32, Option<u8>, &[u8])| {
+    let (count, field, item) = input;
+    let item = field.map_or(item.to_vec(), |number| wrap(u32::from(number % 8) + 1, item));
+    let list = item.repeat(count as usize % (1_000_000 / item.len().max(1) + 1));
+    decode(wrap(1, &list));
     decode(list);
 });
