@@ -1,0 +1,179 @@
+"""A client port that passes each request on to a real one, and bends the answers.
+
+It speaks HTTP/1.1, as Python's client does, and gRPC, as the Rust library and Python's streams do.
+"""
+
+import asyncio
+import json
+import logging
+import random
+import re
+import threading
+from collections import Counter, defaultdict
+from contextlib import closing, suppress
+from functools import partial
+
+from grpclib.client import Channel
+from grpclib.const import Cardinality, Handler
+from grpclib.encoding.base import CodecBase
+from grpclib.server import Server
+
+from promises.wire import call, field, fields
+
+METHODS = ["Submit", "GetHead", "Read", "GetReceipt", "GetStatus", "GetOverview"]
+STREAM = Cardinality.STREAM_STREAM
+# How often each is chosen. "replay" gives the true answer to an earlier request of the same kind.
+WAYS = {"truth": 10, "bend": 8, "replay": 2, "garbage": 1, "silence": 0.3}
+# Longer than any client waits.
+SILENCE_SECONDS = 120
+
+
+class LyingProxy:
+    def __init__(self, port: int, real_port: int, seed: str, is_honest: bool):
+        self.port, self.real_port, self.is_honest = port, real_port, is_honest
+        self.dice, self.told, self.earlier = random.Random(seed), Counter(), defaultdict(list)
+        # Clients hang up on a liar all the time, which is not worth a message.
+        for name in "asyncio", "grpclib":
+            logging.getLogger(name).setLevel(logging.CRITICAL)
+        self.is_serving = threading.Event()
+        threading.Thread(target=asyncio.run, args=[self._serve()], daemon=True).start()
+        self.is_serving.wait()
+
+    def has_told_every_lie(self) -> bool:
+        """Silence is too rare to count on."""
+        ways = WAYS.keys() - {"silence"}
+        return all(self.told[protocol, way] for protocol in ("http", "grpc") for way in ways)
+
+    async def _falsify(self, protocol: str, kind: str, answer: bytes) -> bytes:
+        [way] = ["truth"] if self.is_honest else self.dice.choices(list(WAYS), WAYS.values())
+        self.told[protocol, way] += 1
+        self.earlier[kind] = [*self.earlier[kind][-50:], answer]
+        if way == "bend" and protocol == "http":
+            return json.dumps(bend_json(json.loads(answer), self.dice)).encode()
+        if way == "bend":
+            return bend_message(answer, self.dice)
+        if way == "replay":
+            return self.dice.choice(self.earlier[kind])
+        if way == "garbage":
+            return self.dice.randbytes(200)
+        if way == "silence":
+            await asyncio.sleep(SILENCE_SECONDS)
+        return answer
+
+    async def _serve(self):
+        # One port serves both, so gRPC is passed on to a server of its own on the next.
+        await Server([self], codec=_RawCodec()).start("127.0.0.1", self.port + 1)
+        server = await asyncio.start_server(self._connect, "127.0.0.1", self.port)
+        self.is_serving.set()
+        await server.serve_forever()
+
+    async def _connect(self, source, sink):
+        with closing(sink):
+            head = await source.readuntil(b"\r\n\r\n")
+            if not head.startswith(b"PRI "):
+                return await self._answer_http(head.decode(), source, sink)
+            far_source, far_sink = await asyncio.open_connection("127.0.0.1", self.port + 1)
+            far_sink.write(head)
+            await asyncio.gather(_pipe(source, far_sink), _pipe(far_source, sink))
+
+    async def _answer_http(self, head: str, source, sink):
+        path, length = head.split()[1], re.search(r"(?i)content-length: (\d+)", head)
+        body = await source.readexactly(int(length[1])) if length else None
+        status, answer = await asyncio.to_thread(call, self.real_port, path, body)
+        if status == 200:
+            kind = path.partition("?")[0] + ("topic" if "topic=" in path else "")
+            answer = await self._falsify("http", kind, answer)
+        head = f"HTTP/1.1 {status or 503} -\r\nContent-Length: {len(answer)}\r\nConnection: close"
+        sink.write(f"{head}\r\n\r\n".encode() + answer)
+        await sink.drain()
+
+    def __mapping__(self):
+        """What grpclib asks of a service."""
+        paths = [f"/tidelog.v1.Tidelog/{method}" for method in METHODS]
+        return {it: Handler(partial(self._relay, it), STREAM, bytes, bytes) for it in paths}
+
+    async def _relay(self, path: str, client):
+        async with (
+            Channel("127.0.0.1", self.real_port, codec=_RawCodec()) as channel,
+            channel.request(path, STREAM, bytes, bytes) as real,
+        ):
+
+            async def pass_requests():
+                async for request in client:
+                    await real.send_message(request)
+                await real.end()
+
+            await real.send_request()
+            passing = asyncio.create_task(pass_requests())
+            async for answer in real:
+                await client.send_message(await self._falsify("grpc", path, answer))
+            await passing
+
+
+class _RawCodec(CodecBase):
+    __content_subtype__ = "proto"
+
+    def encode(self, message, _):
+        return message
+
+    def decode(self, message, _):
+        return message
+
+
+async def _pipe(source, sink):
+    with closing(sink):
+        while data := await source.read(65536):
+            sink.write(data)
+            await sink.drain()
+
+
+def _rearrange(items: list, dice) -> list:
+    """Drops, repeats or moves one item, or drops all from it on."""
+    at = dice.randrange(len(items))
+    before, item, after = items[:at], items[at], items[at + 1 :]
+    return dice.choice(
+        [before + after, [*before, item, item, *after], [item, *before, *after], before]
+    )
+
+
+def _bend_number(number: int, dice) -> int:
+    return dice.choice([number + 1, max(0, number - 1), 0, 2**32 - 1, 2**64 - 1])
+
+
+def bend_json(value, dice):
+    """Changes one thing, at a random depth."""
+    if isinstance(value, dict) and value:
+        # Proofs are deep, so what has parts is chosen more often.
+        weights = [5 if isinstance(it, (dict, list)) and it else 1 for it in value.values()]
+        [key] = dice.choices(list(value), weights)
+        return value | {key: bend_json(value[key], dice)}
+    if isinstance(value, list) and value:
+        if dice.random() < 0.35:
+            return _rearrange(value, dice)
+        at = dice.randrange(len(value))
+        return [*value[:at], bend_json(value[at], dice), *value[at + 1 :]]
+    if isinstance(value, str) and value:
+        # Both are digits of hex and of base64.
+        at = dice.randrange(len(value))
+        return value[:at] + ("1" if value[at] == "0" else "0") + value[at + 1 :]
+    if isinstance(value, bool):
+        return not value
+    return _bend_number(value, dice) if isinstance(value, int) else None
+
+
+def bend_message(message: bytes, dice) -> bytes:
+    """The same for protobuf. What does not parse as a message is taken for plain bytes."""
+    parts = None
+    with suppress(IndexError, ValueError):
+        if b"".join(field(*it) for it in fields(message)) == message:
+            parts = fields(message)
+    if not parts:
+        at = dice.randrange(len(message) or 1)
+        return message[:at] + dice.randbytes(1) + message[at + 1 :]
+    if dice.random() < 0.25:
+        parts = _rearrange(parts, dice)
+    else:
+        tag, value = parts[at := dice.randrange(len(parts))]
+        bend = _bend_number if isinstance(value, int) else bend_message
+        parts[at] = tag, bend(value, dice)
+    return b"".join(field(*it) for it in parts)

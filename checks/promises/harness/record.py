@@ -1,0 +1,62 @@
+"""The record of one scenario. It is all that passes from the clients to the judge.
+
+`events` has a JSON object a line, each with a `kind` and a time `t`. `log` has the final log, a row
+for each entry.
+"""
+
+import json
+import pickle
+import struct
+import threading
+import time
+from collections import namedtuple
+from zlib import crc32
+
+from outside import envelopes
+
+# `whole` and `data` are checksums. A plain transaction has no `key`, and is its own data.
+Row = namedtuple("Row", "slot index size whole data name key topics expiry lifetime")
+
+
+def body(name, size):
+    """All that is ever sent is its own name, over and over."""
+    unit = name.encode() + b"|"
+    return (unit * (size // len(unit) + 1))[:size]
+
+
+def row(slot, index, raw):
+    envelope = envelopes.decode(raw) or envelopes.Envelope(0, 0, None, (), raw)
+    expiry, lifetime, key, topics, data = envelope
+    name = data[:80].partition(b"|")[0].decode("latin-1")
+    return Row(slot, index, len(raw), crc32(raw), crc32(data), name, key, topics, expiry, lifetime)
+
+
+def summary(entries):
+    """[slot, count, checksum] for each run of (slot, index, checksum) in one slot."""
+    out = []
+    for slot, index, checksum in entries:
+        if not out or out[-1][0] != slot:
+            out.append([slot, 0, 0])
+        out[-1][1:] = out[-1][1] + 1, crc32(struct.pack(">II", index, checksum), out[-1][2])
+    return out
+
+
+class Recorder:
+    def __init__(self, folder):
+        self.folder, self.start, self.lock = folder, time.monotonic(), threading.Lock()
+        self.file = open(folder / "events", "w", buffering=1)
+
+    def now(self):
+        return round(time.monotonic() - self.start, 4)
+
+    def note(self, kind, **facts):
+        with self.lock:
+            self.file.write(json.dumps({"kind": kind, "t": self.now(), **facts}) + "\n")
+
+    def keep_log(self, rows):
+        (self.folder / "log").write_bytes(pickle.dumps(rows))
+
+
+def load(folder):
+    events = [json.loads(line) for line in open(folder / "events") if line.endswith("\n")]
+    return events, pickle.loads((folder / "log").read_bytes()) if (folder / "log").exists() else []

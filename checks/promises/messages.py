@@ -1,0 +1,47 @@
+"""The messages of the two `Submit` streams. The numbers are the fields' tags in proto/."""
+
+from promises.wire import field, fields
+
+SUBMIT = "/tidelog.v1.Tidelog/Submit"
+PAY = "/tidelog.gateway.v1.Gateway/Submit"
+
+# The kinds of a validator's `SubmitResponse`, and of receipt.
+REFUSED, ACCEPTED, SAVED = 1, 2, 9
+PAGE_RECEIPTS = 3
+# The states of a gateway's outcomes.
+STATES = {1: "pending", 2: "saved", 3: "expired", 4: "conflict", 5: "invalid"}
+
+
+def submit_request(first: int, transactions: list[bytes]) -> bytes:
+    wish = field(3, field(1, PAGE_RECEIPTS))
+    return field(1, first) + b"".join(field(2, it) for it in transactions) + wish
+
+
+def submit_response(message: bytes):
+    """Yields each range of numbers that it speaks of, with their outcome."""
+
+    def numbers(encoded):
+        found = dict(fields(encoded))
+        return {"first": found.get(1, 0), "count": found[2]}
+
+    for kind, news in fields(message):
+        if kind == ACCEPTED:
+            yield {"outcome": "accepted", **numbers(news)}
+        elif kind == REFUSED:
+            yield {"outcome": "refused", **numbers(dict(fields(news))[1])}
+        elif kind == SAVED:
+            order = dict(fields(dict(fields(news))[1]))
+            for placement in (dict(fields(it)) for tag, it in fields(news) if tag == 2):
+                where = {"slot": order.get(3, 0), "index": placement.get(2, 0)}
+                yield {"outcome": "saved", **where, **numbers(placement[1])}
+
+
+def payment(key: bytes, data: bytes, topic: bytes) -> bytes:
+    """A request to a gateway is any number of these, joined."""
+    return field(1, field(1, key) + field(2, data) + field(3, topic))
+
+
+def outcomes(message: bytes) -> list[tuple]:
+    """The state, slot and index of each payment of a request."""
+    every = (dict(fields(it)) for _, it in fields(message))
+    return [(STATES.get(it.get(1)), it.get(2, 0), it.get(3, 0)) for it in every]

@@ -1,0 +1,98 @@
+"""A validator's disk and its archive are lost apart."""
+
+import re
+import subprocess
+import time
+
+from promises.harness import clients
+from promises.harness.bucket import Bucket
+from promises.harness.disks import copy, empty, slots_of_pack
+from promises.harness.processes import until
+from promises.harness.world import PORT, SMALL
+from promises.scenarios.chunks import chunks_of
+
+BUCKET_PORT = PORT + 40
+
+
+def lost_archive(world):
+    """One validator starts with an empty archive, and after its cue another with an older one."""
+    world.found(SMALL)
+    emptied, outdated = world.random.sample(range(3), 2)
+    backup = world.root / "backup"
+    first = clients.pour(world, 3, "first", 30)["first-10"]
+    world.kill(outdated)
+    copy(world.data(outdated) / "archive", backup)
+    world.start(outdated)
+    # An owner keeps up to 80 MB of its newest batches, so these two are then only in archives.
+    second = clients.pour(world, 3, "second", 120)["second-50"]
+    world.settle("the load")
+
+    for node, slot, how in (emptied, first, "an empty"), (outdated, second, "an older"):
+        assert chunks_of(world, node, [slot], []) == "there", "the control failed"
+        if not world.calm:
+            world.fault(f"give {node} {how} archive")
+            world.kill(node)
+            world.spoil(node)
+            archive = world.data(node) / "archive"
+            if node == emptied:
+                empty(archive)
+            else:
+                copy(backup, archive)
+            world.start(node)
+        if not world.settle(f"a start with {how} archive"):
+            break
+        what = f"validator {node} gave the cue with {how} archive, and its chunk of slot {slot} is"
+        world.expect("N1", what, chunks_of(world, node, [slot], []) or "gone", "there")
+    clients.finish(world)
+
+
+def kept_bucket(world):
+    """Validator 0 loses its disk and keeps its bucket (N8)."""
+    bucket = Bucket(BUCKET_PORT)
+
+    def give_bucket():
+        with open(world.config(0), "a") as config:
+            config.write(bucket.settings)
+
+    def is_served(slot, timeout=3):
+        page = clients.read(world, 3, slot, 1, timeout=timeout)
+        return bool(page) and page["next"] > slot
+
+    def is_served_soon(slot):
+        return until(lambda: is_served(slot), 30) is not None
+
+    world.found(SMALL, before_start=give_bucket)
+    slots = clients.pour(world, 1, "old", 120)
+    world.settle("the load")
+    time.sleep(3)
+    names = [key.rpartition("/")[2] for key in list(bucket.objects) if key.count("-") >= 2]
+    archived = {slot for name in names for slot in slots_of_pack(name)}
+    control, wanted = slots["old-10"], slots["old-100"]
+
+    # With 1 and 2 dead, validator 3 needs the chunk of 0, which 0 cannot restore from anybody.
+    world.kill(1, 2)
+    assert is_served_soon(control) and {control, wanted} <= archived, "the control failed"
+    world.fault("wipe 0")
+    world.kill(0)
+    if not world.calm:
+        world.spoil(0)
+        empty(world.data(0))
+    assert not is_served(wanted, timeout=4), "validator 3 needs nobody"
+    world.start(0)
+    world.expect("N8", "a kept archive serves at once", is_served_soon(wanted), True)
+
+    world.start(1, 2)
+    world.settle("a wipe", "N8")
+    kept_mb = sum(slot in archived for slot in slots.values()) * clients.POURED_BYTES / 1e6
+    fetched_mb = _bytes_received(world.processes[0].pid) / 1e6
+    story = f"of 120 MB the bucket had {kept_mb:.0f}, and {fetched_mb:.0f} came before the cue"
+    world.expect("N8", f"{story}, which spares half of those", fetched_mb < 120 - kept_mb / 2, True)
+    clients.finish(world)
+
+
+def _bytes_received(pid: int) -> int:
+    """What a process has got on its open connections, but for those to the bucket."""
+    listing = subprocess.run(["ss", "-tinpH"], capture_output=True, text=True).stdout
+    sockets = re.split(r"\n(?=\S)", listing)
+    its_own = "".join(it for it in sockets if f"pid={pid}," in it and f":{BUCKET_PORT} " not in it)
+    return sum(map(int, re.findall(r"bytes_received:(\d+)", its_own)))

@@ -1,0 +1,159 @@
+"""The export into a real PostgreSQL server (N32, N33)."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from promises.harness import clients
+from promises.harness.processes import run, until
+from promises.harness.world import NODES, PORT
+from promises.wire import call
+
+DATABASE_PORT = PORT + 99
+# The server refuses to run as root.
+NOBODY = 65534
+AS_NOBODY = ["setpriv", f"--reuid={NOBODY}", f"--regid={NOBODY}", "--clear-groups"]
+# One statement, and so one snapshot.
+SNAPSHOT = r"""
+SELECT json_build_array(first_slot, next_slot, (SELECT json_agg(it) FROM (
+    SELECT slot, index, translate(encode(data, 'base64'), E'\n', '') AS data
+    FROM {table} ORDER BY 1, 2
+) it)) FROM {table}_position
+"""
+
+
+def url(host="127.0.0.1", query="", user="tidelog") -> str:
+    return f"postgresql://{user}@{host}:{DATABASE_PORT}/postgres{query}"
+
+
+class Database:
+    def __init__(self, world):
+        self.world, self.folder = world, world.root / "database"
+        debian = max(Path("/usr/lib/postgresql").glob("*/bin"), default="/usr/bin")
+        self.programs = Path(os.environ.get("POSTGRES_BIN", debian))
+        self.folder.mkdir()
+        os.chown(self.folder, NOBODY, NOBODY)
+        settings = "-U tidelog --no-sync --locale=C".split()
+        run(*AS_NOBODY, self.programs / "initdb", "-D", self.folder, *settings)
+
+    def start(self, *settings: str):
+        command = [self.programs / "postgres", "-D", self.folder, "-p", DATABASE_PORT, "-k", ""]
+        self.world.spawn("database", *AS_NOBODY, *command, *settings, cwd=self.folder)
+        until(lambda: self.sql("SELECT 1"), 30, 0.2)
+
+    def crash(self):
+        self.world.kill("database", how=signal.SIGQUIT)
+
+    def sql(self, query: str) -> str:
+        command = [self.programs / "psql", url(), "-Atc", query]
+        return subprocess.run(command, capture_output=True, text=True).stdout
+
+    def note_table(self, table: str, topic: str | None, current_at=None):
+        if text := self.sql(SNAPSHOT.format(table=table)).strip():
+            first, end, entries = json.loads(text)
+            slots = clients.checksums(entries or [])
+            clients.note_read(
+                self.world, "export", table, first, slots, topic, current_at, end, end
+            )
+
+    def make_certificate(self, name: str, address: str) -> Path:
+        new = "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -subj /CN=db"
+        new += f" -addext subjectAltName=IP:{address} -addext basicConstraints=critical,CA:FALSE"
+        key, certificate = self.folder / f"{name}.key", self.folder / f"{name}.crt"
+        run(*AS_NOBODY, *new.split(), "-keyout", key, "-out", certificate)
+        return certificate
+
+
+def racing_exporters(world, dice):
+    """Two exporters race and are killed, and the database crashes with commits unwritten."""
+    database, exporters = Database(world), ["exporter-0", "exporter-1"]
+    export = ["export", "--cluster", world.cluster, "--database", url()]
+
+    def start(name):
+        if name == "database":
+            database.start(
+                "--synchronous_commit=off", "--shared_buffers=16MB", "--max_wal_size=64MB"
+            )
+        else:
+            world.spawn(name, world.tidelog, *export, "--follow", "--topic", "a")
+
+    for name in "database", *exporters:
+        start(name)
+    for _ in clients.turns(world, 5):
+        database.note_table("tidelog", "a")
+        if world.calm:
+            continue
+        if (victim := dice.choice(["database", *exporters])) == "database":
+            database.crash()
+        else:
+            world.kill(victim)
+        start(victim)
+
+    sent, first = world.now(), max(0, world.status(0).get("retrieved", 0) - 2000)
+    done = world.command(*export, "--table", "whole", "--from", first)
+    if world.expect("N32", "an export with no faults", done.returncode, 0):
+        database.note_table("whole", None, current_at=sent)
+    world.kill(*exporters)
+    database.crash()
+
+
+def exporter(world):
+    """The exporter is given a table that is not its own, a password, and false certificates."""
+    world.found()
+    clients.insist(world, 0, "one", 100)
+    clients.insist(world, 1, "two", 100)
+    # Off loopback, the exporter must use TLS.
+    host, other_host = "10.9.0.1", "10.9.0.2"
+    database = Database(world)
+    true_ca = "--database-ca", database.make_certificate("server", host)
+    other_ca = "--database-ca", database.make_certificate("other", host)
+    with open(database.folder / "pg_hba.conf", "a") as file:
+        file.write("host all all 10.0.0.0/8 trust\n")
+    database.start("--listen_addresses=*", "--ssl=on")
+
+    def export(to, *flags, cluster=world.cluster):
+        flags = "--database", to, "--state", world.root / "state", *flags
+        return world.command("export", "--cluster", cluster, *flags, timeout=40)
+
+    def tables():
+        rows = database.sql("SELECT * FROM tidelog ORDER BY 1, 2")
+        return rows.splitlines() + database.sql("SELECT * FROM tidelog_position").splitlines()
+
+    def is_refused(what, reason, done):
+        says_why = bool(done.returncode and re.search(reason, done.stderr, re.IGNORECASE))
+        world.expect("N33", f"{what} is refused: {done.stderr[-200:]!r}", says_why, True)
+        world.expect("N33", f"{what} shows the password", "secret" in done.stderr, False)
+
+    world.expect("N33", "a first export", export(url()).returncode, 0)
+    before = tables()
+    assert len(before) == 3, before
+    clients.insist(world, 0, "three", 100)
+
+    is_refused("another topic", "topic|the whole log", export(url(), "--topic", "a"))
+    is_refused("another first slot", "slot", export(url(), "--from", 1))
+    is_refused("another cluster", "cluster", export(url(), cluster=_start_another_cluster(world)))
+    keywords = f"host=127.0.0.1 port={DATABASE_PORT} user=tidelog dbname=postgres password=secret"
+    for to in url(user="tidelog:secret"), url(query="?password=secret"), keywords:
+        is_refused(f"a password, as in {to},", "password", export(to))
+    for to in url(host), url(query="?sslmode=require"), url(host, "?sslmode=prefer"):
+        is_refused(f"an unknown certificate at {to}", "certif|authorit", export(to))
+    is_refused("another certificate", "certif", export(url(host), *other_ca))
+    is_refused("another host's name", "certif", export(url(other_host), *true_ca))
+
+    world.expect("N33", "the table is as it was", tables() == before, True)
+    world.expect("N33", "the control exits with", export(url(host), *true_ca).returncode, 0)
+    world.expect("N33", "the control adds its row", len(tables()), 4)
+    clients.finish(world)
+
+
+def _start_another_cluster(world) -> Path:
+    folder, port = world.root / "another", PORT + 60
+    run(world.tidelog, "dev", "--no-run", "--dir", folder, "--base-port", port)
+    for node in NODES:
+        config = folder / f"node-{node}/node.toml"
+        world.spawn(f"another-{node}", world.tidelog, "node", "--config", config)
+    until(lambda: call(port, "/v1/transactions", b"foreign")[0] == 200, 60)
+    return folder / "cluster.toml"

@@ -1,0 +1,232 @@
+"""The faults that `mixed` does to validators. Each takes the world and its victim."""
+
+import shutil
+import signal
+import time
+from contextlib import nullcontext
+
+from promises.harness import clients
+from promises.harness.disks import copy, empty, fill, flip, free
+from promises.harness.world import NODES, PORT
+from promises.wire import call
+
+# The validators whose bits have been flipped since they were last wiped. They need not pass fsck.
+FLIPPED = set()
+# N2 says 3 s, and this leaves one more for a busy machine.
+STOPS_WITHIN = 4
+
+
+def kill_one(world, node):
+    world.kill(node)
+    other = (node + 1) % 4
+    is_served = clients.read_all(world, other, 1) > 0
+    world.expect("N7", f"validator {other} serves slot 0 while {node} is dead", is_served, True)
+    time.sleep(5)
+    world.start(node)
+
+
+def kill_all(world, _):
+    for _ in range(2):
+        world.restart(*NODES)
+        time.sleep(world.random.uniform(0.2, 3))
+
+
+def stop_and_move(world, node):
+    start = world.now()
+    world.kill(node, how=signal.SIGTERM)
+    seconds = round(world.now() - start, 2)
+    world.note("waited", promises="N2", what="a stop", seconds=seconds, limit=STOPS_WITHIN)
+    copy(world.data(node), world.root / "backup")
+    copy(world.root / "backup", world.data(node))
+    world.start(node)
+
+
+def pause(world, node):
+    with world.paused(node):
+        time.sleep(world.random.uniform(4, 12))
+
+
+def cut_off(world, node):
+    with world.cut_off(node):
+        time.sleep(world.random.uniform(6, 13))
+
+
+def no_quorum(world, node):
+    dead, alive = [node, (node + 1) % 4], (node + 2) % 4
+    world.kill(*dead)
+    time.sleep(9)
+
+    def expect(what, got, wanted):
+        world.expect("N9", f"with no quorum, {what}", got, wanted)
+
+    is_saved = bool(clients.submit(world, alive, "no-quorum", 20, timeout=3))
+    expect("a new transaction is saved", is_saved, False)
+    is_current = bool(clients.read(world, alive, 0, 1, timeout=3, current=True))
+    expect("a current read passes", is_current, False)
+    expect("/readyz", call(PORT + alive, "/readyz")[0], 503)
+    expect("/livez", call(PORT + alive, "/livez")[0], 200)
+    expect("`status` exits with", world.command("status", "--cluster", world.cluster).returncode, 1)
+    recent = world.status(alive)["retrieved"] - 5
+    expect("a plain read passes", bool(clients.read(world, alive, recent)), True)
+    world.start(*dead)
+
+
+def wipe(world, node):
+    world.kill(node)
+    world.spoil(node)
+    empty(world.data(node))
+    FLIPPED.discard(node)
+    world.start(node)
+    time.sleep(world.random.uniform(0.5, 3))
+    world.restart(node)
+
+
+def put_back(world, node):
+    with world.paused(node):
+        time.sleep(0.2)
+        copy(world.data(node), world.root / "backup")
+    time.sleep(5)
+    world.kill(node)
+    world.spoil(node)
+    copy(world.root / "backup", world.data(node))
+
+
+def restore_by_runbook(world, node):
+    put_back(world, node)
+    (world.data(node) / "safety/journal").unlink()
+    world.start(node)
+
+
+def old_disk(world, node):
+    put_back(world, node)
+    world.start(node)
+    world.wait(
+        "N5", "`status` to report the old disk", lambda: world.status(node).get("disk_was_old"), 30
+    )
+
+
+def lose_log(world, node):
+    world.kill(node)
+    world.spoil(node)
+    shutil.rmtree(world.data(node) / "log")
+    world.start(node)
+
+
+def flip_bits(world, node, folders=("",)):
+    world.spoil(node)
+    FLIPPED.add(node)
+    for path in sorted(it for folder in folders for it in (world.data(node) / folder).rglob("*")):
+        try:
+            if path.is_file() and world.random.random() < 0.5:
+                flip(path, world.random.randrange(path.stat().st_size))
+        except (OSError, ValueError, IndexError):
+            pass  # It is empty, or the validator has just deleted it.
+
+
+def read_damage(world, node):
+    """Damage that nobody has read still counts among the f."""
+    if world.settle("flipped bits"):
+        end = world.status(node)["retrieved"]
+        world.note("served", node=node, got=clients.read_all(world, node, end), end=end)
+
+
+def damage_stopped(world, node):
+    world.kill(node)
+    flip_bits(world, node)
+    world.start(node)
+    read_damage(world, node)
+
+
+def damage_running(world, node):
+    flip_bits(world, node, ["log", "blocks", "chunks"])
+    time.sleep(3)
+    read_damage(world, node)
+    # Only a start reads all the blocks and chunks.
+    world.restart(node)
+
+
+def lose_log_running(world, node):
+    fill(world.data(node))
+    time.sleep(2)
+    with world.paused(node):
+        time.sleep(0.1)
+        world.spoil(node)
+        empty(world.data(node) / "log")
+        free(world.data(node))
+    time.sleep(4)
+    world.restart(node)
+    read_damage(world, node)
+
+
+def fill_one(world, node, others=()):
+    nodes = {node, *others}
+    for it in nodes:
+        fill(world.data(it))
+
+    def one_says_why():
+        return any(
+            it and it["state"] == "halted" and it["detail"] for it in map(world.status, nodes)
+        )
+
+    world.wait("N3", "a full disk to be reported", one_says_why, 60)
+    time.sleep(4)
+    if world.random.random() < 0.5:
+        world.restart(node)
+        time.sleep(1)
+    for it in nodes:
+        free(world.data(it))
+
+
+def fill_all(world, node):
+    fill_one(world, node, NODES)
+
+
+def bystanders(world, dice, victim):
+    """Kills, pauses and cuts of the other validators, which do not count among the f."""
+    end = world.now() + 10
+    while world.now() < end:
+        node = dice.choice([it for it in NODES if it != victim])
+        kind = dice.choice(["kill", "kill", "pause", "cut"])
+        world.fault(f"meanwhile {kind} {node}")
+        if kind == "kill":
+            world.kill(node)
+        with {"pause": world.paused, "cut": world.cut_off}.get(kind, nullcontext)(node):
+            time.sleep(dice.uniform(0, 3))
+        if kind == "kill":
+            world.start(node)
+        time.sleep(dice.uniform(0, 1))
+
+
+ALONE = [
+    kill_one,
+    kill_all,
+    stop_and_move,
+    pause,
+    cut_off,
+    no_quorum,
+    wipe,
+    old_disk,
+    damage_stopped,
+    damage_running,
+    fill_all,
+]
+# These come while the bystanders have faults of their own.
+AMID_OTHERS = [
+    wipe,
+    restore_by_runbook,
+    lose_log,
+    lose_log_running,
+    damage_stopped,
+    damage_running,
+    fill_one,
+]
+# Beside G10, the promises that are broken if the cue does not come after a fault.
+KEEPS = {
+    kill_one: "N2",
+    kill_all: "N2",
+    stop_and_move: "N2 N5",
+    no_quorum: "N9",
+    fill_one: "N3",
+    fill_all: "N3",
+}
+KEEPS |= dict.fromkeys([wipe, restore_by_runbook, old_disk], "N5")

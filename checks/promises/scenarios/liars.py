@@ -1,0 +1,220 @@
+"""Validator 0 lies: to its clients (N20, N22), or by filling its lane (N15)."""
+
+import json
+import re
+import threading
+import time
+from contextlib import contextmanager, suppress
+from functools import partial
+from zlib import crc32
+
+import tidelog
+import tidelog.log
+
+from promises.harness import clients, payers
+from promises.harness.lying_proxy import LyingProxy
+from promises.harness.record import body, summary
+from promises.harness.world import NODES, PORT
+from promises.judge.by_log import VIEWS
+from promises.scenarios.chunks import start_downloading
+
+LIAR, HONEST = 0, [1, 2, 3]
+PROXY_PORT = PORT + 70
+# A call has four validators, and leaves each within 20 s.
+CALL_ENDS_WITHIN = 60
+# For so long the clients work through the lies, after which they must catch up.
+LIES_LAST = 60
+# So few that every few pages exceed it. Python's own limit takes millions of payments.
+REMEMBERED = 25
+
+
+def lying_port(world):
+    """The Python and Rust clients are at home with a validator that forges what it tells them.
+
+    It forges with its own key, and a proxy in front of it bends its answers at random as well.
+    """
+    world.found()
+    world.make_liar(LIAR, "CheatClients")
+    proxy = LyingProxy(PROXY_PORT, PORT + LIAR, world.seed, world.calm)
+    lied = world.root / "lied.toml"
+    lied.write_text(world.cluster.read_text().replace(f':{PORT}"', f':{PROXY_PORT}"'))
+    cluster = tidelog.Cluster.load(lied)
+
+    # The payer replays envelopes, so that readers have copies to leave out.
+    world.gateway("g", "--via", node=1, new=True)
+    world.go(payers.payer, "g", "p", replays_at=HONEST)
+    world.go(python_submitter, cluster)
+    world.go(python_streamer, cluster)
+    for view in READS:
+        for nodes in [LIAR], list(NODES):
+            world.go(python_reader, cluster, nodes, view)
+    for has_only_liar in True, False:
+        world.go(rust_reader, lied, has_only_liar)
+    time.sleep(LIES_LAST)
+    world.join()
+
+    if not world.calm:
+        assert world.lies_told(LIAR) and proxy.has_told_every_lie(), proxy.told
+    world.restart(LIAR)
+    clients.finish(world)
+
+
+def _client(cluster, nodes=NODES):
+    """A new one for each call, so that each begins at the liar."""
+    return tidelog.Client(cluster, list(nodes), timeout=CALL_ENDS_WITHIN)
+
+
+def _note_saved(world, name, sent, saved=None):
+    where = {"slot": saved and saved.slot, "index": saved and saved.index, "by_python": True}
+    outcome = "saved" if saved else None
+    world.note("submit", node=None, name=name, size=100, sent=sent, outcome=outcome, **where)
+    if saved:
+        world.note("receipt", receipt=saved.receipt, **where)
+
+
+@contextmanager
+def _must_return(world, promise, what):
+    """With three honest validators at hand, a call may neither fail nor hang."""
+    sent, error = world.now(), None
+    world.note("call", promises=promise, what=what)
+    try:
+        yield sent
+    except Exception as raised:
+        error = repr(raised)[:300]
+    world.note("returned", what=what)
+    world.expect(promise, f"{what} raises", error, None)
+
+
+def python_submitter(world, dice, cluster):
+    for number in clients.turns(world, 0.1):
+        name = f"submitted-{number}"
+        with _must_return(world, "N22", f"the submission of {name}") as sent:
+            _note_saved(world, name, sent)
+            saved = _client(cluster).submit(body(name, 100), compact=dice.random() < 0.5)
+            _note_saved(world, name, sent, saved)
+
+
+def python_streamer(world, dice, cluster):
+    for number in clients.turns(world, 0.1):
+        names = [f"streamed-{number}-{it}" for it in range(20)]
+        with _must_return(world, "N22", f"stream {number}") as sent:
+            for name in names:
+                _note_saved(world, name, sent)
+            bodies = [body(name, 100) for name in names]
+            results = _client(cluster).stream(bodies, compact=dice.random() < 0.5)
+            for name, saved in zip(names, results, strict=True):
+                _note_saved(world, name, sent, saved)
+
+
+def _short_of_memory(client, start, topic):
+    # The package has no option for its limit, so this goes one level below `Client.entries`.
+    scan = partial(tidelog.log.scan, client._cluster, client._servers, topic and topic.encode())
+    return tidelog.log.counted(scan, start, REMEMBERED)
+
+
+# By the judge's name for its view, each way to read.
+READS = {
+    "python's copies": lambda client, start, topic: client.follow(start),
+    "python": lambda client, start, topic: client.entries(start, topic=topic),
+    "python, short of memory": _short_of_memory,
+}
+
+
+def python_reader(world, dice, cluster, nodes, view):
+    """Reads from a random slot up to a recent payment.
+
+    A client of the liar alone may fail or hang, but what it has yielded must be true.
+    """
+    for number in clients.turns(world, 0.2):
+        topic = None if view == "python's copies" else dice.choice(["a", "b", None])
+        start = max(0, world.status(1).get("retrieved", 0) - dice.randrange(50, 300))
+        page = clients.read(world, "g", start, 1000, topic=topic or "a")
+        if not page or not page["entries"]:
+            continue
+        last, got = page["entries"][-1]["slot"], []
+
+        def read():
+            for entry in READS[view](_client(cluster, nodes), start, topic):
+                if entry.slot >= last:
+                    return
+                got.append((entry.slot, entry.index, crc32(entry.data)))
+
+        def read_from_liar():
+            with suppress(tidelog.Unproven, tidelog.Refused, TimeoutError):
+                read()
+
+        if nodes == [LIAR]:
+            thread = threading.Thread(target=read_from_liar, daemon=True)
+            thread.start()
+            thread.join(3)
+            # It may have stopped in the middle of a slot.
+            slots, end = summary(list(got))[:-1], None
+        else:
+            with _must_return(world, VIEWS[view][0], f"read {number} ({view})"):
+                read()
+            slots, end = summary(got), last
+        source = f"Python's client of {nodes}"
+        clients.note_read(world, view, source, start, slots, topic, end=end)
+
+
+def rust_reader(world, dice, cluster_file, has_only_liar):
+    """Reads from random slots. With only the liar it may fail, but prints nothing false."""
+    source = "read --via" if has_only_liar else "read"
+    for _ in clients.turns(world, 0.2):
+        topic, is_current = dice.choice(["a", "b", None]), dice.random() < 0.5
+        start = max(0, world.status(1).get("retrieved", 0) - dice.randrange(300))
+        words = ["read", "--cluster", cluster_file, "--json", "--from", start]
+        words += ["--topic", topic] * bool(topic) + ["--current"] * is_current
+        sent = world.now()
+        if has_only_liar:
+            done = world.command(*words, "--via", LIAR, timeout=3)
+        else:
+            done = world.command(*words, timeout=CALL_ENDS_WITHIN)
+            what = f"a read beside a liar ({done.stderr[-200:]!r}) exits with"
+            world.expect("N20", what, done.returncode, 0)
+        slots = clients.checksums(map(json.loads, done.stdout.splitlines()))
+        current_at = sent if is_current and done.returncode == 0 else None
+        clients.note_read(world, "library beside a liar", source, start, slots, topic, current_at)
+
+
+QUOTA = {"batches_per_s": 20, "transactions_per_s": 400, "bytes_per_s": 200_000}
+# A lane may be 10 s ahead of its rates in the blocks that a voter has applied (rule L7). What
+# has votes and is not ordered yet comes on top, and for that it may be 2 s ahead at each voter.
+AHEAD_SECONDS = 10 + 2 * len(HONEST)
+FLOOD_SECONDS = 40
+
+
+def quotas(world):
+    """The liar fills its lane by bytes, and then by transactions. Nobody downloads meanwhile."""
+    world.found("[limits]\nwhole_log_mb = 1024\n", quota=QUOTA, vote_only=NODES)
+    for node in HONEST:
+        world.go(clients.submitter, node, "h", lane="beside the liar")
+    floods = []
+    for lie in "Junk", "ExceedQuota":
+        began, first = world.now(), world.status(1)["ordered"]
+        world.make_liar(LIAR, lie)
+        time.sleep(FLOOD_SECONDS)
+        floods.append((lie, range(first, world.status(1)["ordered"]), world.now() - began))
+    world.restart(LIAR)
+    world.join()
+    for node in HONEST:
+        is_saved = bool(clients.insist(world, node, f"after-{node}", 200, patience=30))
+        world.expect("N15", f"validator {node} saves with no download", is_saved, True)
+
+    start_downloading(world, 1)
+    end, rows = floods[-1][1].stop, []
+    assert clients.read_all(world, 1, end, rows) >= end
+    for lie, slots, seconds in floods:
+        # Honest transactions are named "h1-0" and so on.
+        junk = [it for it in rows if it.slot in slots and not re.fullmatch(r"h\d-\d+", it.name)]
+        added = {
+            "batches_per_s": len({it.slot for it in junk}),
+            "transactions_per_s": len(junk),
+            "bytes_per_s": sum(it.size + 3 for it in junk),
+        }
+        for key, amount in added.items():
+            allowed = QUOTA[key] * (seconds + AHEAD_SECONDS)
+            what = f"{lie} added {amount} in {seconds:.0f} s, which is within {key} = {QUOTA[key]}"
+            world.expect("N15", what, amount <= allowed, True)
+        has_filled = added["transactions_per_s"] > QUOTA["transactions_per_s"] * seconds / 2
+        assert has_filled or world.calm, f"{lie} added only {added}"
