@@ -37,13 +37,13 @@ def no_syncs(rig, _):
         cluster.cut(victims, "none")
         cluster.start(victims)
     cluster.judge(patience=20)
-    _must_have_seen(rig, [SAVED, ACCEPTED, FINISHES, FINAL])
+    _must_have_seen(rig, [SAVED, ACCEPTED, FINISHES])
 
 
 def lost_outbox(rig, _):
-    """A cut takes a gateway's whole outbox, so that its keys pay twice.
+    """A cut takes a gateway's whole outbox, so that its keys pay twice and get new answers.
 
-    In `no_syncs` they do not: a gateway that has lost only its newest records notices, and stops.
+    In `no_syncs` that is a race, since a gateway that has lost only some records notices, and stops.
     """
     start_steady_cluster(rig)
     rig.skip_all_syncs()

@@ -121,40 +121,47 @@ READS = {
 
 
 def python_reader(world, dice, cluster, nodes, view):
-    """Reads from a random slot up to a recent payment.
-
-    A client of the liar alone may fail or hang, but what it has yielded must be true.
-    """
+    """Reads from random slots up to a recent payment."""
     for number in clients.turns(world, 0.2):
         topic = None if view == "python's copies" else dice.choice(["a", "b", None])
         start = max(0, world.status(1).get("retrieved", 0) - dice.randrange(50, 300))
         page = clients.read(world, "g", start, 1000, topic=topic or "a")
         if not page or not page["entries"]:
             continue
-        last, got = page["entries"][-1]["slot"], []
-
-        def read():
-            for entry in READS[view](_client(cluster, nodes), start, topic):
-                if entry.slot >= last:
-                    return
-                got.append((entry.slot, entry.index, crc32(entry.data)))
-
-        def read_from_liar():
-            with suppress(tidelog.Unproven, tidelog.Refused, TimeoutError):
-                read()
-
+        entries, end = (
+            READS[view](_client(cluster, nodes), start, topic),
+            page["entries"][-1]["slot"],
+        )
         if nodes == [LIAR]:
-            thread = threading.Thread(target=read_from_liar, daemon=True)
-            thread.start()
-            thread.join(3)
-            # It may have stopped in the middle of a slot.
-            slots, end = summary(list(got))[:-1], None
+            slots, end = _take_from_liar(entries, end), None
         else:
+            got = []
             with _must_return(world, VIEWS[view][0], f"read {number} ({view})"):
-                read()
-            slots, end = summary(got), last
-        source = f"Python's client of {nodes}"
-        clients.note_read(world, view, source, start, slots, topic, end=end)
+                _take(entries, end, got)
+            slots = summary(got)
+        clients.note_read(world, view, f"Python's client of {nodes}", start, slots, topic, end=end)
+
+
+def _take(entries, end, got):
+    for entry in entries:
+        if entry.slot >= end:
+            return
+        got.append((entry.slot, entry.index, crc32(entry.data)))
+
+
+def _take_from_liar(entries, end) -> list:
+    """A client of the liar alone may fail or hang, but what it has yielded in 3 s must be true."""
+    got = []
+
+    def take():
+        with suppress(tidelog.Unproven, tidelog.Refused, TimeoutError):
+            _take(entries, end, got)
+
+    thread = threading.Thread(target=take, daemon=True)
+    thread.start()
+    thread.join(3)
+    # It may be in the middle of a slot.
+    return summary(list(got))[:-1]
 
 
 def rust_reader(world, dice, cluster_file, has_only_liar):
