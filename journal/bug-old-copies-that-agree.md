@@ -15,15 +15,15 @@ Each addition to the catalogue makes a new edition. Its index knows the edition 
 every eviction writes anyway, knows that of the index. An old edition is a loss of chunks (K6).
 A second review found that an eviction which had failed between the note and the index made no new edition when it was tried again. Now it does.
 
-The list of losses learns the log's length before each eviction, and whenever a step of maintenance has passed without a commit.
-Slots that were retrieved in the last two steps before a stop, which is 0.2 s, can still go unnoticed.
+The list of losses learns the log's length with each append, durably, before the new slots are visible. A first fix left that to
+maintenance, and so missed what was retrieved in the last 0.2 s before a stop.
 
 ## Test
 
 `a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost` and the test after it in `store/tests/store/cue.rs`, and the two tests
-`a_log_that_is_put_back_is_missed_though_…` in `forgotten.rs`, of which the second is expected to fail.
+`a_log_that_is_put_back_is_missed_though_…` in `forgotten.rs`, with the one after them, which stops it at every write.
 
 ## Cost
 
-One more note is written for each spilled pack, for each eviction, and after each download that no commit follows.
+One more note is written for each spilled pack, and for each append to the whole log. On a busy ext4, appending 100 KB took 2.7 ms at the median, and 1.0 ms before.
 The manifest of the chunks ends with one more number, which the earlier release overlooks.

@@ -51,7 +51,7 @@ pub(crate) struct Lost {
     pub log_end: Slot,
     pub blocks: Runs,
     pub unknown: bool,
-    /// No loss yet: the whole log has been this long. See [`Losses::note_log_length`].
+    /// No loss yet: the whole log has been this long. See [`Losses::save_log_length`].
     pub log_length: Slot,
 }
 
@@ -127,9 +127,11 @@ impl Losses {
 
     /// Has a start miss the first `slots` of the whole log if they are gone, even if all of its files
     /// are put back together. The journal does the same, but learns the length only with a commit.
-    pub fn note_log_length(&self, slots: Slot) {
-        let lost = &mut self.known.lock().lost;
-        lost.log_length = lost.log_length.max(slots);
+    pub fn save_log_length(&self, slots: Slot) -> Result<()> {
+        let mut known = self.known.lock();
+        known.lost.log_length = known.lost.log_length.max(slots);
+        drop(known);
+        self.save()
     }
 
     /// Lists everything in `found`.

@@ -45,8 +45,6 @@ pub struct Store {
     release: Release,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
-    /// How long the whole log was when maintenance last looked.
-    earlier_log_length: Mutex<Slot>,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
     /// start. The lock is held while such a file is written.
     accused: Mutex<BTreeMap<ValidatorId, bool>>,
@@ -104,7 +102,6 @@ impl Store {
             inherited_below: OnceLock::new(),
             restored: Restored::default(),
             wanted_stand_ins: Wanted::default(),
-            earlier_log_length: Mutex::default(),
             accused: Mutex::new(accused),
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
@@ -285,7 +282,6 @@ impl Store {
         self.release.save().ok();
         let has_more = match kind {
             Maintenance::Chunks => {
-                self.note_log_length();
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
                 let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
                     | unless_archive(self.strike_made_up_chunks())?
@@ -305,15 +301,6 @@ impl Store {
         };
         self.losses.save()?;
         Ok(has_more)
-    }
-
-    /// Notes the log's length if no commit has come to do so. Under load one has, and nothing is written.
-    fn note_log_length(&self) {
-        let length = self.log.len();
-        let earlier = std::mem::replace(&mut *self.earlier_log_length.lock(), length);
-        if self.safety.log_length() < earlier {
-            self.losses.note_log_length(length);
-        }
     }
 
     /// Keeps proof that the owner of `lane` has lied, unless there is one already.

@@ -65,8 +65,6 @@ impl Chunks {
         self.spill(spilled, &mut copied, packs)?;
         let edition = packs.spills.edition();
         self.index.lock().progress.edition = edition;
-        // Some chunks may be dropped because the log is this long.
-        self.losses.note_log_length(log.len());
 
         let frees_some = self.charge_all(&copied) < held;
         self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))?;

@@ -170,6 +170,9 @@ impl Appender {
     pub fn publish(&mut self, log: &WholeLog) -> Result<()> {
         self.series.sync()?;
         self.write_tables(log)?;
+        // A slot may be acked, and its chunk deleted, as soon as it is visible. From then on its loss
+        // must show, so a file outside this folder has to know of it first.
+        log.losses.save_log_length(self.len())?;
         let closed = self.series.manifest.state;
         let mut extent = log.extent.lock();
         extent.len = self.len();

@@ -218,8 +218,8 @@ impl WholeLog {
         self.settings.log_budget.is_none_or(|budget| self.bytes() < budget)
     }
 
-    /// Makes the next slots durable, with one sync. Those that are there already are passed over,
-    /// so the same call can be repeated after an error.
+    /// Makes the next slots durable, and then the new length in the list of losses. Those that are
+    /// there already are passed over, so the same call can be repeated after an error.
     pub fn append(&self, entries: &[LogEntry]) -> Result<()> {
         self.write(|appender| {
             for entry in entries {

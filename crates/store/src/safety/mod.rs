@@ -259,11 +259,6 @@ impl Safety {
         Ok(())
     }
 
-    /// How long the journal knows the whole log to have been.
-    pub fn log_length(&self) -> Slot {
-        self.state.read().log_length
-    }
-
     pub fn own_batches(&self) -> Vec<OwnBatch> {
         let mut own: Vec<_> = self.state.read().own.clone().into_iter().collect();
         own.sort_by_key(|(_, kept)| kept.location);
