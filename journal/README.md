@@ -143,6 +143,9 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Writes that reported success, and went astray](bug-writes-that-went-astray.md)
 - [Validators that shared a prefix all claimed it](bug-shared-prefix.md)
 - [A bucket's failures did not say what was wrong](bug-bucket-errors-without-a-cause.md)
+- [Another's packs were taken for one's own](bug-foreign-packs.md)
+- [A bucket that hung stopped a validator from serving anybody](bug-hung-listing.md)
+- [Chunks were deleted for a release that a crash could forget](bug-release-used-before-it-was-saved.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)

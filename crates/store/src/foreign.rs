@@ -1,11 +1,49 @@
-//! Telling by its chunks that a pack is another validator's, where the archive names no owner (rule S9).
+//! Telling by its content that a pack is another validator's, or another cluster's (rule S9).
+//!
+//! A pack's name and checksums depend only on its slots, so a foreign one is flawless by those.
 
-use tidelog_core::Slot;
+use std::sync::Arc;
 
-use crate::{Settings, archive::packs::Section, chunks::Stored, format::Frame, log::Archived};
+use tidelog_core::{Header, Slot};
 
-/// Whether `frame` of a pack in `section` holds a chunk that is not this validator's.
-pub(crate) fn holds_foreign_chunk(settings: &Settings, section: Section, frame: &Frame) -> bool {
+use crate::{
+    Blocks, Settings,
+    archive::{ownership::OwnFrames, packs::Section},
+    chunks::Stored,
+    format::Frame,
+    log::Archived,
+};
+
+/// How many headers of a pack are held against the blocks. A pack is written whole, so a few tell whose
+/// it is, and each may cost a search for its block.
+const SAMPLED_HEADERS: usize = 4;
+
+/// What takes the foreign frames out of a pack. Until the blocks are there, it goes by the chunks alone.
+pub(crate) fn own_frames(settings: Settings, blocks: Arc<Blocks>) -> OwnFrames {
+    Box::new(move |section, mut frames| {
+        // Empty batches can be the same in two clusters.
+        let headers = frames.iter().rev().filter_map(|frame| header(section, frame));
+        let mut sample = headers.filter(|(_, header)| header.length > 0).take(SAMPLED_HEADERS);
+        if sample.any(|(slot, header)| is_of_another_log(&blocks, slot, &header)) {
+            return Vec::new();
+        }
+        frames.retain(|frame| !holds_foreign_chunk(&settings, section, frame));
+        frames
+    })
+}
+
+fn header(section: Section, frame: &Frame) -> Option<(Slot, Header)> {
+    match section {
+        Section::Spilled => frame.value().map(|(slot, it): (Slot, Stored)| (slot, it.header)),
+        Section::Log => frame.value().map(|(slot, it): (Slot, Archived)| (slot, *it.header())),
+    }
+}
+
+fn is_of_another_log(blocks: &Blocks, slot: Slot, header: &Header) -> bool {
+    matches!(blocks.containing(slot), Ok(Some(full)) if full.header(slot) != Some(header))
+}
+
+fn holds_foreign_chunk(settings: &Settings, section: Section, frame: &Frame) -> bool {
     let Settings { thresholds, me, .. } = *settings;
     match section {
         Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
@@ -16,10 +54,10 @@ pub(crate) fn holds_foreign_chunk(settings: &Settings, section: Section, frame: 
             Some((_, Archived::Thinned { header, chunk, .. })) => {
                 chunk.verify(thresholds, &header, me).is_none()
             }
-            Some((_, Archived::Recoded { header, recoding, .. })) => {
-                recoding.verify(thresholds, &header, me).is_none()
-            }
-            _ => false,
+            Some((_, archived)) => archived
+                .recoding()
+                .is_some_and(|it| it.clone().verify(thresholds, archived.header(), me).is_none()),
+            None => false,
         },
     }
 }

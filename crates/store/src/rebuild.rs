@@ -7,7 +7,7 @@ use crate::{
     archive::{ownership::Ownership, packs::Packs},
     chunks::Chunks,
     disk::Files,
-    foreign::holds_foreign_chunk,
+    foreign::own_frames,
     fsck::inspect,
     losses::Losses,
     safety,
@@ -25,11 +25,13 @@ pub fn rebuild(
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
-    let ownership = Ownership::new(settings, &files, holds_foreign_chunk);
+    let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
+    let own_frames = own_frames(settings, blocks.clone());
+    let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
     let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
     safety::open_own(&files, &settings)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
-    Blocks::new(&files, &settings, losses.clone()).rebuild()?;
+    blocks.rebuild()?;
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
     packs.claim()?;

@@ -15,7 +15,7 @@ use crate::{
     archive::{ownership::Ownership, packs::Packs},
     chunks::Chunks,
     disk::Files,
-    foreign::holds_foreign_chunk,
+    foreign::own_frames,
     format::note,
     losses::{Loss, Losses, Lost},
     release::Release,
@@ -35,7 +35,7 @@ pub struct Store {
     safety: Safety,
     pub(crate) losses: Arc<Losses>,
     pub(crate) chunks: Arc<Chunks>,
-    blocks: Blocks,
+    blocks: Arc<Blocks>,
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
@@ -79,7 +79,9 @@ impl Store {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
-        let ownership = Ownership::new(settings, &files, holds_foreign_chunk);
+        let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
+        let own_frames = own_frames(settings, blocks.clone());
+        let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
         let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names
@@ -90,7 +92,7 @@ impl Store {
         let store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
             chunks,
-            blocks: Blocks::new(&files, &settings, losses.clone()),
+            blocks,
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
             release: Release::open(&files)?,
             losses,
@@ -235,17 +237,21 @@ impl Store {
         self.packs.locate(slot)
     }
 
+    /// Whether a read of `slot` would wait for the archive, if the disk does not have it. This never does.
+    pub fn may_be_archived(&self, slot: Slot) -> bool {
+        self.packs.may_hold(slot)
+    }
+
     /// Notes that a checkpoint with q signers covers the first `slots`, which releases this
     /// validator from keeping chunks that it merely voted for.
     pub fn release(&self, slots: Slot) {
         self.chunks.release(slots);
     }
 
-    /// [Releases](Self::release) the slots of `checkpoint`, and keeps its q verified `acks` for peers.
-    /// It waits for no disk.
+    /// Keeps the q verified `acks` of `checkpoint` for peers. Maintenance saves them, and only then
+    /// [releases](Self::release) its slots. It waits for no disk.
     pub fn keep_release(&self, checkpoint: Checkpoint, acks: Vec<Ack>) {
         self.release.keep(checkpoint, acks);
-        self.release(checkpoint.slots);
     }
 
     /// The longest checkpoint that [`Self::keep_release`] was given, with its acks.
@@ -279,7 +285,10 @@ impl Store {
             outcome => outcome,
         };
         // The acks are saved before their chunks are deleted, but on a full disk deleting must go on.
-        self.release.save().ok();
+        let acked = self.release.slots();
+        if self.release.save().err().is_none_or(|error| error.is_for_want_of_room()) {
+            self.release(acked);
+        }
         let has_more = match kind {
             Maintenance::Chunks => {
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);

@@ -64,6 +64,12 @@ fn look(Progress { has_been_round, next, .. }: Progress, store: &Store) -> Resul
         // An archive that was put back lacks the newest packs.
         folders.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
         folders.extend(packs.spills.last_folder());
+    } else if next == 0 {
+        // Another's packs have the same names, so the newest of each section are read as well.
+        log.scrub_archived(log.thinned_below().minus(1))?;
+        if packs.spills.last_folder().is_some() {
+            store.chunks.scrub_spilled(&mut (0..u64::MAX), store)?;
+        }
     }
     for folder in folders {
         log.survey(folder)?;

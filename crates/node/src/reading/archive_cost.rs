@@ -11,8 +11,6 @@ use tidelog_store::{ArchivePlace, Store};
 /// The packs and folders that one request may have fetched. A reader that goes on in slot order needs
 /// about as many for a full answer.
 const FETCHES: usize = 16;
-/// The folders of this many of the newest slots are listed all the time, and so are in the cache.
-const RECENT_SLOTS: u64 = 10_000;
 
 /// What one request has used of its allowance.
 #[derive(Default)]
@@ -45,17 +43,11 @@ impl ArchiveCost {
     }
 }
 
-/// Whether reading `slot` in `form` is likely to wait for the archive.
+/// Whether reading `slot` in `form` is likely to wait for the archive. Finding that out never does.
 pub(super) fn waits_for_archive(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {
-    let is_old = || {
-        let newest = store.blocks().newest().ok().flatten();
-        newest.is_some_and(|it| slot.plus(RECENT_SLOTS) < it.block.end_slot())
-    };
     // Chunks that it never voted for are asked for all the time, and are in no pack.
     !is_on_disk(store, form, slot, header)
-        && (slot < store.log().thinned_below()
-            || is_old()
-            || store.archive_place(slot).is_ok_and(|place| !place.packs.is_empty()))
+        && (slot < store.log().thinned_below() || store.may_be_archived(slot))
 }
 
 fn is_on_disk(store: &Store, form: Form, slot: Slot, header: &Header) -> bool {

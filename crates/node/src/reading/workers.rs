@@ -17,6 +17,8 @@ const KEEPING_THREADS: usize = 3;
 const SERVING_THREADS: usize = 4;
 /// They take over the requests that wait for the archive, so that those stop nobody else.
 const ARCHIVE_THREADS: usize = 4;
+/// They look in the stores before retrieval downloads, and so may wait for the archive too.
+const LOOKING_THREADS: usize = 2;
 /// The pause after maintenance found nothing to do.
 const IDLE_PAUSE: Duration = Duration::from_millis(100);
 
@@ -24,6 +26,7 @@ const IDLE_PAUSE: Duration = Duration::from_millis(100);
 pub(super) struct Workers {
     keeping: Sender<Job>,
     serving: Sender<Job>,
+    looking: Sender<Job>,
     /// Nothing is sent on it. Closing it stops the maintenance threads.
     _maintenance: Sender<()>,
     /// Last, so that the queues are closed before the threads are waited for.
@@ -45,17 +48,19 @@ impl Workers {
         let keeping = pool("keeping", KEEPING_THREADS, None)?;
         let archive = pool("serving-archive", ARCHIVE_THREADS, None)?;
         let serving = pool("serving", SERVING_THREADS, Some(archive))?;
+        let looking = pool("looking-up", LOOKING_THREADS, None)?;
         let (maintenance, ended) = crossbeam_channel::bounded(0);
         for job in [Maintenance::Chunks, Maintenance::Archive] {
             let (stores, ended) = (stores.clone(), ended.clone());
             threads.spawn("maintenance", move || maintain(job, &stores, &ended))?;
         }
-        Ok(Self { keeping, serving, _maintenance: maintenance, _threads: threads })
+        Ok(Self { keeping, serving, looking, _maintenance: maintenance, _threads: threads })
     }
 
     pub fn give(&self, job: Job) {
         let queue = match job.task() {
-            Task::Serve(..) | Task::LookUp(_) => &self.serving,
+            Task::Serve(..) => &self.serving,
+            Task::LookUp(_) => &self.looking,
             Task::Judge(_) | Task::Append(_) | Task::Repair(_) | Task::Backfill(_) => &self.keeping,
         };
         // The workers outlive their queue.

@@ -15,7 +15,7 @@ use tidelog_core::{
     Thresholds, ValidatorId, deal,
 };
 use tidelog_net::{Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel};
-use tidelog_node::reading;
+use tidelog_node::reading::{self, Reading};
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage};
 use tidelog_protocol::wire::retrieval::{
     Answer, Form, Holding, Message, Question, REQUEST_SLOTS, Request, RequestId,
@@ -34,7 +34,7 @@ const HONEST: ValidatorId = ValidatorId(14);
 const SEGMENTS: u64 = 24;
 const HANG: Duration = Duration::from_secs(60);
 
-/// An archive that counts the bytes that are read, and whose reads wait while `gate` is held.
+/// An archive that counts the bytes that are read, and whose reads and listings wait while `gate` is held.
 struct Bucket {
     folder: FolderArchive,
     gate: RwLock<()>,
@@ -58,6 +58,7 @@ impl Archive for Bucket {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        drop(self.gate.read());
         self.folder.list(folder)
     }
 
@@ -152,13 +153,43 @@ fn request(from: ValidatorId, question: Question) -> Input {
     Input::Message { from, envelope }
 }
 
+fn empty_bucket() -> Arc<Bucket> {
+    let folder = FolderArchive::new(Arc::new(MemoryDisk::new(0)));
+    Arc::new(Bucket { folder, gate: RwLock::new(()), read: AtomicUsize::new(0) })
+}
+
+/// A validator on its real threads.
+struct Server {
+    answers: mpsc::Receiver<(ValidatorId, Answer)>,
+    _reading: Reading,
+    _runtime: Runtime,
+}
+
+impl Server {
+    fn start(store: Arc<Store>, inputs: Vec<Input>) -> Self {
+        let dealt = deal(N, Rules::for_size(N), &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
+        let (committee, runtime) = (Arc::new(dealt.0), Runtime::new().unwrap());
+        let (mesh, inbox) = runtime.block_on(lonely_mesh(&committee));
+        let signer = Arc::new(Keyring::new(committee.clone(), &dealt.1[ME.index()]).unwrap());
+        let setup =
+            reading::Setup { verifier: committee, signer, store, mesh, inbox, vote_only: false };
+        let (served, answers) = mpsc::channel();
+        let reading = reading::start(setup, |mut retriever| {
+            inputs.into_iter().for_each(|input| retriever.handle(Duration::ZERO, input));
+            Box::new(Watched(retriever, served))
+        });
+        Self { answers, _reading: reading.unwrap(), _runtime: runtime }
+    }
+}
+
+fn settings() -> Settings {
+    Settings::new(Digest::of(b"cluster"), ME, Thresholds::of(N))
+}
+
 #[test]
 fn five_liars_of_sixteen_neither_read_much_of_the_archive_nor_stop_the_serving_of_others() {
-    let dealt = deal(N, Rules::for_size(N), &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
-    let (committee, runtime) = (Arc::new(dealt.0), Runtime::new().unwrap());
-    let folder = FolderArchive::new(Arc::new(MemoryDisk::new(0)));
-    let bucket = Arc::new(Bucket { folder, gate: RwLock::new(()), read: AtomicUsize::new(0) });
-    let store = thinned_log(Settings::new(committee.id(), ME, Thresholds::of(N)), bucket.clone());
+    let bucket = empty_bucket();
+    let store = thinned_log(settings(), bucket.clone());
 
     // Each liar names 1,024 empty batches, in one pack after another. The answer has 2 KB.
     let mut inputs = vec![Input::Block(store.blocks().newest().unwrap().unwrap())];
@@ -169,24 +200,41 @@ fn five_liars_of_sixteen_neither_read_much_of_the_archive_nor_stop_the_serving_o
     }
     inputs.push(request(HONEST, Question::BlockHash(BlockNumber(1))));
 
-    let (mesh, inbox) = runtime.block_on(lonely_mesh(&committee));
-    let signer = Arc::new(Keyring::new(committee.clone(), &dealt.1[ME.index()]).unwrap());
-    let setup =
-        reading::Setup { verifier: committee, signer, store, mesh, inbox, vote_only: false };
     let (gate, before) = (bucket.gate.write(), bucket.read.load(Relaxed));
-    let (served, answers) = mpsc::channel();
-    let _reading = reading::start(setup, |mut retriever| {
-        inputs.into_iter().for_each(|input| retriever.handle(Duration::ZERO, input));
-        Box::new(Watched(retriever, served))
-    });
-    let first = answers.recv_timeout(HANG);
+    let server = Server::start(store, inputs);
+    let first = server.answers.recv_timeout(HANG);
     drop(gate);
     assert!(matches!(first, Ok((HONEST, Answer::BlockHash(_)))), "the honest peer waits");
 
     for _ in 0..5 {
-        let (_, answer) = answers.recv_timeout(HANG).unwrap();
+        let (_, answer) = server.answers.recv_timeout(HANG).unwrap();
         assert!(matches!(answer, Answer::Holdings(it) if matches!(it[0], Holding::Whole(_))));
     }
     let megabytes = (bucket.read.load(Relaxed) - before) / 1_000_000;
     assert!(megabytes < 500, "five requests read {megabytes} MB of the archive");
+}
+
+/// Peers ask all the time for chunks that it never voted for, and only a listing shows that no pack has them.
+#[test]
+fn a_bucket_that_hangs_in_a_listing_stops_only_those_who_need_it() {
+    let bucket = empty_bucket();
+    let store = Store::open(Arc::new(MemoryDisk::new(0)), bucket.clone(), settings()).unwrap().0;
+    let (genesis, batch) = (FullBlock::genesis(store.thresholds()), Batch::of([[7]]).unwrap());
+    let commitment = Encoding::of(store.thresholds(), batch.bytes()).commitment();
+    let mut tips = genesis.tips.clone();
+    let header = Header::after(&tips[0], &batch, commitment, Digest::ZERO);
+    tips[0] = header.tip();
+    let block = Arc::new(genesis.child(Digest::ZERO, vec![header], tips, Bytes::new()));
+    store.blocks().backfill(std::slice::from_ref(&block)).unwrap();
+
+    let chunk = || Question::Batches { form: Form::Chunk, slots: vec![Slot(0)], bytes: 10_000 };
+    let mut inputs = vec![Input::Block(block)];
+    inputs.extend((0..8).map(|peer| request(ValidatorId(peer), chunk())));
+    inputs.push(request(HONEST, Question::BlockHash(BlockNumber(1))));
+
+    let gate = bucket.gate.write();
+    let server = Server::start(Arc::new(store), inputs);
+    let first = server.answers.recv_timeout(HANG);
+    drop(gate);
+    assert!(matches!(first, Ok((HONEST, Answer::BlockHash(_)))), "the other peer waits");
 }

@@ -5,17 +5,25 @@
 //! that one of several claims wins. An archive that names somebody else is neither read nor written.
 //! A start never waits for the archive, so this is checked at its first read and before every write,
 //! and a refusal is an alarm like any other failure. If that object is gone, the oldest packs tell.
+//! Whatever has harmed it may have harmed packs too, so that begins a search.
 
-use std::io;
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Archive, packs::Section};
 use crate::{
-    Owner, Settings,
+    Owner,
     disk::Files,
     format::{Frame, Scan, note},
+    losses::{Loss, Losses},
 };
 
 const NAME: &str = "owner";
@@ -23,8 +31,8 @@ const REMEDY: &str = "give each validator an archive of its own";
 /// How many packs of each section are read to tell whose they are. The first may hold only empty batches.
 const SAMPLED_PACKS: usize = 3;
 
-/// Whether a frame of a pack holds a chunk that is not this validator's.
-type IsForeign = fn(&Settings, Section, &Frame) -> bool;
+/// Gives those of a pack's frames that are not another validator's or cluster's.
+pub(crate) type OwnFrames = Box<dyn Fn(Section, Vec<Frame>) -> Vec<Frame> + Send + Sync>;
 
 /// The state of the object `owner`, unless it names somebody else.
 #[derive(PartialEq)]
@@ -35,16 +43,30 @@ enum Naming {
 }
 
 pub(crate) struct Ownership {
-    settings: Settings,
-    is_foreign: IsForeign,
+    owner: Owner,
+    pub own_frames: OwnFrames,
     files: Files,
+    losses: Arc<Losses>,
     /// Whether the archive is known to name this owner.
     is_named: Mutex<bool>,
+    is_harmed: AtomicBool,
 }
 
 impl Ownership {
-    pub fn new(settings: Settings, files: &Files, is_foreign: IsForeign) -> Self {
-        Self { settings, is_foreign, files: files.clone(), is_named: Mutex::new(false) }
+    pub fn new(owner: Owner, files: &Files, losses: Arc<Losses>, own_frames: OwnFrames) -> Self {
+        let (is_named, is_harmed) = Default::default();
+        Self { owner, own_frames, files: files.clone(), losses, is_named, is_harmed }
+    }
+
+    /// Whether the name was damaged, another's, or gone from beside its packs at the last look.
+    pub fn is_harmed(&self) -> bool {
+        self.is_harmed.load(Relaxed)
+    }
+
+    fn set_harmed(&self, is_harmed: bool) {
+        if !self.is_harmed.swap(is_harmed, Relaxed) && is_harmed {
+            self.losses.add(Loss::Unknown);
+        }
     }
 
     /// Fails if the archive is another's, or of another format.
@@ -68,7 +90,7 @@ impl Ownership {
     }
 
     fn name(&self, archive: &dyn Archive) -> io::Result<()> {
-        let name = note::encode(NAME, &self.settings.owner());
+        let name = note::encode(NAME, &self.owner);
         match self.inspect(archive)? {
             Naming::Ours => return Ok(()),
             Naming::Absent => archive.put_if_absent(NAME, name)?,
@@ -86,15 +108,18 @@ impl Ownership {
         let file = get(archive, NAME)?;
         let decoded = file.as_ref().map(|file| note::decode::<Owner>(NAME, file));
         let (named, is_intact) = decoded.transpose().map_err(io::Error::other)?.unwrap_or_default();
-        if let Some(other) = named.filter(|named| *named != self.settings.owner()) {
+        if let Some(other) = named.filter(|named| *named != self.owner) {
+            self.set_harmed(true);
             return Err(io::Error::other(format!("it belongs to {other}: {REMEDY}")));
         }
         let has_packs = named.is_none() && has_packs(archive)?;
+        let is_harmed = has_packs || file.is_some() && !is_intact;
+        self.set_harmed(is_harmed);
         if has_packs && self.has_foreign_chunks(archive)? {
-            let refusal = format!("it holds the chunks of another validator: {REMEDY}");
+            let refusal = format!("it holds the chunks of another validator or cluster: {REMEDY}");
             return Err(io::Error::other(refusal));
         }
-        if has_packs || file.is_some() && !is_intact {
+        if is_harmed {
             self.files.report_damage(&format!("archive/{NAME}"));
         }
         Ok(match file {
@@ -108,7 +133,7 @@ impl Ownership {
         for section in [Section::Log, Section::Spilled] {
             for name in first_packs(archive, section.name(), 2)?.iter().take(SAMPLED_PACKS) {
                 let frames = scan(archive, name)?.frames;
-                if frames.iter().any(|frame| (self.is_foreign)(&self.settings, section, frame)) {
+                if frames.len() > (self.own_frames)(section, frames).len() {
                     return Ok(true);
                 }
             }

@@ -54,6 +54,10 @@ impl Section {
         }
     }
 
+    fn of(path: &str) -> Self {
+        if path.starts_with(Self::Log.name()) { Self::Log } else { Self::Spilled }
+    }
+
     fn folder(self, slot: Slot) -> String {
         let number = slot.0 / FOLDER_SLOTS;
         format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
@@ -236,6 +240,15 @@ impl Packs {
         Ok(ArchivePlace { folder: slot.0 / FOLDER_SLOTS, packs })
     }
 
+    /// Whether the archive must be asked for `slot`, if only for a listing. It waits for nothing.
+    pub fn may_hold(&self, slot: Slot) -> bool {
+        let seen = self.seen.lock();
+        [Section::Spilled, Section::Log].into_iter().any(|section| {
+            let listing = seen.listings.peek(&section.folder(slot));
+            listing.is_none_or(|it| it.iter().any(|(name, _)| name.slots().contains(&slot.0)))
+        })
+    }
+
     /// Deletes the spilled packs in the folder of `slot` that hold nothing from `released` on.
     pub fn sweep(&self, slot: Slot, released: Slot) -> Result<()> {
         let listing = self.listing(Section::Spilled.folder(slot))?;
@@ -262,6 +275,10 @@ impl Packs {
         if is_unreadable && answers().is_ok() {
             self.seen.lock().read_fault = None;
             tracing::info!("the archive can be read again");
+        }
+        if self.ownership.is_harmed() && self.is_readable() {
+            // A failure raises the alarm.
+            self.claim().ok();
         }
         if !work_waiting && self.seen.lock().write_fault.is_some() {
             let empty = Draft::new(PROBE).into_file();
@@ -338,11 +355,13 @@ impl Packs {
         }
         let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
         let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
-        if bytes.is_some() && scan.is_damaged() {
+        let (is_damaged, count) = (bytes.is_some() && scan.is_damaged(), scan.frames.len());
+        let frames = (self.ownership.own_frames)(Section::of(name), scan.frames);
+        if is_damaged || frames.len() < count {
             self.files.report_damage(&format!("archive/{name}"));
         }
-        let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + scan.frames.len()) * 200;
-        let frames = scan.frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
+        let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + count) * 200;
+        let frames = frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
         let pack = Arc::new(Pack { frames: frames.collect(), memory: memory as u64 });
         let mut seen = self.seen.lock();
         if seen.changes == changes {

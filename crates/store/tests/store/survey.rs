@@ -11,24 +11,29 @@ use crate::{
 };
 
 /// More steps of maintenance than pass between two looks, and fewer than the scrub rests for.
-const STEPS_TO_LOOK: usize = 110;
-const BLOCKS: usize = 150;
+pub const STEPS_TO_LOOK: usize = 110;
+pub const BLOCKS: usize = 150;
 
 pub type Objects = BTreeMap<String, Vec<u8>>;
 
-fn objects(machine: &Machine) -> Objects {
+pub fn objects(machine: &Machine) -> Objects {
     let read = |path: String| (path.clone(), machine.disk.read(&path, 0, usize::MAX).unwrap());
     machine.files_in("archive/").into_iter().map(read).collect()
 }
 
-fn put_in_place(machine: &Machine, objects: &Objects) {
+pub fn put_in_place(machine: &Machine, objects: &Objects) {
     machine.files_in("archive/").iter().for_each(|path| machine.disk.remove(path).unwrap());
     objects.iter().for_each(|(path, bytes)| machine.disk.write(path, 0, bytes).unwrap());
 }
 
 /// A validator that has thinned or else spilled most of `history`, and its archive halfway there.
 pub fn aged(history: &History, downloads: bool) -> (Machine, Objects) {
-    let settings = Settings { chunk_budget: 64_000, log_budget: Some(32_000), ..settings() };
+    aged_as(settings(), history, downloads)
+}
+
+/// The same, for the validator and the cluster of `settings`.
+pub fn aged_as(settings: Settings, history: &History, downloads: bool) -> (Machine, Objects) {
+    let settings = Settings { chunk_budget: 64_000, log_budget: Some(32_000), ..settings };
     let (machine, mut halfway) = (Machine::new(settings), Objects::new());
     let store = machine.open();
     for (number, full) in history.blocks.iter().enumerate().skip(1) {
@@ -55,17 +60,17 @@ fn wrong_archives(machine: &Machine, older: Objects) -> [Objects; 4] {
     [Objects::new(), emptied, older, incomplete]
 }
 
-fn is_sound(store: &Store) -> bool {
+pub fn is_sound(store: &Store) -> bool {
     let health = store.health();
     !health.is_searching && health.lost_slots(store.log().len()) == 0
 }
 
-fn maintain(store: &Store, steps: usize) {
+pub fn maintain(store: &Store, steps: usize) {
     (0..steps).for_each(|_| _ = store.maintain(Maintenance::Archive).unwrap());
 }
 
 /// Gives the store what it asks for until it says that it is sound, and holds it to that.
-fn restore(store: &Store, history: &History) {
+pub fn restore(store: &Store, history: &History) {
     for _ in 0..1000 {
         if is_sound(store) {
             break;
@@ -128,13 +133,17 @@ fn it_is_not_sound_while_its_archive_is_down_or_another_s_and_loses_nothing_for_
     let faults: [&dyn Fn(bool); 2] = [&|is_on| machine.archive.set_down(is_on), &|is_on| {
         put_in_place(&machine, if is_on { &swapped } else { &own })
     }];
-    for fault in faults {
+    // Whoever has named the archive may have written packs too, so it is searched afterwards.
+    for (fault, steps_to_be_sound) in faults.into_iter().zip([1, 20]) {
         maintain(&store, 20);
         fault(true);
         maintain(&store, STEPS_TO_LOOK);
         assert!(!is_sound(&store) && store.health().archive_alarm.is_some());
         fault(false);
-        maintain(&store, 1);
+        for _ in 0..steps_to_be_sound {
+            maintain(&store, 1);
+            assert_eq!(store.health().lost_slots(store.log().len()), 0);
+        }
         assert!(is_sound(&store), "{:?}", store.health());
     }
 }
