@@ -1,9 +1,9 @@
-# A start needs room that it cannot make (open)
+# A start needed room that it could not make
 
 ## How it showed
 
-An independent review reasoned it, and the test below shows it. On a disk with no room at all, a validator that was given a budget for its
-log and a bucket cannot start, and so never thins. The runbook forbids deleting files.
+An independent review reasoned it, and a test showed it. On a disk with no room at all, a validator that was given a budget for its
+log and a bucket could not start, and so never thinned. The runbook forbids deleting files.
 
 ## Cause
 
@@ -11,9 +11,13 @@ A start writes its journal, and perhaps the last segment of each series, to new 
 
 ## Fix
 
-None yet. The validator would have to keep a reserve, and give it up for such a start. Meanwhile it says that it needs room, loses
-nothing, and goes on once there are 50 MB. Moving `data/archive` to a bucket usually frees that much.
+The validator keeps a reserve, with `fallocate`. Every start gives that up, opens the stores, thins the log while the disk is short of room, and
+takes the reserve back before it votes. So starts that can free nothing, as with a bucket that is down, do not use it up.
 
 ## Test
 
-`a_validator_on_a_full_disk_starts_so_that_it_can_thin_its_log`, which is expected to fail.
+`store/tests/store/full_disk.rs`, and the runbook for a full disk on a real one of 80 MB.
+
+## Cost
+
+Up to 50 MB of the disk. A start on a disk that is short of room waits for its archive. A folder has no reserve until this release has run on it.

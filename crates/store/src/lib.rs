@@ -10,6 +10,7 @@
 //! | `spilled` | the names of the archive's packs of chunks | what is not released |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
 //! | `set-aside` | damaged files that were given up | four of each kind |
+//! | `reserve` | nothing: a file that keeps room for a start on a full disk | 50 MB |
 //! | `archive` | what the budgets pushed out, unless that goes to a bucket | nothing |
 //!
 //! Every byte is checksummed, damage is told from a torn tail, and nothing damaged is ever served.
@@ -37,6 +38,7 @@ mod owner;
 mod rebuild;
 mod record_log;
 mod release;
+mod reserve;
 mod restored;
 mod safety;
 mod scrub;

@@ -19,6 +19,7 @@ use crate::{
     format::note,
     losses::{Loss, Losses, Lost},
     release::Release,
+    reserve::Reserve,
     restored::Restored,
     safety::Safety,
     scrub::Scrub,
@@ -43,6 +44,7 @@ pub struct Store {
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
     release: Release,
+    reserve: Reserve,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
@@ -69,8 +71,8 @@ impl Store {
     }
 
     /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk
-    /// budget and not to the length of the log, and never waits for the archive. After an
-    /// [`Error::Disk`] nothing is lost, and it can be tried again.
+    /// budget and not to the length of the log, and waits for the archive only if it must
+    /// make room on the disk. After an [`Error::Disk`] nothing is lost, and it can be tried again.
     pub fn open(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
@@ -78,6 +80,7 @@ impl Store {
     ) -> Result<(Self, Found)> {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
+        let reserve = Reserve::give_up(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
         let own_frames = own_frames(settings, blocks.clone());
@@ -102,6 +105,7 @@ impl Store {
             scrub: Scrub::new().into(),
             survey: Survey::default(),
             inherited_below: OnceLock::new(),
+            reserve,
             restored: Restored::default(),
             wanted_stand_ins: Wanted::default(),
             accused: Mutex::new(accused),
@@ -117,7 +121,12 @@ impl Store {
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }
+        store.reserve.make_room(store.stored_bytes(), &store.log)?;
         Ok((store, found))
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        self.log.bytes() + self.chunks.used()
     }
 
     /// After a failed commit, finds out what the disk holds, which may or may not include that
@@ -291,6 +300,7 @@ impl Store {
         }
         let has_more = match kind {
             Maintenance::Chunks => {
+                self.reserve.keep(self.stored_bytes());
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
                 let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
                     | unless_archive(self.strike_made_up_chunks())?

@@ -155,6 +155,14 @@ impl Files {
         named("sync", folder, self.disk.sync_folder(folder))
     }
 
+    pub fn reserve(&self, bytes: u64) -> Result<()> {
+        named("keep", "a reserve of room", self.disk.reserve(bytes))
+    }
+
+    pub fn free_reserve(&self) -> Result<()> {
+        named("free", "the reserve of room", self.disk.free_reserve())
+    }
+
     pub fn remove(&self, path: &str) -> Result<()> {
         named("remove", path, if_present(self.disk.remove(path))).map(drop)
     }

@@ -20,6 +20,8 @@ use crate::{Error, Result};
 const OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 /// Several times the number of folders that are written to at once. One that is forgotten is synced again.
 const KNOWN_FOLDERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+/// The file that holds the reserve. Its room lies beyond its end, so it is empty and costs a copy nothing.
+const RESERVE: &str = "reserve";
 
 /// The real [`Disk`].
 pub struct FolderDisk {
@@ -175,5 +177,23 @@ impl Disk for FolderDisk {
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
         durable::sync(&self.root.join(folder))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn reserve(&self, bytes: u64) -> io::Result<()> {
+        use rustix::fs::{FallocateFlags, fallocate};
+        /// It is taken piece by piece, since some file systems give all that is asked for or nothing.
+        const PIECE: u64 = 250_000;
+
+        let file = self.writable(RESERVE)?;
+        let take = |offset| fallocate(&file, FallocateFlags::KEEP_SIZE, offset, PIECE);
+        match (0..bytes).step_by(PIECE as usize).try_for_each(take) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    fn free_reserve(&self) -> io::Result<()> {
+        if_present(self.remove(RESERVE)).map(drop)
     }
 }

@@ -29,6 +29,9 @@ struct State {
     power_lasts_until: Option<u64>,
     failing_sync: Option<u64>,
     full: bool,
+    /// How many bytes the files and the reserve may take together.
+    capacity: Option<u64>,
+    reserved: u64,
     unwritable: Option<String>,
     reads: u64,
     read_fault: Option<ReadFault>,
@@ -69,6 +72,8 @@ impl MemoryDisk {
             power_lasts_until: None,
             failing_sync: None,
             full: false,
+            capacity: None,
+            reserved: 0,
             unwritable: None,
             reads: 0,
             read_fault: None,
@@ -116,6 +121,12 @@ impl MemoryDisk {
     /// While the disk is full, each write gets some way and fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// Leaves the disk no room but what is freed on it from now on.
+    pub fn fill_up(&self) {
+        let mut state = self.0.lock();
+        state.capacity = Some(state.used());
     }
 
     /// Makes writes fail from now on for the files whose path starts with `prefix`, or work again.
@@ -216,6 +227,15 @@ impl State {
         }
     }
 
+    fn used(&self) -> u64 {
+        let sizes = self.names.values().map(|number| self.inodes[number].cached.len() as u64);
+        self.reserved + sizes.sum::<u64>()
+    }
+
+    fn room(&self) -> u64 {
+        self.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used()))
+    }
+
     fn try_read(&mut self, path: &str, bytes: Range<u64>) -> io::Result<()> {
         self.reads += 1;
         self.read_fault.as_mut().map_or(Ok(()), |fault| fault.read(path, bytes))
@@ -300,6 +320,10 @@ impl Disk for MemoryDisk {
             }
             return Err(io::ErrorKind::StorageFull.into());
         }
+        let size = state.inode(path).map_or(0, |inode| inode.cached.len() as u64);
+        if (offset + bytes.len() as u64).saturating_sub(size) > state.room() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         state.edit(path, Edit::Write(offset as usize, bytes.to_vec()))
     }
 
@@ -349,6 +373,17 @@ impl Disk for MemoryDisk {
         if state.inodes.len() > 2 * state.names.len() {
             state.forget_nameless();
         }
+        Ok(())
+    }
+
+    fn reserve(&self, bytes: u64) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.reserved += bytes.saturating_sub(state.reserved).min(state.room());
+        if state.reserved < bytes { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn free_reserve(&self) -> io::Result<()> {
+        self.0.lock().reserved = 0;
         Ok(())
     }
 }

@@ -58,6 +58,17 @@ pub trait Disk: Send + Sync {
 
     /// Makes the names in a folder durable.
     fn sync_folder(&self, folder: &str) -> io::Result<()>;
+
+    /// Keeps at least `bytes` of room from all use, also over a restart. If there is less, it keeps
+    /// about all of that and fails. A disk that cannot do this keeps nothing.
+    fn reserve(&self, _bytes: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Gives back all that was [reserved](Self::reserve).
+    fn free_reserve(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn folder_of(path: &str) -> &str {

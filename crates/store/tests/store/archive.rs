@@ -32,21 +32,6 @@ fn an_archive_that_outlives_the_disk_serves_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_validator_on_a_full_disk_starts_so_that_it_can_thin_its_log() {
-    let machine = Machine::new(settings());
-    machine.open().log().append(&History::of(50, 1000).entries(0..100)).unwrap();
-    machine.disk.set_full(true);
-    let bucket = Machine::new(settings()).archive;
-    let settings = Settings { log_budget: Some(BUDGET), ..settings() };
-    let refusal = Store::open(machine.disk, bucket, settings).err();
-    assert!(
-        refusal.is_none(),
-        "known issue: a start needs room before it can make any: {refusal:?}"
-    );
-}
-
-#[test]
 fn a_dead_archive_is_asked_once_raises_the_alarm_and_is_not_taken_for_damage() {
     let (machine, history) = thinned(Retention::Whole);
     machine.archive.set_down(true);

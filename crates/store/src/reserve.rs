@@ -1,0 +1,54 @@
+//! Room that is kept on the disk, so that a start can get out of a full one (rule S6).
+//!
+//! A start writes before it deletes, and so does thinning. So while the validator runs it keeps some
+//! room from all use, its own too. A start gives that up, opens the stores, thins the log if the disk is
+//! short of room, and takes the reserve back before anything else is written.
+
+use parking_lot::Mutex;
+
+use crate::{Result, WholeLog, disk::Files};
+
+/// Enough for a copy of one segment, a pack that is made from another, and the journal.
+const MOST_BYTES: u64 = 50_000_000;
+/// The reserve grows in such steps with the stores, since a start copies no more than they hold.
+const STEP_BYTES: u64 = 1_000_000;
+
+pub(crate) struct Reserve {
+    files: Files,
+    kept: Mutex<u64>,
+}
+
+impl Reserve {
+    /// Frees what an earlier process has kept.
+    pub fn give_up(files: &Files) -> Result<Self> {
+        files.free_reserve()?;
+        Ok(Self { files: files.clone(), kept: Mutex::default() })
+    }
+
+    /// Keeps the room that a start needs if the stores hold `stored` bytes, or as much as there is.
+    pub fn keep(&self, stored: u64) {
+        let (wanted, mut kept) = (needed_for(stored), self.kept.lock());
+        if *kept < wanted && self.files.reserve(wanted).is_ok() {
+            *kept = wanted;
+        }
+    }
+
+    /// Thins `log` until the disk has room for the reserve and as much again, or until it cannot. Without
+    /// that margin, the first votes would take the room that further thinning needs.
+    pub fn make_room(&self, stored: u64, log: &WholeLog) -> Result<()> {
+        while log.is_crowded() {
+            let trial = self.files.reserve(2 * needed_for(stored));
+            self.files.free_reserve()?;
+            // Maintenance repeats a thinning that fails, and reports it.
+            if !trial.is_err_and(|error| error.is_for_want_of_room()) || log.thin().is_err() {
+                break;
+            }
+        }
+        self.keep(stored);
+        Ok(())
+    }
+}
+
+fn needed_for(stored: u64) -> u64 {
+    (stored + STEP_BYTES).next_multiple_of(STEP_BYTES).min(MOST_BYTES)
+}

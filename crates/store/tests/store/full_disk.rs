@@ -1,0 +1,93 @@
+//! A start must get out of a disk that has no room at all.
+
+use std::{os::unix::fs::MetadataExt, sync::Arc};
+
+use tidelog_core::Slot;
+use tidelog_store::{Archive, Disk, FolderDisk, Result, Settings, Store};
+
+use crate::{
+    history::{History, record, settings},
+    machine::{Machine, produce, tidy},
+    whole_log::BUDGET,
+};
+
+/// A validator with a log of 6 MB and no budget, which was killed after a write had found its disk full.
+fn filled() -> (Machine, History) {
+    let machine = Machine::new(Settings { segment_bytes: 500_000, ..settings() });
+    let (store, history) = (machine.open(), History::of(31, 100_000));
+    store.log().append(&history.entries(0..60)).unwrap();
+    tidy(&store).unwrap();
+    machine.disk.fill_up();
+    store.log().append(&history.entries(60..62)).unwrap_err();
+    store.commit(&record("any", "thing")).unwrap_err();
+    (machine, history)
+}
+
+fn start_with_a_budget(machine: &Machine, archive: Arc<dyn Archive>) -> Result<Store> {
+    let settings = Settings { log_budget: Some(BUDGET), ..machine.settings };
+    Store::open(machine.disk.clone(), archive, settings).map(|(store, _)| store)
+}
+
+fn assert_goes_on(store: &Store, history: &History) {
+    store.commit(&record("any", "thing")).unwrap();
+    store.log().append(&history.entries(60..62)).unwrap();
+    tidy(store).unwrap();
+    assert!(store.log().has_room() && store.health().lost_slots(Slot(62)) == 0);
+    for (slot, batch) in (0..).zip(&history.slots) {
+        assert_eq!(produce(store, batch, slot).as_ref(), Some(&batch.chunk), "at slot {slot}");
+    }
+}
+
+#[test]
+fn a_validator_on_a_full_disk_starts_so_that_it_can_thin_its_log() {
+    for has_bucket in [true, false] {
+        let (machine, history) = filled();
+        let archive =
+            if has_bucket { Machine::new(settings()).archive } else { machine.archive.clone() };
+        assert_goes_on(&start_with_a_budget(&machine, archive).unwrap(), &history);
+    }
+}
+
+#[test]
+fn starts_that_can_make_no_room_do_not_use_up_the_reserve() {
+    let ((machine, history), bucket) = (filled(), Machine::new(settings()).archive);
+    bucket.set_down(true);
+    for has_budget in [false, true, false, true] {
+        let store = match has_budget {
+            true => start_with_a_budget(&machine, bucket.clone()).unwrap(),
+            false => machine.open(),
+        };
+        let filling = (0..10_000).try_for_each(|_| store.commit(&record("any", "thing")));
+        assert!(filling.is_err(), "votes may take the room of the reserve");
+    }
+    bucket.set_down(false);
+    assert_goes_on(&start_with_a_budget(&machine, bucket).unwrap(), &history);
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_such_a_start_loses_nothing() {
+    let (filled, history) = filled();
+    for changes in (0..).step_by(5) {
+        let (machine, bucket) = (filled.snapshot(), Machine::new(settings()).archive);
+        let before = machine.disk.changes();
+        machine.disk.cut_power_after(changes);
+        start_with_a_budget(&machine, bucket.clone()).ok();
+        let has_ended = machine.disk.changes() <= before + changes;
+        machine.disk.power_cut();
+        assert_goes_on(&start_with_a_budget(&machine, bucket).unwrap(), &history);
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_real_reserve_takes_room_and_gives_it_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = FolderDisk::open(folder.path()).unwrap();
+    let taken = || folder.path().join("reserve").metadata().map_or(0, |it| it.blocks() * 512);
+    disk.reserve(3_000_000).unwrap();
+    assert!(taken() >= 3_000_000);
+    disk.free_reserve().unwrap();
+    assert_eq!(taken(), 0);
+}
