@@ -53,18 +53,23 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         describe(&inspection, &mut io::stdout())?;
     }
+    let next_step = match args.rebuild {
+        true => "start it: it now knows what it has lost, and fetches that from its peers",
+        false => {
+            "run this with --rebuild before you start it: this run has written nothing, so it does \
+             not know of the loss, and may report that it has nothing to restore"
+        }
+    };
     ensure!(
         !inspection.has_losses(),
-        "validator {} lacks data that it should have\n\
-         remedy: check the hardware, and run this with --rebuild, which also tells the validator \
-         what it has lost; then start it, and it fetches that from its peers",
+        "validator {} lacks data that it should have\nremedy: check the hardware, and {next_step}",
         config.id()
     );
     ensure!(
         inspection.is_clean(),
         "some of validator {}'s data could not be read, so it is unchecked\n\
          remedy: see to the cause and run this again; if a file stays unreadable, move it out of \
-         the data folder, and what it held is rebuilt or fetched from peers",
+         the data folder and run this with --rebuild, and what it held is fetched from peers",
         config.id()
     );
     Ok(())

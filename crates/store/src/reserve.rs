@@ -50,5 +50,5 @@ impl Reserve {
 }
 
 fn needed_for(stored: u64) -> u64 {
-    (stored + STEP_BYTES).next_multiple_of(STEP_BYTES).min(MOST_BYTES)
+    stored.min(MOST_BYTES - STEP_BYTES).next_multiple_of(STEP_BYTES) + STEP_BYTES
 }

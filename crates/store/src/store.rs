@@ -126,7 +126,7 @@ impl Store {
     }
 
     fn stored_bytes(&self) -> u64 {
-        self.log.bytes() + self.chunks.used()
+        self.log.bytes().saturating_add(self.chunks.used())
     }
 
     /// After a failed commit, finds out what the disk holds, which may or may not include that

@@ -16,5 +16,6 @@ mod read_errors;
 mod receipt_texts;
 mod refusals;
 mod reloads;
+mod runbooks;
 mod storage;
 mod survivors;

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, until};
 const BUDGET_MB: u64 = 16;
 
 /// Four validators with the smallest budgets and the quota that those allow, not yet running.
-fn cramped() -> Cluster {
+pub fn cramped() -> Cluster {
     let cluster = Cluster::created(4);
     let path = cluster.path(".tidelog/cluster.toml");
     let text = fs::read_to_string(&path).unwrap();
@@ -27,13 +27,13 @@ fn cramped() -> Cluster {
     cluster
 }
 
-fn config(node: usize) -> String {
+pub fn config(node: usize) -> String {
     format!(".tidelog/node-{node}/node.toml")
 }
 
 /// Saves `megabytes` of transactions through validator 0, ten of them at a time. Failing over could
 /// put one in the log a second time, and at any later moment.
-fn load(cluster: &Cluster, megabytes: usize) {
+pub fn load(cluster: &Cluster, megabytes: usize) {
     for _ in 0..megabytes {
         let line = |_| format!("{:032x}", rand::random::<u128>()).repeat(3125) + "\n";
         let lines: String = (0..10).map(line).collect();
@@ -53,7 +53,7 @@ fn chunks_fit(cluster: &Cluster, node: usize) -> bool {
 }
 
 /// A validator that lags far refuses a current read.
-fn caught_up_log(cluster: &Cluster, node: usize) -> Vec<String> {
+pub fn caught_up_log(cluster: &Cluster, node: usize) -> Vec<String> {
     let ordered = cluster.status(0)["ordered"].as_u64();
     until("it has caught up", || cluster.status(node)["retrieved"].as_u64() >= ordered);
     cluster.log(node)

@@ -1,13 +1,14 @@
 //! `fsck`: what it finds beyond checksums, and that it changes nothing.
 
 use tidelog_core::{BlockNumber, Slot};
-use tidelog_store::{Disk, LogEntry, ReadFault, Retention, rebuild};
+use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings, rebuild};
 
 use crate::{
     faults::aged,
     history::{Dispersed, History, record, settings, vote},
     machine::Machine,
-    whole_log::thinned,
+    survey::{is_sound, maintain, restore},
+    whole_log::{BUDGET, thinned},
     workload::Workload,
 };
 
@@ -171,5 +172,67 @@ fn neither_a_rebuild_nor_a_start_that_is_cut_short_hides_that_chunks_are_lost() 
         store.commit(&commit).unwrap();
         assert_eq!(machine.open().chunk_losses(), 0);
         assert!(machine.fsck().is_clean());
+    }
+}
+
+/// Validators whose oldest slot is damaged, in the log or in the archive, as a plain `fsck` has found. The
+/// scrub takes several steps to get there.
+fn found_damaged_by_fsck(history: &History) -> [Machine; 2] {
+    let first = &history.slots[0];
+    [(None, "log/0", &first.bytes), (Some(BUDGET), "archive/log", &first.chunk.data)].map(
+        |(log_budget, folder, bytes)| {
+            let machine = Machine::new(Settings { log_budget, ..settings() });
+            let store = machine.open();
+            store.blocks().backfill(&history.blocks[1..]).unwrap();
+            store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
+            while store.maintain(Maintenance::Archive).unwrap() {}
+            machine.corrupt(folder, bytes);
+            assert_eq!(machine.fsck().damaged_slots, [Slot(0)..Slot(1)]);
+            machine
+        },
+    )
+}
+
+#[test]
+fn after_its_remedy_no_number_of_restarts_gives_the_cue_before_the_repair() {
+    let history = History::of(500, 100);
+    for machine in found_damaged_by_fsck(&history) {
+        rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings).unwrap();
+        for steps in [0, 1, 100] {
+            machine.disk.power_cut();
+            let store = machine.open();
+            for _ in 0..=steps {
+                assert!(!is_sound(&store));
+                maintain(&store, 1);
+            }
+        }
+        restore(&machine.open(), &history);
+    }
+}
+
+#[test]
+fn without_its_remedy_the_validator_finds_the_same_loss_even_if_it_thins_and_restarts_first() {
+    let history = History::of(500, 100);
+    for mut machine in found_damaged_by_fsck(&history) {
+        machine.settings.log_budget = Some(BUDGET);
+        for _ in 0..3 {
+            maintain(&machine.open(), 1);
+            machine.disk.power_cut();
+        }
+        let store = machine.open();
+        maintain(&store, 100);
+        assert_eq!(store.log().first_damaged(), Some(Slot(0)..Slot(1)));
+        restore(&store, &history);
+    }
+}
+
+/// It leaves the disk as it was, so only reading everything after every start could tell.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_after_a_plain_fsck_gives_no_cue_before_it_has_found_the_same_damage() {
+    for machine in found_damaged_by_fsck(&History::of(500, 100)) {
+        let store = machine.open();
+        maintain(&store, 1);
+        assert!(!is_sound(&store), "known issue: it calls itself sound until its scrub gets there");
     }
 }

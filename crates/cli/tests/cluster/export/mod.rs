@@ -217,6 +217,10 @@ fn a_table_of_anything_else_is_refused_and_left_alone() {
     );
     assert!(refusal(&cluster, &postgres, &[]).contains("is gone"));
     assert!(export(&cluster, &postgres, &["--table", "bank.order"]).starts_with("exported 1 rows"));
+
+    // "To start over, drop both tables."
+    postgres.query("DROP TABLE tidelog_position");
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
 }
 
 #[test]

@@ -1,0 +1,140 @@
+//! "Disks" in `docs/operations.md`, and giving up a file in `docs/storage.md`.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
+use crate::harness::{Cluster, until};
+use crate::storage::{caught_up_log, config};
+
+const STORAGE: &str = include_str!("../../../../../docs/storage.md");
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+/// Starts `node`, and waits for the cue. By then it must have all of `log` on its disk.
+fn start_and_restore(cluster: &mut Cluster, node: usize, log: &[String]) {
+    cluster.start(node);
+    until_the_cue(cluster, node);
+    let files = fs::read_dir(cluster.data(node).join("log")).unwrap();
+    let files =
+        Vec::from_iter(files.flat_map(|file| fs::read(file.unwrap().path()).unwrap_or_default()));
+    for (_, text) in log.iter().filter_map(|line| line.split_once(' ')) {
+        let is_held = files.windows(text.len()).any(|bytes| bytes == text.as_bytes());
+        assert!(is_held, "validator {node} gives the cue without \"{text}\"");
+    }
+}
+
+#[test]
+fn every_disk_is_replaced_in_turn_by_an_empty_one() {
+    let (mut cluster, mut log) = with_a_log();
+    says(OPERATIONS, "give it an empty data folder, with the same `node.key`");
+    says(OPERATIONS, "Until `status` no longer notes chunks to restore, it counts as one of the f");
+    for node in 0..4 {
+        (0..4).for_each(|other| until_the_cue(&cluster, other));
+        assert!(cluster.terminate(node).success());
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+        fs::create_dir(cluster.data(node)).unwrap();
+        start_and_restore(&mut cluster, node, &log);
+        assert!(cluster.logged(node).contains("recovering"));
+        log.push(cluster.submit(node, &format!("after disk {node}")));
+    }
+    assert_all_read(&cluster, &log);
+}
+
+#[test]
+fn a_data_folder_is_copied_to_a_new_disk_and_that_is_all() {
+    let (mut cluster, mut log) = with_a_log();
+    says(OPERATIONS, "If the old disk can be read, copy the data folder over, and that is all.");
+    assert!(cluster.terminate(3).success());
+    fs::rename(cluster.data(3), cluster.path("old-disk")).unwrap();
+    copy(&cluster.path("old-disk"), &cluster.data(3));
+    start_and_restore(&mut cluster, 3, &log);
+
+    cluster.kill(2);
+    log.push(cluster.submit(3, "needs its vote"));
+    assert_eq!(caught_up_log(&cluster, 3), log);
+    assert!(!["recovering", "damage"].iter().any(|word| cluster.logged(3).contains(word)));
+}
+
+#[test]
+fn a_backup_without_its_journal_recovers_and_keeps_its_log() {
+    let (mut cluster, mut log) = with_a_log();
+    cluster.kill(3);
+    copy(&cluster.data(3), &cluster.path("backup"));
+    start_and_restore(&mut cluster, 3, &log);
+    log.push(cluster.submit(3, "after the backup"));
+    assert_all_read(&cluster, &log);
+    (0..4).for_each(|node| cluster.kill(node));
+    fs::remove_dir_all(cluster.data(3)).unwrap();
+    copy(&cluster.path("backup"), &cluster.data(3));
+
+    says(OPERATIONS, "delete `data/safety/journal` before the start");
+    fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
+    // With no peer to tell it that its disk is old, or to give it any slot.
+    cluster.start(3);
+    until("it recovers, with the log that it has", || {
+        let status = cluster.status(3);
+        status["state"] == "recovering" && status["retrieved"].as_u64() > Some(0)
+    });
+    cluster.kill(3);
+    (0..3).for_each(|node| cluster.start(node));
+    start_and_restore(&mut cluster, 3, &log);
+    cluster.kill(2);
+    log.push(cluster.submit(3, "needs its vote"));
+    assert_eq!(caught_up_log(&cluster, 3), log);
+}
+
+#[test]
+fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaired() {
+    let (mut cluster, log) = with_a_log();
+    (0..4).for_each(|node| cluster.kill(node));
+    let segment = cluster.data(3).join("log/0000000000");
+    let mut bytes = fs::read(&segment).unwrap();
+    let at = bytes.windows(5).position(|text| text == b"pay 0").unwrap();
+    bytes[at] ^= 1;
+    fs::write(segment, bytes).unwrap();
+
+    let fsck = ["fsck", "--config", &config(3)];
+    says(&cluster.refusal(&fsck), "run this with --rebuild");
+    says(
+        &cluster.refusal(&[&fsck[..], &["--rebuild"]].concat()),
+        "remedy: check the hardware, and start it",
+    );
+    cluster.start(3);
+    until("it says what it lacks", || cluster.status(3)["unrestored_slots"].as_u64() > Some(0));
+    cluster.kill(3);
+    (0..3).for_each(|node| cluster.start(node));
+    start_and_restore(&mut cluster, 3, &log);
+    assert!(cluster.terminate(3).success());
+    cluster.ok(&fsck);
+}
+
+#[test]
+fn a_file_that_stays_unreadable_is_given_up_whichever_it_is() {
+    let (mut cluster, mut log) = with_a_log();
+    says(STORAGE, "Stop the validator, and **move the file out of the data folder**.");
+    says(STORAGE, "Run `tidelog fsck --rebuild`, and start the validator.");
+    let segments = ["own", "chunks", "blocks", "log"].map(|it| format!("{it}/0000000000"));
+    let others = ["log/tree", "losses/list", "owner", "safety/journal"].map(String::from);
+    for name in segments.into_iter().chain(others) {
+        // A link to itself fails every read as a broken device does, and needs no privilege.
+        let file = cluster.data(3).join(&name);
+        cluster.kill(3);
+        fs::remove_file(&file).unwrap();
+        symlink(&file, &file).unwrap();
+        cluster.start(3);
+        until("it names the file", || cluster.detail(3).contains(&name));
+
+        assert!(cluster.terminate(3).success());
+        fs::rename(file, cluster.path("given-up")).unwrap();
+        let rebuilt = cluster.run(&["fsck", "--config", &config(3), "--rebuild"], b"");
+        assert!(rebuilt.stdout.starts_with(b"safety records"), "without {name}: {rebuilt:?}");
+        start_and_restore(&mut cluster, 3, &log);
+        log.push(cluster.submit(3, &format!("without {name}")));
+        assert_all_read(&cluster, &log);
+    }
+}

@@ -1,0 +1,121 @@
+//! "Full" in `docs/operations.md`: setting a budget, and moving the archive to a bucket.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use super::{OPERATIONS, says, until_the_cue};
+use crate::harness::{Cluster, Process, until};
+use crate::storage::{caught_up_log, config, cramped, load};
+
+/// What `aws s3 sync FOLDER s3://tidelog/PREFIX` does, with the library that the S3 server brings along.
+const SYNC: &str = r#"
+import boto3, pathlib, sys
+endpoint, folder, prefix = sys.argv[1:]
+s3 = boto3.client("s3", "us-east-1", endpoint_url=endpoint, aws_access_key_id="test", aws_secret_access_key="test")
+s3.create_bucket(Bucket="tidelog")
+for path in filter(pathlib.Path.is_file, pathlib.Path(folder).rglob("*")):
+    s3.put_object(Bucket="tidelog", Key=f"{prefix}/{path.relative_to(folder)}", Body=path.read_bytes())
+"#;
+
+/// A mounted disk of 80 MB. A shell unmounts it once its input ends, and so also if the test is killed.
+struct SmallDisk(Child);
+
+impl SmallDisk {
+    fn at(folder: &Path) -> Self {
+        let script = r#"mkdir "$0" && mount -t tmpfs -o size=80m small "$0" && echo mounted && cat && umount -l "$0""#;
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut disk = Self(shell.spawn().unwrap());
+        let said = BufReader::new(disk.0.stdout.take().unwrap()).lines().next();
+        assert_eq!(said.unwrap().unwrap(), "mounted");
+        disk
+    }
+}
+
+impl Drop for SmallDisk {
+    /// Waiting closes the shell's input first.
+    fn drop(&mut self) {
+        _ = self.0.wait();
+    }
+}
+
+#[test]
+#[ignore = "needs root, to mount a small disk"]
+fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
+    let mut cluster = Cluster::created(4);
+    let disk = cluster.path("small");
+    let _mounted = SmallDisk::at(&disk);
+    assert!(Command::new("mv").args([&cluster.data(3), &disk]).status().unwrap().success());
+    symlink(disk.join("data"), cluster.data(3)).unwrap();
+    cluster.start_all();
+    load(&cluster, 20);
+    caught_up_log(&cluster, 3);
+    let fill = || {
+        let mut filler = File::options().create(true).append(true).open(disk.join("filler"));
+        io::copy(&mut io::repeat(1), filler.as_mut().unwrap()).unwrap_err();
+    };
+    fill();
+    load(&cluster, 2);
+    until("it says why it has halted", || cluster.detail(3).contains("make room on the disk"));
+
+    says(OPERATIONS, "Never delete files in the data folder to make some. Set `whole_log_mb`");
+    assert!(cluster.terminate(3).success());
+    fill();
+    cluster.edit(&config(3), "[limits]", "[limits]\nwhole_log_mb = 16");
+    cluster.start(3);
+    until_the_cue(&cluster, 3);
+    cluster.kill(2);
+    cluster.submit(3, "needs its vote");
+    assert_eq!(caught_up_log(&cluster, 3).len(), 221);
+}
+
+#[test]
+#[ignore = "needs the Python package moto: run checks/all"]
+fn an_archive_is_moved_to_a_bucket_and_nothing_has_to_be_restored() {
+    let mut cluster = cramped();
+    let port = cluster.spare_port().to_string();
+    let mut server = Command::new("python3");
+    server.args(["-m", "moto.server", "-H", "127.0.0.1", "-p", &port]);
+    let _server = Process(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    cluster.start_all();
+    load(&cluster, 20);
+    let (log, archive) = (caught_up_log(&cluster, 3), cluster.data(3).join("archive"));
+    until("it has thinned", || !cluster.data(3).join("log/0000000000").exists());
+    until("the bucket answers", || {
+        std::net::TcpStream::connect(format!("127.0.0.1:{port}")).is_ok()
+    });
+
+    says(OPERATIONS, "1. Stop the validator, and choose an empty prefix");
+    assert!(cluster.terminate(3).success());
+    says(OPERATIONS, "copy it there: `aws s3 sync data/archive s3://BUCKET/PREFIX`.");
+    let (endpoint, mut sync) = (format!("http://127.0.0.1:{port}"), Command::new("python3"));
+    assert!(sync.args(["-c", SYNC, &endpoint]).arg(&archive).arg("3").status().unwrap().success());
+    says(OPERATIONS, r#"set `bucket = "s3://BUCKET/PREFIX"` under `[archive]`."#);
+    let bucket = format!(
+        "[archive]\nbucket = 's3://tidelog/mistyped'\noptions = {{ endpoint = '{endpoint}', \
+         allow_http = 'true', access_key_id = 'test', secret_access_key = 'test' }}"
+    );
+    cluster.edit(&config(3), "[archive]", &bucket);
+    says(OPERATIONS, "Run `tidelog fsck --config node.toml`, which now reads the bucket.");
+    let fsck = ["fsck", "--config", &config(3)];
+    assert!(String::from_utf8_lossy(&cluster.run(&fsck, b"").stdout).contains("DAMAGED slots"));
+    cluster.edit(&config(3), "mistyped", "3");
+    assert!(!cluster.ok(&fsck).contains("DAMAGED"));
+    says(OPERATIONS, "delete `data/archive`, and start the validator.");
+    fs::remove_dir_all(archive).unwrap();
+
+    // With no peer to restore anything from.
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.start(3);
+    until("it has found all in the bucket", || {
+        let status = cluster.status(3);
+        status["retrieved"].as_u64() > Some(0) && status["unrestored_slots"] == 0
+    });
+    (0..2).for_each(|node| cluster.start(node));
+    until_the_cue(&cluster, 3);
+    assert!(caught_up_log(&cluster, 3) == log, "the logs differ");
+    assert!(!cluster.logged(3).contains("damage"));
+}

@@ -1,0 +1,121 @@
+//! "Installing" in `docs/operations.md` and "Running one" in `docs/gateway.md`, with the units of `deploy/`.
+//!
+//! The commands are taken from the pages, and run by a shell in the test's folder, which also stands for `/`.
+//! Those that need root, systemd or a compiler do nothing, and each unit's `ExecStart` is run in its place.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::{Command, Stdio};
+
+use super::{OPERATIONS, says, until_the_cue};
+use crate::gateway::harness::{App, insist};
+use crate::harness::{Cluster, Process};
+
+const GATEWAY: &str = include_str!("../../../../../docs/gateway.md");
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+const FOLDERS: [&str; 3] = ["/etc/", "/var/lib/", "/usr/local/bin/"];
+const STAND_INS: &str = r#"
+    cargo() { :; }; useradd() { :; }; chown() { :; }; systemctl() { :; }
+    runuser() { shift 3; exec "$@"; }
+"#;
+
+/// A machine on which the program has been built, and the cluster's other files are in `.tidelog`.
+fn machine() -> Cluster {
+    let cluster = Cluster::created(4);
+    for folder in [
+        "etc/systemd/system",
+        "etc/bash_completion.d",
+        "var/lib",
+        "usr/local/bin",
+        "target/release",
+    ] {
+        fs::create_dir_all(cluster.path(folder)).unwrap();
+    }
+    symlink(DEPLOY, cluster.path("deploy")).unwrap();
+    // The real one is too large to be copied in each run.
+    let program = format!("#!/bin/sh\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_tidelog"));
+    fs::write(cluster.path("target/release/tidelog"), program).unwrap();
+    cluster
+}
+
+/// The first block of commands after `heading`.
+fn commands<'a>(page: &'a str, heading: &str) -> &'a str {
+    let (_, rest) = page.split_once(heading).unwrap().1.split_once("```sh\n").unwrap();
+    rest.split_once("```").unwrap().0
+}
+
+fn shell(cluster: &Cluster, script: &str) -> Command {
+    let root = cluster.path("").display().to_string();
+    let moved = |script: String, folder: &str| {
+        script.replace(&format!(" {folder}"), &format!(" {root}{}", &folder[1..]))
+    };
+    let script = script.replace("-o tidelog-gateway ", "");
+    let script = FOLDERS.into_iter().fold(script, moved);
+    let mut shell = Command::new("sh");
+    shell.args(["-ec", &format!("{STAND_INS}\nPATH={root}usr/local/bin:$PATH\n{script}")]);
+    shell.current_dir(&root).env("TIDELOG_STATE", cluster.path("state")).stdout(Stdio::null());
+    shell
+}
+
+fn run(cluster: &Cluster, script: &str) {
+    assert!(shell(cluster, script).status().unwrap().success(), "this fails:\n{script}");
+}
+
+/// Runs what the installed `unit` starts, after the commands of `first`.
+fn start(cluster: &Cluster, unit: &str, first: &str) -> Process {
+    let unit = fs::read_to_string(cluster.path("etc/systemd/system").join(unit)).unwrap();
+    let unit = unit.replace("\\\n", "");
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    Process(shell(cluster, &format!("{first}\nexec {command} 2>service.log")).spawn().unwrap())
+}
+
+#[test]
+fn an_installed_validator_keeps_its_genesis_record_and_votes() {
+    let mut cluster = machine();
+    // That is how a ceremony leaves it.
+    run(&cluster, "mv .tidelog/node-3 validator; cp .tidelog/cluster.toml validator");
+    cluster.edit("validator/node.toml", "../cluster.toml", "cluster.toml");
+
+    let commands = commands(OPERATIONS, "## Installing");
+    run(&cluster, commands);
+    says(commands, r#"and set data = "/var/lib/tidelog" in its node.toml"#);
+    let data = format!("data = {:?}", cluster.path("var/lib/tidelog"));
+    cluster.edit("etc/tidelog/node.toml", r#"data = "data""#, &data);
+    let validator = start(&cluster, "tidelog.service", "");
+
+    // With one more away, the cluster never starts unless this one knows that it is new.
+    (0..2).for_each(|node| cluster.start(node));
+    until_the_cue(&cluster, 3);
+    let payment = cluster.submit(3, "pay alice 10");
+    assert_eq!(cluster.log(0), [payment]);
+    assert!(validator.terminate().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_installed_gateway_has_an_outbox_and_pays() {
+    let mut cluster = machine();
+    cluster.start_all();
+    let rcgen::CertifiedKey { cert, signing_key } =
+        rcgen::generate_simple_self_signed(["gateway.example".into()]).unwrap();
+    fs::write(cluster.path("identity.pem"), cert.pem() + &signing_key.serialize_pem()).unwrap();
+    run(&cluster, "cp .tidelog/cluster.toml .; mkdir ports");
+    fs::write(cluster.path("ports/3.pem"), cert.pem()).unwrap();
+    // The usual port may be taken.
+    let listen = format!("127.0.0.1:{}", cluster.spare_port());
+    let commands =
+        commands(GATEWAY, "## Running one").replace("FLAGS=", &format!("FLAGS=--listen {listen} "));
+    let app = App::at(format!("http://{listen}"));
+
+    says(&commands, "Stop it with Ctrl-C when /readyz says 200.");
+    let (first_start, rest) = commands.split_at(commands.find("cp deploy/").unwrap());
+    let mut once = Process(shell(&cluster, first_start).spawn().unwrap());
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    once.signal(rustix::process::Signal::INT);
+    assert!(once.0.wait().unwrap().success());
+    run(&cluster, rest);
+
+    let environment = "FLAGS=$(cut -d= -f2- /etc/tidelog-gateway/environment)";
+    let _gateway = start(&cluster, "tidelog-gateway.service", environment);
+    app.pay("first", "", "pay alice 10").await;
+    assert_eq!(app.log(0, "").await.len(), 1);
+}

@@ -1,0 +1,37 @@
+//! The runbooks of `docs/`, followed word for word. `docs/testing.md` lists them all, with their tests.
+
+mod disks;
+mod full_disk;
+mod installing;
+mod settings;
+
+use crate::harness::{Cluster, until};
+use crate::storage::caught_up_log;
+
+const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
+
+/// Fails if `page` no longer has the `words` that the test is about to follow.
+#[track_caller]
+fn says(page: &str, words: &str) {
+    assert!(page.replace('\n', " ").contains(words), "the runbook no longer says: {words}");
+}
+
+/// Waits until `node` votes and notes nothing to restore.
+fn until_the_cue(cluster: &Cluster, node: usize) {
+    until("it gives the cue", || {
+        let status = cluster.status(node);
+        status["state"] == "voting" && status["unrestored_slots"] == 0
+    });
+}
+
+/// Four validators that have all retrieved the returned log.
+fn with_a_log() -> (Cluster, Vec<String>) {
+    let cluster = Cluster::running(4);
+    let log = Vec::from_iter((0..4).map(|node| cluster.submit(node, &format!("pay {node}"))));
+    assert_all_read(&cluster, &log);
+    (cluster, log)
+}
+
+fn assert_all_read(cluster: &Cluster, log: &[String]) {
+    (0..4).for_each(|node| assert_eq!(caught_up_log(cluster, node), log, "at validator {node}"));
+}
