@@ -80,7 +80,10 @@ fn sync_if_ours(path: &Path) -> io::Result<()> {
 
 #[cfg(target_os = "linux")]
 fn sync_file_system(folder: &Path) -> io::Result<()> {
-    if_ours(File::open(folder).and_then(|it| Ok(rustix::fs::syncfs(it)?))).map(drop)
+    if_ours(File::open(folder).and_then(|it| Ok(rustix::fs::syncfs(it)?)))?;
+    #[cfg(test)]
+    tests::SYNCED.with_borrow_mut(|synced| synced.push(folder.join(tests::FILE_SYSTEM)));
+    Ok(())
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -105,6 +108,9 @@ mod tests {
 
     use super::*;
     use crate::{Disk, FolderDisk};
+
+    /// What is noted below a folder when all of its file system has been synced.
+    pub const FILE_SYSTEM: &str = "..";
 
     thread_local!(pub static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default());
 
@@ -161,6 +167,8 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         (0..=SYNCED_SINGLY).for_each(|n| fs::write(root.path().join(n.to_string()), "").unwrap());
         FolderDisk::open(root.path()).unwrap();
-        assert!(SYNCED.take().iter().all(|path| path.is_dir()));
+        assert!(SYNCED.with_borrow(|synced| synced.iter().all(|path| path.is_dir())));
+        #[cfg(target_os = "linux")]
+        assert_synced(root.path(), &[FILE_SYSTEM]);
     }
 }
