@@ -58,8 +58,12 @@ fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
         io::copy(&mut io::repeat(1), filler.as_mut().unwrap()).unwrap_err();
     };
     fill();
-    load(&cluster, 2);
-    until("it says why it has halted", || cluster.detail(3).contains("make room on the disk"));
+    let mut saved = 200;
+    until("it says why it has halted", || {
+        saved += 1;
+        cluster.submit(0, &format!("pay {saved}"));
+        cluster.detail(3).contains("make room on the disk")
+    });
 
     says(OPERATIONS, "Never delete files in the data folder to make some. Set `whole_log_mb`");
     assert!(cluster.terminate(3).success());
@@ -69,7 +73,7 @@ fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
     until_the_cue(&cluster, 3);
     cluster.kill(2);
     cluster.submit(3, "needs its vote");
-    assert_eq!(caught_up_log(&cluster, 3).len(), 221);
+    assert_eq!(caught_up_log(&cluster, 3).len(), saved + 1);
 }
 
 #[test]
