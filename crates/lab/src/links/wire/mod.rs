@@ -9,7 +9,8 @@
 //! - A site's uplink and downlink are each one queue, shared by all its connections, and blind
 //!   to what they carry. Headers and acknowledgements take their share.
 //! - A socket is read only while its sender has room in its window and the uplink has room in
-//!   its queue. Connections that wait for the uplink take turns, those with small messages first.
+//!   its queue. Connections that wait for that room take turns, those with small messages first,
+//!   which is kinder to votes than a real queue that drops some of them.
 //! - A full downlink drops what arrives. The sender notices when a later segment has arrived, or
 //!   else after a timeout. It shrinks its window and sends it again, and all that followed on that
 //!   connection waits for it.
