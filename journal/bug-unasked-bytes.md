@@ -6,20 +6,23 @@ Five liars of 16 each sent 50 Mbps of garbage on their bulk connections. An inde
 
 ## Cause
 
-The bulk connection had no rate in bytes, against M5, since credit paces honest downloads. Garbage was then charged to the link ahead of those.
+The bulk connection had no rate in bytes, against M5, since credit paces honest downloads. Garbage was then charged to the link ahead of those. The other two connections had rates, but
+each peer had over 2 MB/s however many could lie, and chunks for the *largest* lane. It could also draw 400 KB/s of answers from the uplink.
 
 ## Fix
 
 Only a part that begins within the most credit that was ever given is free. All else is charged to the peer's own rate, which is 2 MB/s divided by f, and a peer
 that is over it is not read from. Framing and TLS's padding are charged on every connection, since a sender can pad each byte to 16 KB.
 
-**Still open:** the control and chunks connections have rates, but f liars together can fill a link within them. Lower ones must first be tried with 128 validators, where
-an honest peer's largest message is nearly 1 MB.
+The rate of chunks follows the peer's own quota. That of control messages is the sum of all that an honest peer can send. Most of that is answers, so the peer that
+answers now keeps to a budget of bytes that is set from f, and the asker allows for just that (M5). By arithmetic, with lanes of 1 MB/s, f liars get at most a third of 200 Mbps up to n = 40, and 114 Mbps at n = 128, where they had 712.
+
+**Still open:** no peer's share can fall below what an honest leader needs, so in a much larger cluster liars still fill such a link.
 
 ## Test
 
-`net/src/connection/tests.rs`, and the two tests in `node/src/peers.rs`, of which the second is expected to fail.
+`net/src/connection/tests.rs`, `protocol/src/answer_budget.rs`, and `node/src/peers/tests.rs`, which adds up an honest peer's real messages for n = 4 to 1,000. One test there is expected to fail.
 
 ## Cost
 
-At n = 128, a peer's requests and acks may take 47 KB/s.
+At n = 128, a peer's requests and acks may take 47 KB/s. From n = 19 it may draw fewer answers from each other peer: at n = 128, 144 KB/s where it had 400. None of this was run with 128 validators.

@@ -80,6 +80,8 @@ pub struct Limits {
     pub unprocessed_bytes: u32,
     /// The sustained inbound rate in bytes, apart from downloads that have credit.
     pub bytes_per_second: u64,
+    /// Bytes that a peer may send at once after a quiet time, besides two seconds of that rate.
+    pub burst_bytes: usize,
     /// The sustained inbound rate in messages.
     pub messages_per_second: u64,
 }
@@ -87,9 +89,13 @@ pub struct Limits {
 impl Limits {
     /// How long a message of `length` bytes takes at the tighter of the two rates.
     pub(crate) fn cost(&self, length: usize) -> Duration {
-        let by_size = length as f64 / self.bytes_per_second.max(1) as f64;
         let by_count = 1.0 / self.messages_per_second.max(1) as f64;
-        Duration::from_secs_f64(by_size.max(by_count))
+        self.time_for(length).max(Duration::from_secs_f64(by_count))
+    }
+
+    /// How long so many `bytes` take at the rate in bytes.
+    pub(crate) fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second.max(1) as f64)
     }
 }
 

@@ -68,7 +68,7 @@ impl Link {
             quota_differs: AtomicBool::new(false),
             processes: Mutex::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
-            rate: RateLimiter::new(BURST),
+            rate: RateLimiter::new(BURST + limits.time_for(limits.burst_bytes)),
             warnings: RateLimiter::new(Duration::ZERO),
         }
     }
@@ -132,6 +132,7 @@ mod tests {
             queued_bytes: 1,
             unprocessed_bytes: 1,
             bytes_per_second: 1,
+            burst_bytes: 0,
             messages_per_second: 1,
         };
         let link =

@@ -1,9 +1,10 @@
 //! This validator's end of the mesh, and what it lets each peer cost.
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::Verifier;
+use tidelog_core::{Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
 use tidelog_protocol::wire::retrieval::largest_envelope;
+use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{Config, Error};
@@ -12,8 +13,16 @@ use crate::{Config, Error};
 const BACKLOG: u32 = 4096;
 /// For all send queues together, since the f liars could otherwise fill every one of theirs.
 const QUEUED_BYTES: usize = 64 << 20;
-/// What an offer holds besides its chunk: a header, a Merkle path and a certificate.
-const OFFER_OVERHEAD: u64 = 4096;
+/// What an offer holds besides its chunk: a signed header, two Merkle paths and padding.
+const OFFER_OVERHEAD: u64 = 1024;
+/// What a batch brings on the control connection: a vote and a certificate, with their stamps.
+const CONTROL_BYTES_A_BATCH: u64 = 1000;
+/// A certificate in its frame, without the set of its signers.
+const CERTIFICATE_BYTES: u64 = 320;
+/// What any f peers together may send for agreement and pacing. Blocks are rarer in a larger cluster,
+/// but a leader's proposals are longer, so no peer's share is below the second figure.
+const LIARS_AGREEMENT_BYTES_PER_S: u64 = 1_250_000;
+const LEAST_AGREEMENT_BYTES_PER_S: u64 = 88_000;
 /// What any f peers together may send on their bulk connections without credit. An honest one sends
 /// only requests and acks in that way.
 const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
@@ -34,48 +43,62 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
 
     let committee = &config.cluster.committee;
     let members = committee.charter().members.iter().zip(&config.cluster.addresses);
-    let peers = members.map(|(member, addresses)| Peer {
+    let (thresholds, rules) = (committee.thresholds(), committee.rules());
+    let peers = thresholds.validators().zip(members).map(|(id, (member, addresses))| Peer {
         key: VerifyingKey::from_bytes(&member.signing_key).expect("the committee has checked it"),
         address: addresses.peer.clone(),
+        limits: PerChannel::from_fn(|channel| limits(thresholds, rules, id, channel)),
     });
     let mesh = MeshConfig {
         cluster: committee.id().0,
-        quotas: committee.rules().quotas_digest(committee.thresholds()),
+        quotas: rules.quotas_digest(thresholds),
         me: config.id(),
         key: SigningKey::from_bytes(&config.secrets.signing),
         peers: peers.collect(),
-        limits: PerChannel::from_fn(|channel| limits(&**committee, channel)),
         queued_bytes: QUEUED_BYTES,
     };
     Ok(Mesh::start(mesh, listener)?)
 }
 
-/// These limits stop floods, and are well above what an honest peer does. The lane quota itself
-/// is the orderer's to enforce (rule L7).
-fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
-    let (thresholds, quota) = (committee.thresholds(), committee.rules().largest_quota());
-    let batches_per_s = u64::from(quota.batches_per_s);
+/// What one `peer` may cost. That is more than an honest one can need, and little enough that f liars
+/// leave room on a link. The lane quota itself is the orderer's to enforce (rule L7).
+fn limits(thresholds: Thresholds, rules: &Rules, peer: ValidatorId, channel: Channel) -> Limits {
+    let (largest, f) = (rules.largest_quota(), thresholds.f.max(1) as u64);
     match channel {
         Channel::Control => {
             let message_bytes =
-                tidelog_protocol::wire::Channel::Control.largest_message(thresholds, quota);
+                tidelog_protocol::wire::Channel::Control.largest_message(thresholds, largest);
+            // It votes on this validator's batches, whose quota may be the largest.
+            let batches_per_s = u64::from(largest.batches_per_s);
+            let agreement = (LIARS_AGREEMENT_BYTES_PER_S / f).max(LEAST_AGREEMENT_BYTES_PER_S);
+            // It forwards to a leader the certificates that liars keep from that (rule V3).
+            let forwarded = rules.sum_of_f_largest(thresholds, |it| it.batches_per_s.into())
+                * (CERTIFICATE_BYTES + thresholds.n as u64 / 8);
             Limits {
                 message_bytes,
                 queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
-                bytes_per_second: 2_000_000 + 1000 * batches_per_s,
+                bytes_per_second: agreement
+                    + CONTROL_BYTES_A_BATCH * batches_per_s
+                    + answer_bytes_per_s(thresholds).max(forwarded),
+                // The decisions that one request brings come on top of the budget of answers.
+                burst_bytes: ANSWER_BURST_BYTES as usize + 2 * message_bytes,
                 messages_per_second: 8000 + 8 * batches_per_s,
             }
         }
         Channel::Chunks => {
             let message_bytes =
-                tidelog_protocol::wire::Channel::Chunks.largest_message(thresholds, quota);
+                tidelog_protocol::wire::Channel::Chunks.largest_message(thresholds, largest);
+            let quota = rules.quota(peer);
+            let batches_per_s = u64::from(quota.batches_per_s);
             let chunk_bytes_per_s = quota.bytes_per_s / thresholds.k as u64;
             Limits {
                 message_bytes,
                 queued_bytes: 4 * message_bytes + (1 << 20),
                 unprocessed_bytes: 256 << 10,
-                bytes_per_second: 2 * chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD,
+                // Twice its quota, since offers may be repeated.
+                bytes_per_second: 2 * (chunk_bytes_per_s + batches_per_s * OFFER_OVERHEAD),
+                burst_bytes: 0,
                 messages_per_second: 50 + 2 * batches_per_s,
             }
         }
@@ -84,38 +107,12 @@ fn limits(committee: &dyn Verifier, channel: Channel) -> Limits {
             message_bytes: largest_envelope(thresholds),
             queued_bytes: 4 << 20,
             unprocessed_bytes: 2 << 20,
-            bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,
+            bytes_per_second: LIARS_BULK_BYTES_PER_S / f,
+            burst_bytes: 0,
             messages_per_second: 50_000,
         },
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha20Rng;
-    use tidelog_core::{Rules, deal};
-
-    use super::*;
-
-    /// What f of 16 validators, with lanes of a megabyte a second, may send unasked on `channels`.
-    fn liars_mbps(channels: &[Channel]) -> u64 {
-        let mut rules = Rules::for_size(16);
-        rules.default_quota.bytes_per_s = 1_000_000;
-        let (committee, _) = deal(16, rules, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
-        let mbps = |channel: &Channel| limits(&committee, *channel).bytes_per_second / 125_000;
-        committee.thresholds().f as u64 * channels.iter().map(mbps).sum::<u64>()
-    }
-
-    #[test]
-    fn bytes_that_nobody_asked_for_on_bulk_connections_take_a_tenth_of_200_mbps_at_most() {
-        assert!(liars_mbps(&[Channel::Bulk]) <= 20);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn liars_get_a_third_of_200_mbps_at_most_on_all_their_connections() {
-        let mbps = liars_mbps(&Channel::ALL);
-        assert!(mbps <= 200 / 3, "known issue: liars may send {mbps} Mbps");
-    }
-}
+mod tests;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidelog_core::{Rules, Signer, Thresholds, ValidatorId, ValidatorSet, Verifier, codec};
 
+use crate::answer_budget::AnswerBudget;
 use crate::check_budget::CheckBudget;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     /// leaves after it.
     loopback: VecDeque<Message>,
     request_budgets: Vec<RateLimiter>,
+    answer_budget: AnswerBudget,
     check_budget: CheckBudget,
 }
 
@@ -46,6 +48,7 @@ impl Context {
         let budget = RateLimiter::new(REQUESTS_PER_S, Duration::from_secs(1));
         Self {
             request_budgets: vec![budget; env.thresholds.n],
+            answer_budget: AnswerBudget::new(env.thresholds),
             check_budget: CheckBudget::new(env.thresholds),
             env,
             verifier,
@@ -124,6 +127,11 @@ impl Context {
         admitted
     }
 
+    /// The same for a request that gets an [answer](Self::answer), which may be large.
+    pub fn may_answer(&mut self, peer: ValidatorId, requests: usize) -> bool {
+        self.answer_budget.allows(self.env.now, peer) && self.admits(peer, requests)
+    }
+
     /// Whether `peer` has the budget to have aggregates verified that may bring nothing.
     pub fn may_verify_for(&self, peer: ValidatorId) -> bool {
         self.check_budget.allows(self.env.now, peer)
@@ -134,11 +142,13 @@ impl Context {
         self.check_budget.charge(self.env.now, peer, aggregates);
     }
 
-    /// Sends the answer to a request that was [admitted](Self::admits). Its cost is known only now,
+    /// Sends the answer to a request that was [admitted](Self::may_answer). Its cost is known only now,
     /// and is charged in full even if that overdraws the peer's budget.
     pub fn answer(&mut self, peer: ValidatorId, message: impl Into<Message>) {
         let message = message.into();
-        let cost = ANSWER_REQUESTS + codec::encode(&message).len() / REQUEST_BYTES;
+        let bytes = codec::encode(&message).len();
+        self.answer_budget.charge(self.env.now, peer, bytes);
+        let cost = ANSWER_REQUESTS + bytes / REQUEST_BYTES;
         self.request_budgets[peer.index()].spend(self.env.now, cost);
         self.send(peer, message);
     }

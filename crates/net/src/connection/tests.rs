@@ -17,6 +17,7 @@ fn link(channel: Channel) -> Link {
         queued_bytes: 1000,
         unprocessed_bytes: 1 << 20,
         bytes_per_second: 1000,
+        burst_bytes: 0,
         messages_per_second: 1000,
     };
     Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4))
@@ -51,6 +52,17 @@ async fn parts_are_read_at_once_as_far_as_they_have_credit_and_beyond_that_at_th
         });
         let parts = frame(Kind::Part, 1000).repeat(20);
         assert_eq!(seconds_for(&link, &parts[..]).await, seconds, "with credit for {credit}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_is_read_at_once_and_only_what_follows_it_at_the_peers_rate() {
+    for (burst_bytes, seconds) in [(20_000, 0), (10_000, 7), (0, 17)] {
+        let limits = Limits { burst_bytes, ..link(Channel::Control).limits };
+        let link =
+            Link::new(ValidatorId(1), Channel::Control, limits, Arc::default(), Pacer::new(4));
+        let messages = frame(Kind::Message, 1000).repeat(20);
+        assert_eq!(seconds_for(&link, &messages[..]).await, seconds, "with {burst_bytes}");
     }
 }
 

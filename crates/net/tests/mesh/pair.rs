@@ -16,6 +16,7 @@ pub const GENEROUS: Limits = Limits {
     queued_bytes: 8 << 20,
     unprocessed_bytes: 1 << 20,
     bytes_per_second: 1 << 40,
+    burst_bytes: 0,
     messages_per_second: 1 << 30,
 };
 
@@ -25,14 +26,17 @@ pub fn key(number: u8) -> SigningKey {
 
 /// A member of a committee of three, all of whom it looks for at `address`.
 pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfig {
-    let peer = |number| Peer { key: key(number).verifying_key(), address: address.to_string() };
+    let peer = |number| Peer {
+        key: key(number).verifying_key(),
+        address: address.to_string(),
+        limits: PerChannel::from_fn(|_| limits),
+    };
     MeshConfig {
         cluster: [1; 32],
         quotas: Digest::ZERO,
         me,
         key: key(me.0 as u8),
         peers: (0..3).map(peer).collect(),
-        limits: PerChannel::from_fn(|_| limits),
         queued_bytes: usize::MAX,
     }
 }

@@ -22,7 +22,8 @@ async fn a_slow_handshake_outlasts(liars_key: VerifyingKey) {
         [listen().await, listen().await, listen().await];
     let with_liar = |me, address| {
         let mut config = config(me, address, GENEROUS);
-        config.peers[2] = Peer { key: liars_key, address: liars_address.to_string() };
+        config.peers[2] =
+            Peer { key: liars_key, address: liars_address.to_string(), ..config.peers[2] };
         config
     };
     let mut listeners_config = with_liar(LISTENER, address);

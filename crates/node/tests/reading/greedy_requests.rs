@@ -98,21 +98,22 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
 
 async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
     let key = |id: usize| SigningKey::from_bytes(&[id as u8 + 1; 32]);
-    let peer = |id| Peer { key: key(id).verifying_key(), address: "127.0.0.1:1".into() };
     let limits = Limits {
         message_bytes: 1 << 20,
         queued_bytes: 4 << 20,
         unprocessed_bytes: 2 << 20,
         bytes_per_second: u64::MAX,
+        burst_bytes: 0,
         messages_per_second: 50_000,
     };
+    let limits = PerChannel::from_fn(|_| limits);
+    let peer = |id| Peer { key: key(id).verifying_key(), address: "127.0.0.1:1".into(), limits };
     let config = MeshConfig {
         cluster: committee.id().0,
         quotas: Digest::ZERO,
         me: ME,
         key: key(ME.index()),
         peers: (0..N).map(peer).collect(),
-        limits: PerChannel::from_fn(|_| limits),
         queued_bytes: 64 << 20,
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

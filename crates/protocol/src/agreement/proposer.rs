@@ -95,7 +95,7 @@ impl Proposer {
         // For an early tip it has nothing to show, and the voter's chunk is most likely on its way.
         let early = self.early_lanes();
         let can_help = lanes.is_empty() || lanes.iter().any(|lane| !early.contains(lane));
-        if can_help && cx.admits(voter, 1) {
+        if can_help && cx.may_answer(voter, 1) {
             let asked = certificates.iter().filter(|it| lanes.contains(it.header.lane));
             cx.answer(voter, self.message(ViewMessage::Cut(cut.clone(), asked.cloned().collect())));
         }

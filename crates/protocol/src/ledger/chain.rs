@@ -189,14 +189,14 @@ impl Ledger {
             LedgerMessage::Slot(proof) => self.own_slots.on_answer(cx, from, *proof),
             LedgerMessage::WantSlot(id, searched) => {
                 let reads = head.block.number.minus(searched.0).0.checked_ilog2().unwrap_or(0) + 2;
-                if cx.admits(from, reads as usize)
+                if cx.may_answer(from, reads as usize)
                     && let Some(proof) = self.find_slot(cx, from, id, searched)
                 {
                     cx.answer(from, LedgerMessage::Slot(Box::new(proof)));
                 }
             }
             request => {
-                if cx.admits(from, 1) {
+                if cx.may_answer(from, 1) {
                     for answer in self.answer(cx, lanes, agreement, &request) {
                         cx.answer(from, answer);
                     }
