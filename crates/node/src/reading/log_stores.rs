@@ -254,12 +254,15 @@ impl LogStores {
         whole.unwrap_or_else(|| self.chunk(Form::Unclean, slot, header))
     }
 
-    /// Asks the log's tree, which still knows when the entry is thinned or damaged (rule R8).
+    /// If even the leaf is damaged it asks the log's tree, which takes many reads (rule R8).
     fn has_judged_invalid(&self, slot: Slot, header: &Header) -> bool {
         let (log, size) = (self.store.log(), slot.next());
+        let invalid = Leaf { slot, header: header.digest(), contents: None };
+        if let Some(leaf) = or_later(log.leaf(slot)) {
+            return leaf == invalid;
+        }
         or_later(log.path(slot, size)).zip(or_later(log.root(size))).is_some_and(|(path, root)| {
-            let leaf = Leaf { slot, header: header.digest(), contents: None };
-            merkle::root_from_path(leaf.hash(), slot.0, size.0, &path) == Some(root)
+            merkle::root_from_path(invalid.hash(), slot.0, size.0, &path) == Some(root)
         })
     }
 

@@ -1,7 +1,7 @@
 //! Whatever the stores have moved, thinned or lost, the log can still be read.
 
 use tidelog_core::Slot;
-use tidelog_protocol::retrieval::Input;
+use tidelog_protocol::retrieval::{Input, Task};
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
 use tidelog_store::{Disk, Held};
 
@@ -177,4 +177,18 @@ fn a_log_that_is_cut_back_by_another_write_than_an_append_is_retrieved_again() {
 
     cluster.run_for(seconds(10));
     assert_eq!(cluster[0].store().log().len(), cluster.end());
+}
+
+/// Each slot that is recalled is first looked up in the own stores.
+#[test]
+fn looking_up_a_thinned_slot_takes_a_few_reads_however_long_the_log() {
+    let mut cluster = Cluster::with_stores(4, |settings| settings.log_budget = Some(100_000));
+    cluster.grow(130, 1000).run_for(seconds(5));
+    let validator = &cluster[0];
+    assert!(validator.store().log().thinned_below() > Slot(400));
+    let wanted = (0..).map(Slot).zip(cluster.log.iter().map(|it| it.0)).skip(300).take(100);
+    let before = validator.disk.reads();
+    validator.stores.perform(Task::LookUp(wanted.collect()));
+    let reads = validator.disk.reads() - before;
+    assert!(reads <= 500, "100 slots took {reads} reads");
 }
