@@ -21,5 +21,6 @@ downloaded again. That matters to a validator that only votes, while more than f
 
 ## Cost
 
-Each start lists the newest folders of the archive. Adopting reads the whole archive once. The verdict of a thinned slot cannot be computed from
+Each start lists the newest folders of the archive. Adopting reads the whole archive once, and the gaps in it are downloaded one after the other.
+The verdict of a thinned slot cannot be computed from
 one chunk, so a kept bucket is trusted for it as a disk is: whoever can forge objects there can make that validator sign a false checkpoint.

@@ -201,7 +201,7 @@ pub trait Storage {
         Vec::new()
     }
 
-    /// About where the slots begin that the whole log has not thinned or adopted. All before are durable.
+    /// About where the slots begin that the whole log has not thinned or adopted.
     fn first_whole(&self) -> Slot;
 
     /// The first slot that is not to be downloaded, if the validator only votes (rule S8) or its archive

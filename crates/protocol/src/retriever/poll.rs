@@ -16,7 +16,7 @@ impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
         let timer = &mut Timer { now, next: None };
         self.follow_cut_back(now, storage.durable());
-        self.follow_adoption(now, storage.first_whole());
+        self.follow_adoption(now, storage.first_whole().min(storage.durable()));
         self.policy.advance(now);
         self.act();
         while let Some((peer, id)) = self.policy.next_answer() {

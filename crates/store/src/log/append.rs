@@ -149,7 +149,7 @@ impl Appender {
     /// [bridges](Self::bridge) as many as have rows, and lists for repair one whose row is torn.
     pub fn adopt(&mut self, log: &WholeLog, first: Slot, slots: &[Archived]) -> Result<()> {
         let closed = self.series.manifest.state;
-        if self.len() != first || closed.thinned_below != first {
+        if self.len() != first || closed.thinned_below < first {
             return Ok(());
         }
         for archived in slots {
