@@ -190,3 +190,20 @@ def test_a_stream_outlasts_whatever_a_liar_makes_the_library_raise():
 
     with pytest.raises(Unproven, match="never sent"):
         stream_to(answer)
+
+
+def test_pings_whose_answers_a_liar_does_not_read_do_not_pile_up(monkeypatch):
+    monkeypatch.setattr("tidelog.bounds.MOST_UNSENT_BYTES", 100_000)
+    monkeypatch.setattr("tidelog.stream.SILENCE_SECONDS", 120)
+    ping = b"\0\0\x08\x06\0\0\0\0\0" + bytes(8)
+
+    async def answer(stream):
+        link = stream._stream._transport
+        link.pause_reading()
+        while not link.is_closing():
+            link.write(ping * 1000)
+            await stream.send_message(wire.SubmitResponse(window={}).SerializeToString())
+            await asyncio.sleep(0)
+
+    with pytest.raises(Unproven, match="does not read"):
+        stream_to(answer, timeout=120)

@@ -1,4 +1,4 @@
-"""Bounds on the memory that one answer on a gRPC stream can take. grpclib has none of its own."""
+"""Bounds on the memory that a validator can make a gRPC stream take. grpclib has none of its own."""
 
 from typing import Any
 
@@ -9,6 +9,8 @@ from .untrusted import require
 
 # The largest answer that a validator sends.
 MOST_ANSWER_BYTES = 16 << 20
+# grpclib's own sending waits for the socket, so far less than this is ever unsent to an honest validator.
+MOST_UNSENT_BYTES = 16 << 20
 # About what a nested message and any other field take, once decoded and turned into JSON's form.
 MESSAGE_COST, FIELD_COST = 400, 40
 # Twice what the receipts of a whole backlog take, each with its own placement.
@@ -28,6 +30,13 @@ def limit_length(call: Stream[Any, Any]) -> None:
         return receive(size)
 
     stream.recv_data = receive_bounded
+
+
+def check_unsent(call: Stream[Any, Any]) -> None:
+    """grpclib answers every ping at once, so a liar that reads nothing could pile those answers up."""
+    stream: Any = call._stream
+    unsent = stream._transport.get_write_buffer_size()
+    require(unsent <= MOST_UNSENT_BYTES, "it asks for answers that it does not read")
 
 
 class BoundedCodec(ProtoCodec):

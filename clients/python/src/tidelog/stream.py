@@ -22,7 +22,7 @@ from grpclib.events import SendRequest, listen
 
 from . import wire
 from .batch import check_size
-from .bounds import BoundedCodec, limit_length
+from .bounds import BoundedCodec, check_unsent, limit_length
 from .cluster import Cluster
 from .errors import Refused, Unproven, harmless
 from .outbox import Outbox
@@ -237,6 +237,7 @@ class Driver:
                     await call.end()
                     await call.recv_trailing_metadata()
                     raise ConnectionError("it ended the stream")
+            check_unsent(call)
             oldest = self._outbox.oldest
             if saved := self._outbox.hear(answer):
                 self.results.put(saved)
