@@ -25,4 +25,7 @@ answers now keeps to a budget of bytes that is set from f, and the asker allows 
 
 ## Cost
 
-At n = 128, a peer's requests and acks may take 47 KB/s. From n = 19 it may draw fewer answers from each other peer: at n = 128, 144 KB/s where it had 400. None of this was run with 128 validators.
+At n = 128, a peer's requests and acks may take 47 KB/s. From n = 19 it may draw fewer answers from each other peer: at n = 128, 144 KB/s where it had 400. No processes were run at that size. In 5 s of the simulator
+with about 200 batches a second, the busiest peer sent 13 KB/s of the 237 allowed, and 58 KB/s when 42 lanes kept their offers and certificates from 42 validators.
+
+With five liars of 16 pouring on all three connections, and lanes of 1 MB/s, a downlink carried 25 Mbps on control connections where it had carried 69. The machine was too busy for times to mean anything.
