@@ -23,3 +23,6 @@ A folder that is converted reads its own topic once, and raises an alert for wha
 ## Cost
 Payments that are held wait for two saves in a row. Up to 1 MiB a second is downloaded again, and a sealed payment is about 50 bytes longer than a salted one. While the proof of its topic is late,
 a gateway downloads whole slots. The outbox has format 3, and after its conversion downloads its own payments for 32,768 slots.
+
+`cargo bench -p tidelog --bench gateway -- --seconds 15`, at 50,000 a second on an idle machine, three runs each of 710e52e and of this fix, in turn: p50 was 91–101 ms and is 182–211,
+p99 was 220–239 ms and is 281–401, and a payment took 582–590 bytes of disk and takes 649–664. Both saved all, on 0.83 to 0.90 cores.
