@@ -23,9 +23,9 @@ use tonic::transport::{Channel, Endpoint, Uri};
 use tower::util::MapResponse;
 use tower::{BoxError, ServiceExt};
 
+use crate::Error;
 use crate::tls::{Identity, Tls, server_name};
 use crate::trust::Trust;
-use crate::{Error, Options};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_EVERY: Duration = Duration::from_secs(5);
@@ -110,15 +110,19 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    /// The way to each validator, given the `addresses` of all.
-    pub fn to_each(addresses: &[String], options: &Options) -> Result<Arc<[Self]>, Error> {
-        let Credentials { token, identity, ca_pem, ca_pem_by_validator } = &options.credentials;
+    /// The way to each validator, given the `addresses` of all. Only `home` is shown the token.
+    pub fn to_each(
+        addresses: &[String],
+        credentials: &Credentials,
+        home: ValidatorId,
+    ) -> Result<Arc<[Self]>, Error> {
+        let Credentials { token, identity, ca_pem, ca_pem_by_validator } = credentials;
         let host = |address: &String| server_name(address.parse::<Uri>().ok()?.host()?);
         let hosts = &Vec::from_iter(addresses.iter().filter_map(host));
         let shared = ca_pem.as_ref().map(|pem| Trust::Shared { pem, hosts });
         let connect = |(validator, address): (ValidatorId, &String)| {
             let own = ca_pem_by_validator.get(&validator).map(|pem| Trust::Own(pem));
-            let token = token.as_deref().filter(|_| validator == options.home);
+            let token = token.as_deref().filter(|_| validator == home);
             Self::new(address, own.or(shared), identity.as_ref(), token)
         };
         (0..).map(ValidatorId).zip(addresses).map(connect).collect()

@@ -36,7 +36,7 @@ impl Validators {
         if addresses.len() != n {
             return Err(Error::Setup(format!("{} addresses for {n} validators", addresses.len())));
         }
-        let connections = Connection::to_each(&addresses, &options)?;
+        let connections = Connection::to_each(&addresses, &options.credentials, options.home)?;
         let validators = Self {
             committee,
             options: Arc::new(options),
