@@ -113,6 +113,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A validator that was often cut off got nothing into the log](bug-offers-after-a-reconnect.md)
 - [A link that was up for a second at a time was seldom used](bug-dialing-a-flapping-link.md)
 - [A validator on a link that votes alone filled gave no receipts](bug-receipts-on-a-thin-link.md)
+- [A validator said that it lacked a quorum that it had](bug-a-quorum-said-to-be-missing.md)
 
 **Reading the log at a validator**
 

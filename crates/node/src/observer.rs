@@ -92,9 +92,16 @@ fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
     let silent: Vec<_> =
         members.iter().filter(|it| it.fresh_status().is_none()).map(|it| &*it.name).collect();
     let (voting, n) = (members.iter().filter(|it| votes(it)).count(), members.len());
-    let mut line = format!(
-        "nothing can be saved here: it needs a quorum of {quorum}, and hears {voting} of {n} vote"
-    );
+    let mut line = if voting < *quorum as usize {
+        format!(
+            "nothing can be saved here: it needs a quorum of {quorum}, and hears {voting} of {n} vote"
+        )
+    } else {
+        format!(
+            "nothing can be saved here: it hears {voting} of {n} vote, which is a quorum, but they make no \
+             progress; look for overloaded machines or links"
+        )
+    };
     if !silent.is_empty() {
         line +=
             &format!("; it does not hear {}", silent[..silent.len().min(MOST_NAMED)].join(", "));
@@ -109,4 +116,24 @@ fn called(overview: &Overview, id: u32) -> String {
     let Member { name, contact, .. } = &overview.members[id as usize];
     let separator = if contact.is_empty() { "" } else { ": " };
     format!("validator {id} ({name}{separator}{contact})")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quorum_that_makes_no_progress_is_not_said_to_be_missing() {
+        let status = Status { state: State::Voting.into(), ..Status::default() };
+        let member = Member { connected: true, status: Some(status), ..Member::default() };
+        let line = |voting| {
+            no_quorum(&Overview {
+                members: vec![member.clone(); voting],
+                quorum: 3,
+                ..Overview::default()
+            })
+        };
+        assert!(line(2).contains("it needs a quorum of 3"), "{}", line(2));
+        assert!(line(3).contains("they make no progress"), "{}", line(3));
+    }
 }
