@@ -12,6 +12,8 @@ use crate::cluster::{Cluster, seconds};
 use crate::validator::Manner;
 
 const LIAR: usize = 4;
+/// The first byte of an encoded [`Answer::Blocks`].
+const BLOCKS_TAG: u8 = 1;
 
 /// Validator 0 fetches 1,500 blocks that it skipped, which are five minutes of the log, within 20 s.
 fn backfill_beside(lie: fn(&mut Answer)) {
@@ -99,4 +101,45 @@ fn a_reader_whose_requests_were_lost_for_long_goes_on_soon_after() {
         cluster[0].reads = true;
         cluster.run_for(seconds(30)).assert_has_log(0);
     }
+}
+
+/// Validator 0 fetches 8,000 blocks from peers whose disks take `delay` for an answer. Returns how many
+/// answers they made.
+fn backfill_from_slow_disks(delay: Duration) -> usize {
+    let mut cluster = Cluster::new(4);
+    cluster[0].manner = Manner::Away;
+    for block in 0..8000 {
+        cluster.disperse(block % 4, 0);
+        cluster.order();
+    }
+    cluster.run_for(seconds(5));
+    (1..4).for_each(|peer| cluster[peer].held_parts = Some(Vec::new()));
+    let began = cluster.bring_back(0).now;
+    let (mut held, mut answers) = (Vec::new(), 0);
+    while cluster[0].store().blocks().first_gap().is_some() {
+        let now = cluster.run_for(Duration::from_millis(50)).now;
+        assert!(now - began < seconds(600));
+        for peer in 1..4 {
+            for (to, envelope) in cluster[peer].held_parts.iter_mut().flat_map(mem::take) {
+                let Message::Part(part) = &envelope.message else { continue };
+                let is_of_blocks = part.offset > 0 || part.bytes[0] == BLOCKS_TAG;
+                answers += usize::from(is_of_blocks && part.last);
+                let at = if is_of_blocks { now + delay } else { now };
+                held.push((at, peer, to.index(), envelope));
+            }
+        }
+        for (_, peer, to, envelope) in held.extract_if(.., |(at, ..)| *at <= now) {
+            cluster.network.send(now, peer, to, envelope);
+        }
+    }
+    answers
+}
+
+/// An answer is hundreds of blocks, all read before its first byte leaves. The time for it once had to
+/// be found anew for each, by giving up on every peer at every shorter one.
+#[test]
+fn peers_that_are_all_slow_to_read_their_blocks_are_given_up_on_for_the_first_answer_only() {
+    let needed = backfill_from_slow_disks(Duration::ZERO);
+    let made = backfill_from_slow_disks(seconds(3));
+    assert!(made <= needed + 6, "they made {made} answers for {needed}");
 }

@@ -80,7 +80,7 @@ impl Retriever {
                 let is_full = answer.has_all_blocks_that_fit(first);
                 let check = self.backfill.handle_blocks(last, answer, &mut self.step);
                 if matches!(check, Check::Passed) {
-                    self.policy.handle_blocks(peer, is_full);
+                    self.policy.handle_blocks(now, peer, is_full);
                 }
                 check
             }

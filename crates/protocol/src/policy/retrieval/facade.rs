@@ -190,7 +190,7 @@ impl RetrievalPolicy {
     }
 
     /// An answer had blocks that were wanted. It `is_full` if they were all that fit.
-    pub fn handle_blocks(&mut self, from: ValidatorId, is_full: bool) {
-        self.blocks.got_blocks(from, is_full);
+    pub fn handle_blocks(&mut self, now: Duration, from: ValidatorId, is_full: bool) {
+        self.blocks.got_blocks(now, from, is_full);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_core::{BlockNumber, Slot, ValidatorId, ValidatorSet};
 
 use super::sources::{End, Sources};
-use crate::policy::parameters::retrieval::search::RETRY;
+use crate::policy::parameters::retrieval::{search::RETRY, sources::TIMEOUT};
 use crate::timer::Timer;
 use crate::wire::retrieval::Question;
 
@@ -38,7 +38,10 @@ pub(super) struct BlockFetch {
     tried: ValidatorSet,
     /// The peer that is being asked, and the newest block that it is asked for.
     awaited: Option<(ValidatorId, BlockNumber)>,
+    asked_at: Duration,
     patience: Patience,
+    /// Whether this round has brought blocks slowly. Its patience is then known to be enough.
+    is_patient_enough: bool,
 }
 
 impl BlockFetch {
@@ -53,20 +56,28 @@ impl BlockFetch {
             return true;
         }
         let Some(peer) = sources.best(timer.now, |peer| !self.tried.contains(peer)) else {
-            *self = Self { patience: self.patience.for_next_round(), ..Self::default() };
+            let next = if self.is_patient_enough { self.patience.now } else { self.patience.next };
+            *self = Self { patience: Patience { now: next, next }, ..Self::default() };
             return false;
         };
         self.tried.insert(peer);
-        self.awaited = Some((peer, last));
+        (self.awaited, self.asked_at) = (Some((peer, last)), timer.now);
         sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
         true
     }
 
     /// Only a peer whose answer `is_full` is asked again in this round. Otherwise a liar could set the
     /// pace, by giving one true block at a time, each just before it is late.
-    pub fn got_blocks(&mut self, peer: ValidatorId, is_full: bool) {
-        self.patience = Patience::default();
-        if is_full {
+    ///
+    /// Patience that an answer needed is kept, since the next takes as long to read. Meanwhile the peers
+    /// take turns, so that a liar cannot keep it up: the first quick answer ends it.
+    pub fn got_blocks(&mut self, now: Duration, peer: ValidatorId, is_full: bool) {
+        if !is_full {
+            return;
+        }
+        self.is_patient_enough = self.patience.now > 0 && now > self.asked_at + TIMEOUT;
+        if !self.is_patient_enough {
+            self.patience = Patience::default();
             self.tried.remove(peer);
         }
     }

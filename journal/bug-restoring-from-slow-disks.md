@@ -1,0 +1,29 @@
+# Restoring crawled when the peers' disks were slow
+
+## How it showed
+
+In an independent review's storm of power cuts, on disks that are served from user space and a saturated machine, a wiped validator retrieved
+about 100 slots a second, and missed its 60 s. In a repeat with 5,000 blocks, 77a5a8b and 710e52e each once got at most one slot in 40 s.
+
+## Cause
+
+Three faults, all as old as 77a5a8b. The first run left no trace that tells which of them it met.
+
+- An answer of blocks is over a thousand reads, all done before its first byte. If that took over a second, the asker gave up on every peer, and again at
+  twice the time, and so on. After each answer it forgot how long that had taken. The peers did all that work in vain, and became suspects for downloads too.
+- A source searched the whole index of the blocks for each old block: 14 reads a block, among 4,000.
+- A validator that recalled a thinned slot for a reader first computed a path and a root of its tree, only to learn whether the batch was invalid.
+
+## Fix
+
+The time that an answer of blocks needed holds for the next, while the peers take turns (R7). The search for a block sets out from the one before.
+The index says whether a slot is invalid.
+
+## Test
+
+`peers_that_are_all_slow_to_read_their_blocks_…`: with 3 s for each answer, 71 answers in 163 s became 20 in 57 s, where 14 are needed.
+`going_through_the_slots_in_order_…` and `looking_up_a_thinned_slot_…` count the reads.
+
+## Cost
+
+While all peers are slow, a liar gets its turn at the longer time in every round.
