@@ -34,7 +34,7 @@ class Verdict:
         for promise in set(promises.split()):
             self.broken[promise] = self.broken.get(promise, 0) + 1
             if self.broken[promise] <= MOST_EVIDENCE:
-                self.evidence.setdefault(promise, []).append(evidence)
+                self.evidence.setdefault(promise, []).append(" ".join(evidence.split()))
 
     def skip(self, promises: str, why: str):
         self.skipped |= dict.fromkeys(promises.split(), why)

@@ -70,5 +70,7 @@ def run(name: str, options) -> Verdict:
         limit = ["timeout", "--foreground", "--signal=KILL", str(max(1, end - time.monotonic()))]
         play = ["play", folder, scratch, options.programs, str(options.seed)]
         subprocess.run([*limit, *APART, *program, *play, *["--calm"] * options.calm])
+    if not (folder / "events").exists():
+        return Verdict(mishaps=["its stage ran out of time before it began; run it with --only"])
     subprocess.run([*program, "judge", folder])
     return Verdict.load(folder)

@@ -20,9 +20,9 @@ from promises.scenarios.chunks import start_downloading
 
 LIAR, HONEST = 0, [1, 2, 3]
 PROXY_PORT = PORT + 70
-# A call has four validators, and leaves each within 20 s.
+# Three times the 20 s after which a client leaves a validator that holds it up.
 CALL_ENDS_WITHIN = 60
-# For so long the clients work through the lies, after which they must catch up.
+# For so long the clients work through the lies, and then they must finish their calls.
 LIES_LAST = 60
 # So few that every few pages exceed it. Python's own limit takes millions of payments.
 REMEMBERED = 25
@@ -128,10 +128,8 @@ def python_reader(world, dice, cluster, nodes, view):
         page = clients.read(world, "g", start, 1000, topic=topic or "a")
         if not page or not page["entries"]:
             continue
-        entries, end = (
-            READS[view](_client(cluster, nodes), start, topic),
-            page["entries"][-1]["slot"],
-        )
+        entries = READS[view](_client(cluster, nodes), start, topic)
+        end = page["entries"][-1]["slot"]
         if nodes == [LIAR]:
             slots, end = _take_from_liar(entries, end), None
         else:
