@@ -127,6 +127,9 @@ class Ordeal(Expectations):
 
     def no_descriptors(self):
         """All at once can open no file, then only now and then, and then none as they start."""
+        # A port closes a connection that has been idle for 30 s, and cannot take a new one below.
+        for node in self.all:
+            self.until(node, "it does not answer", is_in("voting"))
         for node in self.all:
             self.it.ration_descriptors(node, 0)
         for node in self.all:
