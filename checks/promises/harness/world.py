@@ -139,19 +139,20 @@ class World(Processes):
         self.kill(*nodes)
         self.start(*nodes)
 
-    def make_liar(self, node: int, lie: str):
-        """Restarts it inside the lab's binary, with one of the lies of crates/sim/src/lies."""
-        if self.calm:
-            return
-        self.note("liar", node=node, lie=lie)
+    def make_liar(self, node: int):
+        """Restarts it inside the lab's binary, where it is honest until it is told to lie."""
+        self.note("liar", node=node)
         self.kill(node)
         self.spoil(node)
         words = ["misbehave", "--seed", self.random.getrandbits(32), "--config", self.config(node)]
-        liar = self.spawn(
-            node, self.programs / "tidelog-lab", *words, stdin=subprocess.PIPE, text=True
-        )
-        orders = {"lies": [lie], "accomplices": [node], "is_disk_full": False}
-        print(json.dumps(orders), file=liar.stdin, flush=True)
+        self.spawn(node, self.programs / "tidelog-lab", *words, stdin=subprocess.PIPE, text=True)
+        self.settle("a liar's start")
+
+    def tell_lie(self, node: int, lie: str):
+        """From now on the liar tells only this one of the lies in crates/sim/src/lies."""
+        self.fault(f"{node} tells the lie {lie}")
+        orders = {"lies": [] if self.calm else [lie], "accomplices": [node], "is_disk_full": False}
+        print(json.dumps(orders), file=self.processes[node].stdin, flush=True)
 
     def lies_told(self, node: int) -> int:
         """By the liar's own count."""

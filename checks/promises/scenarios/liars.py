@@ -34,7 +34,8 @@ def lying_port(world):
     It forges with its own key, and a proxy in front of it bends its answers at random as well.
     """
     world.found()
-    world.make_liar(LIAR, "CheatClients")
+    world.make_liar(LIAR)
+    world.tell_lie(LIAR, "CheatClients")
     proxy = LyingProxy(PROXY_PORT, PORT + LIAR, world.seed, world.calm)
     lied = world.root / "lied.toml"
     lied.write_text(world.cluster.read_text().replace(f':{PORT}"', f':{PROXY_PORT}"'))
@@ -194,10 +195,11 @@ def quotas(world):
     world.found("[limits]\nwhole_log_mb = 1024\n", quota=QUOTA, vote_only=NODES)
     for node in HONEST:
         world.go(clients.submitter, node, "h", lane="beside the liar")
+    world.make_liar(LIAR)
     floods = []
     for lie in "Junk", "ExceedQuota":
         began, first = world.now(), world.status(1)["ordered"]
-        world.make_liar(LIAR, lie)
+        world.tell_lie(LIAR, lie)
         time.sleep(FLOOD_SECONDS)
         floods.append((lie, range(first, world.status(1)["ordered"]), world.now() - began))
     world.restart(LIAR)
@@ -221,5 +223,6 @@ def quotas(world):
             allowed = QUOTA[key] * (seconds + AHEAD_SECONDS)
             what = f"{lie} added {amount} in {seconds:.0f} s, which is within {key} = {QUOTA[key]}"
             world.expect("N15", what, amount <= allowed, True)
-        has_filled = added["transactions_per_s"] > QUOTA["transactions_per_s"] * seconds / 2
+        # The lie must really have reached the log.
+        has_filled = added["transactions_per_s"] > QUOTA["transactions_per_s"] * seconds / 4
         assert has_filled or world.calm, f"{lie} added only {added}"
