@@ -14,13 +14,14 @@ judged, and kept the second path of a chunk, of any length, where it did not che
 ## Fix
 
 Such lists have a greatest length in their type (`codec::at_most`), and decoding stops there, whatever was asked.
+Before an answer is decoded at all, its kind and the length of its list must fit the question. Otherwise it is malformed.
 `codec::most_memory` states the bound for anything that a peer sends: eight times its bytes, and 2 MB. The buffer
 charges each slot for all the paths that it may hold (rule R2), and drops a second path that it does not check.
 
 ## Test
 
 `node/tests/decoding_memory.rs` decodes 13 MB of each list, and the fuzz target `messages` fails beyond the bound.
-`protocol/src/retrieval/tests.rs` and `tests/holdings.rs` have the paths.
+`protocol/src/retrieval/tests.rs` and `tests/holdings.rs` have the paths, and `retrieval/tests/requests.rs` the kinds and counts.
 
 ## Cost
 

@@ -39,6 +39,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// The value with which `bytes` begin.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?.0)
+}
+
 /// For `#[serde(deserialize_with)]` on a list whose items take far more memory than bytes on the wire.
 /// It refuses a list of over `N` items before it has made room for them.
 pub fn at_most<'de, const N: usize, D: Deserializer<'de>, T: Deserialize<'de>>(

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidelog_core::{Digest, ValidatorId, ValidatorSet, codec};
+use tidelog_core::{Digest, ValidatorId, ValidatorSet};
 
 use super::step::{Step, Transfer};
 use crate::wire::retrieval::{
@@ -25,7 +25,7 @@ pub enum Received {
     Part,
     /// The answer waits in [`Requests::take_answer`].
     Complete,
-    /// The answer is too long or cannot be decoded. The request is closed.
+    /// The answer is too long, does not fit its question or cannot be decoded. The request is closed.
     Malformed,
 }
 
@@ -110,7 +110,9 @@ impl Requests {
             return Some(Received::Part);
         }
         let Open { question, received, .. } = self.open.remove(&(from, part.id))?;
-        let Ok(answer) = codec::decode(&received) else { return Some(Received::Malformed) };
+        let Some(answer) = Answer::decode(&received, &question) else {
+            return Some(Received::Malformed);
+        };
         self.answered.insert((from, part.id), (question, answer));
         Some(Received::Complete)
     }

@@ -167,7 +167,32 @@ pub enum Answer {
     Nothing,
 }
 
+/// How the encoding of an [`Answer`] begins: with its kind, and the length of its list.
+#[derive(Deserialize)]
+enum Opening {
+    Holdings(usize),
+    Blocks(u64),
+    BlockHash,
+    Leaf,
+    Nothing,
+}
+
 impl Answer {
+    /// The answer in `bytes`. Nothing is allocated unless its kind and its count fit the `question`.
+    pub(crate) fn decode(bytes: &[u8], question: &Question) -> Option<Self> {
+        let fits = match (codec::decode_start(bytes).ok()?, question) {
+            (Opening::Holdings(count), Question::Batches { slots, .. }) => count == slots.len(),
+            (Opening::Blocks(count), Question::Blocks { first, last }) => {
+                count <= last.next().minus(first.0).0
+            }
+            (Opening::BlockHash, Question::BlockHash(_))
+            | (Opening::Leaf, Question::Leaf { .. })
+            | (Opening::Nothing, _) => true,
+            _ => false,
+        };
+        fits.then(|| codec::decode(bytes).ok())?
+    }
+
     /// Whether it is what a peer gives that has all the blocks back to `first`: as many as fit, and
     /// without their decisions, which no hash covers and which could be padding.
     pub(crate) fn has_all_blocks_that_fit(&self, first: BlockNumber) -> bool {

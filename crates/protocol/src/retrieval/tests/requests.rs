@@ -1,6 +1,6 @@
 //! Rule R10: which parts count towards an answer.
 
-use tidelog_core::{Slot, ValidatorId, codec};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Leaf, Slot, Thresholds, ValidatorId, codec};
 
 use crate::retrieval::requests::{Received, Requests};
 use crate::wire::retrieval::{Answer, Form, Holding, Part, Question, Request, RequestId};
@@ -41,4 +41,27 @@ fn the_parts_of_two_answers_to_one_question_are_not_joined() {
     assert!(matches!(requests.handle_part(PEER, start), Some(Received::Part)));
     assert!(requests.handle_part(PEER, Part { serial: 1, ..end.clone() }).is_none());
     assert!(matches!(requests.handle_part(PEER, end), Some(Received::Complete)));
+}
+
+#[test]
+fn an_answer_is_taken_only_if_its_kind_and_its_count_fit_the_question() {
+    let (number, slot) = (BlockNumber(1), Slot(0));
+    let holdings = |count| Answer::Holdings(vec![Holding::Missing; count]);
+    let blocks = |count| Answer::Blocks(vec![FullBlock::genesis(Thresholds::of(4)); count]);
+    let leaf = Answer::Leaf(Leaf { slot, header: Digest::ZERO, contents: None }, Vec::new());
+    let fitting = [
+        (about(0), holdings(1)),
+        (Question::Blocks { first: BlockNumber(0), last: number }, blocks(2)),
+        (Question::BlockHash(number), Answer::BlockHash(Digest::ZERO)),
+        (Question::Leaf { slot, slots: slot.next() }, leaf),
+    ];
+    for (question, own) in &fitting {
+        let is_taken = |answer: &Answer| {
+            let received = asking(question.clone()).handle_part(PEER, whole(question, answer));
+            matches!(received, Some(Received::Complete))
+        };
+        assert!(is_taken(&Answer::Nothing));
+        assert!(![holdings(0), holdings(2), blocks(3)].iter().any(is_taken), "{question:?}");
+        assert!(fitting.iter().all(|(_, answer)| is_taken(answer) == (answer == own)));
+    }
 }
