@@ -12,7 +12,8 @@ While its validator takes over 1.5 s, a client sends one new transaction to a sp
 is banned like one that is overtaken. It then gets single transactions, which keep the ban up until it is quick again. Nothing is sent twice for this, and only verified
 receipts are compared. A liar that is quick only with those single transactions is banned for twice as long each time.
 
-A home can still take up to 1.5 s, or up to twice as long as the others. Honest validators differ by as much.
+A home can still take up to 1.5 s, or up to twice as long as the others. Honest validators differ by as much. A client that sends little gains little, since those single
+transactions are much of its load: in the tests' model a home of 1.7 s kept half of one transaction a second, and a ninth of five.
 
 ## Test
 `a_home_that_was_slow_from_the_start_is_found_out` is back, and passes. Four more in `client/tests/routing` have f such liars, one that is quick with trials, a home
