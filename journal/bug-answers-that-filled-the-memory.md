@@ -15,9 +15,10 @@ An answer to a request that has not left the queue is a lie (`client/src/unsent.
 True batches of tiny transactions take 30 times their bytes once they are read. So Python takes from a page only up to the batch that passes 200,000 entries.
 A gateway kept up to 64 reads between requests, each with the batch that it had read ahead. That now counts against their 160 MB:
 32 requests before one batch of 400,000 had taken 1,677 MB. A gRPC follower kept the room for its largest batch too. It now keeps only encoded pages, which are charged.
+Reads also held such a batch while they waited: for a look back, for later slots or for room. Now none waits with a page of over 50,000 entries.
 
 ## Test
 `large_pages` in the gateway's tests, `client/tests/answers/memory.rs`, `clients/python/tests/test_hostile_ports.py`, and the fuzz target `answers`, which measures the memory.
 
 ## Cost
-Each answer's fields are walked twice.
+Each answer's fields are walked twice. A page of over 50,000 entries is downloaded again after a look back, and ends an HTTP page.

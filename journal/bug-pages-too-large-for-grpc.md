@@ -7,13 +7,15 @@ After one batch of 400,000 tiny transactions, which a liar can make, a client wi
 A page held whole batches, up to 8 MB and one batch more. A tiny transaction also takes three times as much in a page as in its batch.
 
 ## Fix
-A gRPC page ends with the last batch that fits in 4 MiB, and a batch that does not fit by itself comes in several pages. The `next` of such a part cannot be
-its slot, or a reader that resumes would see payments twice. A second field would not help an application that stores only `next`. So `next` itself then
-stands for the slot and the index (`gateway/src/bookmark.rs`), and both gRPC and HTTP resume from it. A `limit` never ends a read inside a batch.
+A gRPC page ends with the last batch that fits in 4 MiB. If the request sets `parts`, a batch that does not fit by itself comes in several pages. Their `next`
+is its slot, and `next_index` the place in it. A `limit` never ends a read inside a batch.
+
+An application must ask for parts, because no `next` of a part is safe for one that does not know them. With the batch's slot, it would resume there and see payments twice.
+With any later number, it would take the rest of the batch for read. A first fix split for everybody, with a `next` of 2^62 or more that stood for the place.
+An independent review undid that: whoever compared it with `retrieved` or with a payment's expiry believed that it had everything, and Python's `Gateway.read` returned nothing from there.
 
 ## Test
-`large_pages` in the gateway's tests, which resumes after each part.
+`large_pages` in the gateway's tests resumes after each part, and reads as an application that knows nothing of parts.
 
 ## Cost
-Inside a batch of more than 4 MiB, `next` is a number of at least 2^62 and no slot. An application that had raised its limit, and compares `next` with slots,
-must pass over such pages when it does. They are never `current`.
+`gateway.proto` has three new fields. An application that neither sets `parts` nor raises its limit still fails at such a batch, with an error. That is a known issue.

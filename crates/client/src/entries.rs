@@ -6,7 +6,10 @@
 //! A new reader does not wait at all, since it may stand in for one that has waited long.
 //! A read also goes on elsewhere if home has new slots, and yet is shown to be behind (`lag`).
 
+use std::iter::empty;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 
@@ -15,6 +18,9 @@ use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
+
+/// More entries than this are not held while a read waits. A liar's batch can have 1.6 million, of 120 bytes each.
+pub const CROWDED_ENTRIES: usize = 50_000;
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
@@ -143,14 +149,8 @@ impl EntryReader {
     }
 
     async fn advance(&mut self) -> Result<Option<Entries>, Error> {
-        if self.unjudged.is_none() {
-            self.unjudged = self.next_page().await?.map(|page| parse(&page, &self.source.wanted));
-        }
-        let Some(page) = &mut self.unjudged else { return Ok(None) };
-        self.source.witness = Some(page.validator);
-        let copies = page.entries.iter().filter_map(copy);
-        let next = self.counter.prepare(&self.source, (self.from, page.next), copies).await?;
-
+        let Some(next) = self.prepare().await? else { return Ok(None) };
+        let page = self.unjudged.as_mut().expect("it was prepared");
         let counter = &mut self.counter;
         let entries = page.entries.extract_if(.., |entry| entry.position.slot < next);
         let entries =
@@ -160,6 +160,32 @@ impl EntryReader {
         self.from = next;
         self.unjudged.take_if(|page| page.next == next);
         Ok(Some(judged))
+    }
+
+    /// Gets an unjudged page, and returns before which of its slots the counter can judge it.
+    async fn prepare(&mut self) -> Result<Option<Slot>, Error> {
+        loop {
+            if self.unjudged.is_none() {
+                let page = self.next_page().await?;
+                self.unjudged = page.map(|page| parse(&page, &self.source.wanted));
+            }
+            let Some(page) = &self.unjudged else { return Ok(None) };
+            self.source.witness = Some(page.validator);
+            let (from, copies) = (self.from, page.entries.iter().filter_map(copy));
+            let prepared = self.counter.prepare(&self.source, (from, page.next), copies);
+            if page.entries.len() <= CROWDED_ENTRIES {
+                return prepared.await.map(Some);
+            }
+            if let Some(next) = prepared.now_or_never() {
+                return next.map(Some);
+            }
+            // The counter has to look back, which can take hours. The page is read again after that.
+            let read =
+                Read { follow: self.source.follow, current: self.current, ..Read::default() };
+            (self.reader, self.unjudged) =
+                (self.source.open(from, self.source.witness, read), None);
+            self.counter.prepare(&self.source, (from, from), empty()).await?;
+        }
     }
 
     async fn next_page(&mut self) -> Result<Option<Page>, Error> {

@@ -62,7 +62,7 @@ mod validators;
 
 pub use client::Client;
 pub use connection::{Credentials, Traffic};
-pub use entries::{Entries, Entry, EntryReader, Select};
+pub use entries::{CROWDED_ENTRIES, Entries, Entry, EntryReader, Select};
 pub use error::Error;
 pub use key::{KeyError, MAX_KEY_BYTES, check_key};
 pub use options::{Options, Receipts};

@@ -12,7 +12,6 @@
 //! paying once comes down to this: a key gets one envelope, which is durable before it is first sent.
 //! The lookout reads the log for proof that another folder has made envelopes in the outbox's name.
 
-mod bookmark;
 mod copies;
 mod courier;
 mod dispatch;

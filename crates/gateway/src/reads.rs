@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{Client, Entry, EntryReader, Select};
+use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Select};
 use tidelog_core::{Payment, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::{Refusal, bookmark};
+use crate::Refusal;
 
 /// Reads in progress.
 const READS: usize = 64;
@@ -31,8 +31,8 @@ const ENTRY_FRAME_BYTES: usize = 24;
 /// Consecutive entries.
 pub struct Page {
     pub entries: Vec<Entry>,
-    /// A [bookmark].
-    pub next: u64,
+    /// Its index is 0, unless the page ends inside a batch.
+    pub next: Position,
     pub retrieved: Slot,
     pub current: bool,
 }
@@ -72,17 +72,16 @@ impl Reads {
     }
 
     /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Cursor::new) one.
-    pub fn resume(&self, select: Select, index: u32, limit: u64) -> Result<Cursor, Refusal> {
-        let from = Position { slot: select.from, index };
+    pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |(cursor, _): &(Cursor, usize)| {
-            (cursor.from, &cursor.topic) == (from, &select.topic)
+            (cursor.from.slot, &cursor.topic) == (select.from, &select.topic)
                 && !(select.current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
         let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
         else {
-            return Cursor::new(&self.client, select, index);
+            return Cursor::new(&self.client, select, 0);
         };
         cursor.reader.resume(select.follow, select.current);
         cursor.ahead.current = false;
@@ -127,9 +126,14 @@ impl Cursor {
         Ok(true)
     }
 
-    /// Whether it has read more than a page of `limit` entries can take.
+    /// Whether it has read more than a page of `limit` entries can take, or too much to read on.
     pub fn overflows(&self, limit: u64) -> bool {
-        self.page_length(limit) < self.ahead.entries.len()
+        self.is_crowded() || self.page_length(limit) < self.ahead.entries.len()
+    }
+
+    /// Whether it holds so many entries that its read must not wait for anything, or all reads could at once.
+    pub fn is_crowded(&self) -> bool {
+        self.ahead.entries.len() > CROWDED_ENTRIES
     }
 
     /// Whether it has read past the slot that it was at.
@@ -152,9 +156,9 @@ impl Cursor {
         self.take(self.page_length(limit))
     }
 
-    /// The same in at most `bytes` of protobuf, which must hold the largest entry. A batch is split only if
-    /// it does not fit by itself.
-    pub fn page_within(&mut self, limit: u64, bytes: usize) -> Page {
+    /// The same in at most `bytes` of protobuf, which must hold the largest entry. A batch that does not fit
+    /// by itself is split if the application `takes_parts`, and else is a larger page.
+    pub fn page_within(&mut self, limit: u64, bytes: usize, takes_parts: bool) -> Page {
         let (entries, mut total) = (&self.ahead.entries[..self.page_length(limit)], 0);
         let first_beyond = entries.iter().position(|entry| {
             total += framed_bytes(entry);
@@ -162,8 +166,11 @@ impl Cursor {
         });
         self.take(first_beyond.map_or(entries.len(), |beyond| {
             let slot = entries[beyond].position.slot;
-            let in_whole_batches = entries.partition_point(|it| it.position.slot < slot);
-            if in_whole_batches > 0 { in_whole_batches } else { beyond }
+            match entries.partition_point(|it| it.position.slot < slot) {
+                0 if takes_parts => beyond,
+                0 => entries.partition_point(|it| it.position.slot == slot),
+                in_whole_batches => in_whole_batches,
+            }
         }))
     }
 
@@ -180,9 +187,7 @@ impl Cursor {
         let inside = following.filter(splits);
         let between = Position { slot: following.map_or(next, |it| it.slot), index: 0 };
         self.from = self.from.max(inside.unwrap_or(between));
-        // Such a `next` is beyond any `retrieved`, which must not pass for having caught up.
-        let current = current && !self.is_inside_batch();
-        Page { entries, next: bookmark::number(self.from), retrieved, current }
+        Page { entries, next: self.from, retrieved, current }
     }
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.

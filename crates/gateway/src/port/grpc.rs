@@ -11,6 +11,7 @@ use axum::routing::post;
 use bytes::Bytes;
 use futures::stream;
 use tidelog_client::Select;
+use tidelog_core::Slot;
 use tidelog_listener::Charge;
 use tidelog_listener::grpc::{
     SMALL_REQUEST_BYTES, encode, only_message, respond, respond_encoded, respond_with,
@@ -24,12 +25,12 @@ use super::intake::{self, without_position};
 use super::listener::Permit;
 use super::room::check_room_for_receipt;
 use super::shared::Shared;
+use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
 use crate::outbox::Outcome;
 use crate::payments::Status;
 use crate::reads::{self, Cursor, Page};
-use crate::{Refusal, bookmark};
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
 const PAGE_BYTES: usize = (4 << 20) - 1024;
@@ -83,22 +84,30 @@ async fn read(
     Extension(permit): Extension<Permit>,
     body: Body,
 ) -> Result<Response, Failed> {
-    let api::ReadRequest { from, limit, topic, follow, current } =
+    let api::ReadRequest { from, limit, topic, follow, current, parts, from_index } =
         only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let from = bookmark::position(from);
-    let select = Select { from: from.slot, topic, follow, current, verify: true };
+    let select = Select { from: Slot(from), topic, follow, current, verify: true };
     // An application that stops reading then holds up no connection but this read's own.
-    let cursor = Cursor::new(&shared.reads.client.separate(), select, from.index)?;
+    let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
     let _place = shared.reads.permit()?;
-    let read = Read { cursor, remaining, unsent: VecDeque::new(), shared, permit, _place };
+    let read = Read {
+        cursor,
+        remaining,
+        takes_parts: parts,
+        unsent: VecDeque::new(),
+        shared,
+        permit,
+        _place,
+    };
     Ok(respond_encoded(stream::try_unfold(read, Read::next)))
 }
 
 struct Read {
     cursor: Cursor,
     remaining: u64,
+    takes_parts: bool,
     /// Encoded pages. The application may be slow to take them, and as entries they could take ten times as much.
     unsent: VecDeque<(Bytes, Charge)>,
     shared: Arc<Shared>,
@@ -136,7 +145,7 @@ impl Read {
 
     fn page(&mut self) -> api::Page {
         let Page { entries, next, retrieved, current } =
-            self.cursor.page_within(self.remaining.max(1), PAGE_BYTES);
+            self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
         self.shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = entries.iter().map(|entry| api::Entry {
@@ -145,7 +154,13 @@ impl Read {
             data: entry.data(),
             topics: reads::topics(entry),
         });
-        api::Page { entries: entries.collect(), next, retrieved: retrieved.0, current }
+        api::Page {
+            entries: entries.collect(),
+            next: next.slot.0,
+            next_index: next.index,
+            retrieved: retrieved.0,
+            current,
+        }
     }
 }
 

@@ -19,11 +19,11 @@ use tidelog_core::{Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::listener::Permit;
-use super::room::{check_room_for_receipt, receive, wait_for_room};
+use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
+use crate::Refusal;
 use crate::payments::Status;
 use crate::reads::{self, Page};
-use crate::{Refusal, bookmark};
 
 /// How long a payment's request waits for its body, and then for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -77,7 +77,7 @@ struct Entry {
 #[derive(Serialize)]
 struct Entries {
     entries: Vec<Entry>,
-    next: u64,
+    next: Slot,
     retrieved: Slot,
     current: bool,
 }
@@ -154,9 +154,8 @@ async fn read(
     let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     let must_be_current = query.one("current")?.unwrap_or(false);
-    let from = bookmark::position(query.one("from")?.unwrap_or(0));
     let select = Select {
-        from: from.slot,
+        from: Slot(query.one("from")?.unwrap_or(0)),
         topic: query.one::<String>("topic")?.map(Into::into),
         current: must_be_current,
         ..Select::default()
@@ -164,7 +163,7 @@ async fn read(
     wait_for_room(&permit).await?;
     let _place = shared.reads.permit()?;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let cursor = shared.reads.resume(select, from.index, limit)?;
+    let cursor = shared.reads.resume(select, limit)?;
     let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
     let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
@@ -179,7 +178,7 @@ async fn read(
             break;
         }
     }
-    wait_for_room(&permit).await?;
+    if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
     shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = entries.iter().map(|entry| Entry {
@@ -188,7 +187,7 @@ async fn read(
         data: STANDARD.encode(entry.data()),
         topics: reads::topics(entry),
     });
-    Ok(Json(Entries { entries: entries.collect(), next, retrieved, current }))
+    Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))
 }
 
 async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {

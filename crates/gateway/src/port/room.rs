@@ -41,7 +41,11 @@ pub async fn wait_for_room(permit: &Permit) -> Result<(), Refusal> {
     timeout(PAGE_WAIT, permit.answers().charge(0)).await.map(drop).map_err(|_| Refusal::Busy)
 }
 
+/// The same without waiting.
+pub fn check_room(permit: &Permit) -> Result<(), Refusal> {
+    permit.answers().try_charge(0).map(drop).ok_or(Refusal::Busy)
+}
+
 pub fn check_room_for_receipt(permit: &Permit, receipt: &Receipt) -> Result<(), Refusal> {
-    let fits = receipt.transaction.len() <= SMALL_BYTES || permit.answers().try_charge(0).is_some();
-    fits.then_some(()).ok_or(Refusal::Busy)
+    if receipt.transaction.len() <= SMALL_BYTES { Ok(()) } else { check_room(permit) }
 }
