@@ -10,6 +10,7 @@ All of `--ca` became roots, and rustls does not hold a root to `CA:FALSE`.
 A folder in `--ca` binds each certificate to one validator. In one file for all, the roots for a host are the authorities, and the ports' certificates that
 name it (`client/src/trust.rs`). A first fix compared their lists of names, which missed a firm that copies another's names, or names a host whose true
 certificate comes from an authority. Names prove nothing, so now a port's certificate must be the only key that can vouch for its host.
+`--via` with an id at first compared the names with that validator's host alone. It now makes the same check as `--node`.
 Python cannot list a context's ports' certificates, only count them. It refuses a context that trusts one beside any other, or one that can sign, and takes
 a context for each validator. It counts again after each handshake, before it sends anything, since only then is a certificate from a `capath` loaded.
 

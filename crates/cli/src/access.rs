@@ -91,6 +91,14 @@ impl Access {
             let id = cluster.committee.thresholds().validators().find(is_named).with_context(|| {
                 format!("no validator is called {via}\nremedy: give --via an `id` or a `name` from {}", self.cluster.display())
             })?;
+            if self.ca.is_some() {
+                // Only beside the others' hosts does it show that a certificate names two validators.
+                self.connect(
+                    cluster,
+                    addresses_of_all(cluster),
+                    Options { home: id, ..Options::default() },
+                )?;
+            }
             (id, &cluster.addresses[id.index()].client)
         };
         Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
@@ -103,8 +111,7 @@ impl Access {
             "nothing says which validator the token is for, and any other could misuse it\n\
              remedy: name that validator with --via or --node"
         );
-        let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone());
-        self.connect(cluster, addresses.collect(), options)
+        self.connect(cluster, addresses_of_all(cluster), options)
     }
 
     /// The first validator that admits this client. If none does, the command itself will say why.
@@ -151,6 +158,10 @@ impl Access {
         }
         Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
     }
+}
+
+fn addresses_of_all(cluster: &Cluster) -> Vec<String> {
+    cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect()
 }
 
 fn read(path: &Path) -> Result<String> {

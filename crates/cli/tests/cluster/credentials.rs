@@ -142,8 +142,10 @@ fn certificates_that_leave_a_doubt_whose_port_a_host_is_are_refused_with_the_way
     let where_acme_has_none = pem(&["bob.example"]) + &pem(&["mallory.example", "acme.example"]);
     for trusted in [with_the_same_names, where_acme_has_none] {
         fs::write(cluster.path("ports.pem"), trusted).unwrap();
-        let refusal = cluster.refusal(&["read", "--ca", "ports.pem"]);
-        assert!(refusal.contains("could pose as") && refusal.contains("0.pem"), "{refusal}");
+        for flag in ["--node", "--via"] {
+            let refusal = cluster.refusal(&["read", "--ca", "ports.pem", flag, "0"]);
+            assert!(refusal.contains("could pose as") && refusal.contains("0.pem"), "{refusal}");
+        }
     }
 }
 
