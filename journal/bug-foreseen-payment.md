@@ -16,6 +16,9 @@ A liar can still order a copy too early. A payer that gets such a receipt sends 
 A first fix had the retry cache pass over early copies. That gave the same bytes two positions, against G8, and was undone after an independent review.
 A second gave each payment of a gateway a secret salt, which left out those with 7 topics, and all other payers.
 
+The refusal first learnt how far the log was only once the retry cache had been read, which that review found too. Until then a restarted validator called every payment too early, also the retry
+of one that it had saved, and each new block waited in memory. It now knows that from its first moment.
+
 ## Test
 `gateway::foresight` in the cluster tests, `nor_do_early_copies_at_every_validator` and its neighbours in the node's, and `test_somebody_who_foresees_a_payment_cannot_stop_it` in Python.
 

@@ -21,7 +21,7 @@ use tidelog_protocol::{Ordering, Setup};
 use tidelog_store::{Disk, FolderDisk, Found, Store};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use crate::ordering::{self, Environment, Incarnation, Outlet};
@@ -254,11 +254,13 @@ impl LongLived<'_> {
     fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbox) -> io::Result<Incarnation> {
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
+        let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
         let (store, board) = (self.store.clone(), self.board.clone());
         let on_its_own_threads = self.clients.enter();
         self.port.attach(Backend {
             inputs,
             events,
+            ordered,
             log: self.reading.reader(),
             store: store.clone(),
         });
@@ -267,6 +269,7 @@ impl LongLived<'_> {
             mesh: self.mesh.clone(),
             reading: self.reading.inlet(),
             port,
+            ordered: on_ordered,
             quota_use: board.quota_use.clone(),
         };
         ordering::begin(orderer, Environment { store, board, peers, clients, outlet })

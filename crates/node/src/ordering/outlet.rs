@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidelog_core::codec;
+use tidelog_core::{Slot, codec};
 use tidelog_net::{Channel, Mesh, Outbox, Urgency};
 use tidelog_protocol::wire::Message;
 use tidelog_protocol::{Event, Outgoing, Step};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 
 use crate::quota_use::QuotaUse;
 use crate::reading::Inlet;
@@ -20,6 +20,8 @@ pub(crate) struct Outlet {
     pub quota_use: Arc<QuotaUse>,
     /// Each event answers something that the port asked for, and the port bounds that.
     pub port: mpsc::UnboundedSender<Event>,
+    /// Tells the port how many slots are ordered.
+    pub ordered: watch::Sender<Slot>,
 }
 
 impl Outlet {
@@ -39,7 +41,7 @@ impl Outlet {
                 match event {
                     Event::Block(block) => {
                         self.quota_use.on_ordered(Instant::now(), &block.headers);
-                        drop(self.port.send(Event::Block(block.clone())));
+                        self.ordered.send_modify(|it| *it = block.block.end_slot().max(*it));
                         self.reading.block(block);
                     }
                     // The port is gone only when the validator is stopping.

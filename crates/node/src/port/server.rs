@@ -17,11 +17,11 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tidelog_core::Quota;
+use tidelog_core::{Quota, Slot};
 use tidelog_listener::{AccessList, Listener};
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 /// One incarnation of the validator behind the port.
@@ -30,6 +30,8 @@ pub struct Backend {
     pub inputs: mpsc::Sender<Input>,
     /// From the orderer. When it closes, this incarnation is over.
     pub events: mpsc::UnboundedReceiver<Event>,
+    /// How many slots are ordered here, from the first moment on.
+    pub ordered: watch::Receiver<Slot>,
     /// The retrieved log.
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
@@ -100,7 +102,7 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, log, store } = backend;
+        let Backend { inputs, events, ordered, log, store } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
@@ -115,6 +117,6 @@ impl Port {
         );
         let topics = TopicIndexes::new(log.clone(), self.shared.metrics.clone());
         *self.shared.services.write() =
-            Some(Arc::new(Services { submissions, receipts, log, order, topics }));
+            Some(Arc::new(Services { submissions, ordered, receipts, log, order, topics }));
     }
 }

@@ -108,8 +108,7 @@ impl Session {
         let most_bytes = (bytes_per_s / GROUPS_PER_S).min(GROUP_BYTES) as usize;
         let most_transactions = (transactions_per_s / GROUPS_PER_S) as usize;
         let takes_early = self.shared.tamper.as_ref().is_some_and(|it| it.takes_early_payments());
-        let next_slot =
-            if takes_early { Slot(u64::MAX) } else { self.services.submissions.ordered() };
+        let next_slot = if takes_early { Slot(u64::MAX) } else { *self.services.ordered.borrow() };
         let mut first = request.first;
         let mut transactions = request
             .transactions

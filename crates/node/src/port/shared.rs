@@ -12,11 +12,14 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use tidelog_api::State;
-use tidelog_core::Quota;
+use tidelog_core::{Quota, Slot};
+use tokio::sync::watch;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
 pub struct Services {
     pub submissions: Submissions,
+    /// How many slots are ordered here. Whatever is submitted from now on gets a later one.
+    pub ordered: watch::Receiver<Slot>,
     pub receipts: Arc<Receipts>,
     pub log: Reader,
     pub order: OrderProofs,

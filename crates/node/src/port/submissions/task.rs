@@ -14,7 +14,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use std::time::Duration;
 use tidelog_api::Window;
-use tidelog_core::{Digest, Slot};
+use tidelog_core::Digest;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
 use tidelog_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
@@ -34,7 +34,6 @@ enum Request {
 pub struct Submissions {
     requests: mpsc::Sender<Request>,
     windows: watch::Receiver<Window>,
-    ordered: watch::Receiver<Slot>,
 }
 
 impl Submissions {
@@ -50,7 +49,6 @@ impl Submissions {
     ) -> Self {
         let (submissions, requests) = mpsc::channel(INBOX);
         let (window, windows) = watch::channel(Window::default());
-        let (on_ordered, ordered) = watch::channel(Slot(0));
         tokio::spawn(async move {
             // With part of the retry cache unread, a retry would be taken for new and saved twice.
             let retry_cache = loop {
@@ -71,12 +69,11 @@ impl Submissions {
                 inputs,
                 status,
                 window,
-                ordered: on_ordered,
                 tickets: 0,
             };
             task.run(requests, events).await
         });
-        Self { requests: submissions, windows, ordered }
+        Self { requests: submissions, windows }
     }
 
     /// Yields the present window at once, and then each new one.
@@ -84,11 +81,6 @@ impl Submissions {
         let mut windows = self.windows.clone();
         windows.mark_changed();
         windows
-    }
-
-    /// How many slots are ordered here. Whatever is handed in from now on gets a later one.
-    pub fn ordered(&self) -> Slot {
-        *self.ordered.borrow()
     }
 
     /// Hands in transactions of legal sizes, with one permit of `room` for each.
@@ -132,7 +124,6 @@ struct Task {
     inputs: mpsc::Sender<Input>,
     status: StatusSource,
     window: watch::Sender<Window>,
-    ordered: watch::Sender<Slot>,
     tickets: u64,
 }
 
@@ -154,10 +145,7 @@ impl Task {
                 event = events.recv() => self.handle_event(event?),
                 _ = sweeps.tick() => self.tracker.sweep(),
                 _ = windows.tick() => {
-                    let status = (self.status)();
-                    // No event tells of the blocks from before a start.
-                    self.on_ordered(Slot(status.ordered));
-                    self.window.send_replace(self.tracker.demand.window(&status));
+                    self.window.send_replace(self.tracker.demand.window(&(self.status)()));
                 }
                 request = requests.recv() => match request? {
                     Request::Submit(group) => {
@@ -179,10 +167,6 @@ impl Task {
     fn ticket(&mut self) -> Ticket {
         self.tickets += 1;
         Ticket(self.tickets)
-    }
-
-    fn on_ordered(&self, slots: Slot) {
-        self.ordered.send_modify(|known| *known = slots.max(*known));
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -212,7 +196,7 @@ impl Task {
                 }
             }
             Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
-            Event::Block(it) => self.on_ordered(it.block.end_slot()),
+            Event::Block(_) => {}
         }
     }
 }

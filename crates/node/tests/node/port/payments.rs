@@ -1,15 +1,17 @@
 //! Payments count once, whoever repeats them (rules E3 and E4).
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
+use serde_json::Value;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{Numbers, Page, ReadRequest, SubmitRequest, SubmitResponse, submit_response};
 use tidelog_client::{Client, Entry, Error, Options, Outcome, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
 use tidelog_node::port::{PortConfig, Tamper};
 
-use crate::cluster::{Cluster, own_address, pinned, positions, save};
+use crate::cluster::{Cluster, LONG, own_address, pinned, positions, save};
 
 /// One payment for each of `topics`, valid for `lifetime` slots from now.
 pub async fn make(client: &Client, lifetime: u16, topics: &[&[&str]]) -> Vec<Payment> {
@@ -175,6 +177,33 @@ async fn a_validator_that_restarts_in_an_idle_log_takes_a_payment_that_is_valid(
     let payments = make(&cluster.pinned(0), Validity::LONGEST, &[&[]]).await;
     cluster.restart_as(0, false);
     cluster.pinned(0).pay(&payments[0]).await.unwrap();
+}
+
+/// A large retry cache takes a while to read, and clients send again as soon as the port is back.
+#[tokio::test]
+async fn a_retry_at_a_validator_that_is_starting_is_not_taken_for_too_early() {
+    let mut cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    save(&client, &Vec::from_iter((0..8).map(|it| vec![it; 900_000].into()))).await;
+    let payment = make(&client, Validity::LONGEST, &[&[]]).await.remove(0);
+    let slot = client.pay(&payment).await.unwrap().slot;
+
+    let url = format!("http://{}/v1/transactions", cluster.addresses[0]);
+    let http = reqwest::Client::builder().no_proxy().timeout(LONG).build().unwrap();
+    cluster.restart_as(0, false);
+    let began = Instant::now();
+    let saved: Value = loop {
+        assert!(began.elapsed() < LONG, "the retry is never answered");
+        let Ok(answer) = http.post(&url).body(payment.bytes().clone()).send().await else {
+            continue;
+        };
+        let (status, text) = (answer.status(), answer.text().await.unwrap());
+        assert!(!text.contains("not valid before"), "{text}");
+        if status == 200 {
+            break serde_json::from_str(&text).unwrap();
+        }
+    };
+    assert_eq!(saved["slot"], slot.0);
 }
 
 #[tokio::test]
