@@ -17,11 +17,15 @@ and no list of seals. The seal also names the last segment of the history, so a 
 
 A folder that is converted reads its own topic once, and raises an alert for what it does not know. It cannot stop for that, [since strangers could make it](../docs/guarantees.md#what-no-protocol-can-do).
 
+## What stays open
+Such a backup still pays again what it has found. An independent review showed that it need not: it could answer a retry with the log's payment if that has the same key, data and topics, and pay any other as it does now.
+A stranger who guesses all three has only made the payment. That takes an index of what was found, on the disk and apart from the keys, and no stamping after a conversion until the log is read to its head.
+
 ## Test
 `gateway::seals` and `gateway::folders` in the cluster tests, and `standing.rs`, `first_format.rs` and `second_format.rs` in `crates/gateway/tests/outbox`.
 
 ## Cost
-Payments that are held wait for two saves in a row. Up to 1 MiB a second is downloaded again, and a sealed payment is about 50 bytes longer than a salted one. While the proof of its topic is late,
+Payments that are held wait for two saves in a row. Up to 1 MiB a second is downloaded again, beside one payment of each later sending, and a sealed payment is about 50 bytes longer than a salted one. While the proof of its topic is late,
 a gateway downloads whole slots. The outbox has format 3, and after its conversion downloads its own payments for 32,768 slots.
 
 `cargo bench -p tidelog --bench gateway -- --seconds 15`, at 50,000 a second on an idle machine, three runs each of 710e52e and of this fix, in turn: p50 was 91–101 ms and is 182–211,

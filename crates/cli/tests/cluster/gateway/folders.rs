@@ -214,6 +214,9 @@ async fn a_stranger_who_writes_to_the_outbox_s_topics_does_not_keep_it_from_bein
     app.pay("new", "", "10").await;
 }
 
+/// The own topic of an outbox with the name 7.
+const FIRST_FORMAT_TOPIC: [u8; 9] = [0xff, 0, 0, 0, 0, 0, 0, 0, 7];
+
 /// Makes `folder` an empty outbox of the first format, with the name 7.
 fn of_the_first_format(cluster: &Cluster, folder: &str) {
     let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(cluster.path(folder)).unwrap());
@@ -227,9 +230,9 @@ fn of_the_first_format(cluster: &Cluster, folder: &str) {
 async fn a_backup_from_before_seals_reports_what_was_paid_since_and_no_stranger_can_stop_it_so() {
     let cluster = Cluster::running(4);
     of_the_first_format(&cluster, "backup");
-    let (client, own_topic) = (direct(&cluster, 1), [0xff, 0, 0, 0, 0, 0, 0, 0, 7]);
+    let client = direct(&cluster, 1);
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let unsealed = |key| Payment::new(validity, key, [own_topic], b"10").unwrap();
+    let unsealed = |key| Payment::new(validity, key, [FIRST_FORMAT_TOPIC], b"10").unwrap();
     client.pay(&unsealed(b"since")).await.unwrap();
 
     let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
@@ -239,6 +242,22 @@ async fn a_backup_from_before_seals_reports_what_was_paid_since_and_no_stranger_
     app.until_metric("unknown_total", 2).await;
     assert!(logged(&cluster).contains("a backup or a copy from before an upgrade"));
     assert_eq!(app.metric("outdated").await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found() {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "backup");
+    let client = direct(&cluster, 1);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let original = Payment::new(validity, b"since", [FIRST_FORMAT_TOPIC], b"10").unwrap();
+    let paid = client.pay(&original).await.unwrap().position();
+
+    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
+    app.until_metric("unknown_total", 1).await;
+    let retried = position(&app.pay("since", "", "10").await);
+    assert_eq!(retried, paid, "known issue: it pays the key again");
 }
 
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.
