@@ -1,16 +1,22 @@
-# Late readers of a topic never catch up (open)
+# Late readers of a topic never caught up
 
 ## How it showed
 Under 50,000 payments a second, sixteen readers that started late, each with a topic of its own, fell further and further behind, while one
 that was never late kept up.
 
 ## Cause
-A validator keeps the topic indexes of its newest 64 MB. For older slots it reads and hashes whole batches again for each reader, on one thread
-that they all share.
+A validator keeps the topic indexes of its newest 64 MB. For older slots it read and hashed whole batches again for each reader, on one thread
+that they all shared.
 
 ## Fix
-None yet. More threads would only move the limit, and take the disk from the writes that saving waits for. It takes an index on the disk, so that a
-reader costs about its own payments. Until then, late readers can be spread over validators, or read the whole log until they have caught up.
+Judging a batch computes its index anyway, so the whole log now stores an *outline* of that at the end of the batch's own frame. A late reader costs the
+outline's list of topics, and its own payments. Files of their own would have needed a recovery, a budget and a thinning of their own. What is read by an outline
+is checked against the slot's leaf, so damage can only lead back to the whole batch, and from there to its repair.
 
 ## Test
-`a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that` in the node's tests, which is expected to fail.
+`a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that` and `sixteen_late_readers_…` in the node's tests, and
+`store/tests/store/topics.rs`, which flips every bit of a frame.
+
+## Cost
+Up to a quarter more disk for a batch of payments, within the log's budget, and up to four threads for old slots in place of one. Earlier releases ignore outlines, so the
+disk's version stays. Slots that they wrote, slots in the archive and batches with very many topics are still read whole for each reader. A cold disk was not measured.

@@ -22,9 +22,14 @@ pub struct Contents {
 impl Contents {
     /// Hashes every transaction of `batch`.
     pub fn of(batch: &Batch) -> Self {
+        Self::with_index(batch).0
+    }
+
+    fn with_index(batch: &Batch) -> (Self, TopicIndex) {
         let leaves = batch.leaves();
-        let topics = TopicIndex::with_leaves(batch, &leaves).root();
-        Self { count: batch.count(), root: merkle::Tree::new(leaves).root(), topics }
+        let index = TopicIndex::with_leaves(batch, &leaves);
+        let root = merkle::Tree::new(leaves).root();
+        (Self { count: batch.count(), root, topics: index.root() }, index)
     }
 
     /// Checks that `transaction` is at `index`. An empty index holds none.
@@ -56,7 +61,17 @@ pub struct Leaf {
 impl Leaf {
     /// The leaf of a judged batch.
     pub fn new(slot: Slot, header: &Header, verdict: &Verdict) -> Self {
-        Self { slot, header: header.digest(), contents: verdict.as_ref().ok().map(Contents::of) }
+        Self::with_index(slot, header, verdict).0
+    }
+
+    /// The same, with the batch's topic index, which then takes no more hashing.
+    pub fn with_index(
+        slot: Slot,
+        header: &Header,
+        verdict: &Verdict,
+    ) -> (Self, Option<TopicIndex>) {
+        let (contents, index) = verdict.as_ref().ok().map(Contents::with_index).unzip();
+        (Self { slot, header: header.digest(), contents }, index)
     }
 
     /// Its hash in the log's tree.

@@ -38,7 +38,7 @@ pub struct TopicLeaf {
 }
 
 impl TopicLeaf {
-    fn hash(&self) -> Digest {
+    pub(crate) fn hash(&self) -> Digest {
         leaf_hash(&self.list, &self.topic)
     }
 }
@@ -138,30 +138,57 @@ impl TopicIndex {
         let name = |start: u32| self.listings[start as usize].topic.range();
         let found =
             self.topics.binary_search_by_key(&topic, |(start, _)| &self.batch[name(*start)]);
-        let (leaves, payments, neighbours) = match found {
-            Ok(at) => (at..at + 1, self.listed(at), Vec::new()),
-            Err(at) => {
-                let around = at.saturating_sub(1)..self.topics.len().min(at + 1);
-                // A shared slice would keep the whole batch in memory.
-                let leaf = |&(start, list): &(u32, Digest)| TopicLeaf {
-                    topic: Bytes::copy_from_slice(&self.batch[name(start)]),
-                    list,
-                };
-                (around.clone(), Vec::new(), self.topics[around].iter().map(leaf).collect())
-            }
+        let leaves = proven_leaves(found, self.topics.len());
+        let (payments, neighbours) = match found {
+            Ok(at) => (self.listed(at), Vec::new()),
+            Err(_) => (Vec::new(), leaves.clone().map(|at| self.leaf(at)).collect()),
         };
         let (size, first) = (self.topics.len() as u32, leaves.start as u32);
         TopicProof { payments, neighbours, size, first, path: self.tree.range_path(leaves) }
     }
 
+    /// The length of the batch.
+    pub(crate) fn batch_bytes(&self) -> usize {
+        self.batch.len()
+    }
+
+    /// The topics, rising. Each comes with the index of each of its payments, and where that is in the batch.
+    pub(crate) fn places(
+        &self,
+    ) -> impl Iterator<Item = (TopicLeaf, impl Iterator<Item = (u32, Range<usize>)>)> {
+        let place = |it: &Listing| (it.index, it.transaction.range());
+        (0..self.topics.len())
+            .map(move |at| (self.leaf(at), self.listings_of(at).iter().map(place)))
+    }
+
+    /// The leaf of the topic at place `at`.
+    fn leaf(&self, at: usize) -> TopicLeaf {
+        let (start, list) = self.topics[at];
+        // A shared slice would keep the whole batch in memory.
+        let topic = &self.batch[self.listings[start as usize].topic.range()];
+        TopicLeaf { topic: Bytes::copy_from_slice(topic), list }
+    }
+
+    fn listings_of(&self, at: usize) -> &[Listing] {
+        let end = self.topics.get(at + 1).map_or(self.listings.len(), |(end, _)| *end as usize);
+        &self.listings[self.topics[at].0 as usize..end]
+    }
+
     /// The payments of the topic at place `at`.
     fn listed(&self, at: usize) -> Vec<Listed> {
-        let end = self.topics.get(at + 1).map_or(self.listings.len(), |(end, _)| *end as usize);
         let listed = |it: &Listing| Listed {
             index: it.index,
             transaction: self.batch.slice(it.transaction.range()),
         };
-        self.listings[self.topics[at].0 as usize..end].iter().map(listed).collect()
+        self.listings_of(at).iter().map(listed).collect()
+    }
+}
+
+/// The leaves that a proof shows, of `size` in all: the topic's own if it was `found`, or else those around its place.
+pub(crate) fn proven_leaves(found: Result<usize, usize>, size: usize) -> Range<usize> {
+    match found {
+        Ok(at) => at..at + 1,
+        Err(at) => at.saturating_sub(1)..size.min(at + 1),
     }
 }
 

@@ -45,6 +45,7 @@ impl Fixture {
             leaf: Leaf::new(Slot(0), &header, &Ok(batch)),
             recoding: None,
             chunks: Vec::new(),
+            outline: Default::default(),
             header,
             bytes,
         };

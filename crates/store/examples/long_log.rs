@@ -71,6 +71,7 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
                 leaf,
                 recoding: None,
                 chunks: Vec::new(),
+                outline: Default::default(),
                 header,
                 bytes: batch.bytes().clone(),
             });

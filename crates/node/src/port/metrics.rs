@@ -56,7 +56,7 @@ impl Metrics {
         registry.register("receipts", "Transactions whose receipt was sent", receipts.clone());
         let help = "Bytes of pages, paths and fingerprints that were streamed in page receipts";
         registry.register("page_proof_bytes", help, page_proof_bytes.clone());
-        let help = "Bytes of batches that were indexed for readers of topics";
+        let help = "Bytes of the log that were read or indexed for readers of topics";
         registry.register("topic_indexed_bytes", help, topic_indexed_bytes.clone());
         let help = "From the arrival of a transaction to the order acks of its batch";
         registry.register("save_seconds", help, save_seconds.clone());

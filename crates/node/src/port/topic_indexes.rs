@@ -1,21 +1,25 @@
-//! The topic indexes of retrieved slots, made when a reader first wants them.
+//! Finding what retrieved slots list under a topic, and sharing the disk among those who ask.
 //!
-//! Making one takes the whole batch, however little of it the reader is sent, so the reader's link
-//! is no limit on this work. These are:
+//! A slot's index is made from its whole batch, however little of that the reader is sent, so the reader's
+//! link is no limit on this work. These are:
 //!
 //! - The indexes of the highest slots that anybody has asked for are kept. So all who follow the log
 //!   share one pass over it, on one thread, and no reader of old slots can push those out.
-//! - Older slots are indexed on one more thread, for which clients take turns. It rests for as long as it
-//!   has worked, which leaves half of the disk's time to the writes that saving waits for.
+//! - Of an older slot, only its outline and the topic's own payments are read. A few more threads do
+//!   that, and clients take turns at them.
+//! - An older slot without an outline is indexed anew. The threads rest so long after that, that together they
+//!   leave half of the disk's time to the writes that saving waits for.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_core::{Leaf, Slot, TopicIndex};
+use tidelog_core::{Leaf, Slot, TopicIndex, TopicSlot};
 use tidelog_protocol::retrieval::Entry;
-use tokio::sync::{Mutex as Queue, OwnedMutexGuard};
-use tokio::time::{Instant, sleep_until};
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex as Queue, OwnedMutexGuard, Semaphore};
 
 use super::metrics::Metrics;
 use super::permit::Permit;
@@ -25,14 +29,19 @@ use crate::reading::Reader;
 
 /// What is kept, with the batches. That is over a second of the log at 150,000 transactions a second.
 const KEPT_BYTES: usize = 64 << 20;
-/// How much of the log is indexed in one turn, or else one batch.
+/// How many threads read old slots. A disk serves several small reads at once.
+const OLD_THREADS: u32 = 4;
+/// How many times as long as it has indexed whole batches such a thread rests. All of them together then
+/// do that for half of the time. After reading by outlines, it rests for as long as it has worked.
+const REST_AFTER_INDEXING: u32 = 2 * OLD_THREADS - 1;
+/// How much of the log is read in one turn, or else one batch.
 const TURN_BYTES: usize = 1 << 20;
 /// What a slot weighs beyond its batch and its index.
 const SLOT_BYTES: usize = 1024;
 
-pub struct Indexed {
-    pub leaf: Leaf,
-    pub index: TopicIndex,
+struct Indexed {
+    leaf: Leaf,
+    index: TopicIndex,
     bytes: usize,
 }
 
@@ -42,6 +51,10 @@ impl Indexed {
         let index = TopicIndex::of(&batch);
         let bytes = batch.bytes().len() + index.bytes() + SLOT_BYTES;
         Arc::new(Self { leaf: entry.leaf, index, bytes })
+    }
+
+    fn slot(&self, topic: &[u8]) -> TopicSlot {
+        TopicSlot::new(&self.leaf, &self.index, topic)
     }
 }
 
@@ -68,68 +81,126 @@ impl Kept {
     }
 }
 
-/// The right to use one of the two threads. For that of old slots, it holds when its rest ends.
-type Turn = OwnedMutexGuard<Instant>;
-
 pub struct TopicIndexes {
     log: Reader,
     metrics: Arc<Metrics>,
     kept: Mutex<Kept>,
-    new: Arc<Queue<Instant>>,
-    old: Arc<Queue<Instant>>,
+    /// The turns at the thread for new slots, and at those for old ones. A thread holds its turn itself, so
+    /// that a reader that hangs up does not free it while the work goes on.
+    new: Arc<Queue<()>>,
+    old: Arc<Semaphore>,
 }
 
 impl TopicIndexes {
     pub fn new(log: Reader, metrics: Arc<Metrics>) -> Self {
-        let queue = || Arc::new(Queue::new(Instant::now()));
-        Self { log, metrics, kept: Mutex::default(), new: queue(), old: queue() }
+        let old = Arc::new(Semaphore::new(OLD_THREADS as usize));
+        Self { log, metrics, kept: Mutex::default(), new: Arc::default(), old }
     }
 
-    /// The indexes of one or more slots from `from` on, which must be retrieved.
-    pub async fn get(&self, from: Slot, permit: &Permit) -> Result<Vec<Arc<Indexed>>, Rejection> {
+    /// What the first one or more of `slots` list under `topic`. They must be retrieved. Old slots are
+    /// read only until about `enough` bytes are found.
+    pub async fn find(
+        &self,
+        topic: &[u8],
+        slots: Range<Slot>,
+        enough: usize,
+        permit: &Permit,
+    ) -> Result<Vec<TopicSlot>, Rejection> {
+        let from = slots.start;
         loop {
-            let (kept, is_old) = self.look_up(from);
-            if let Some(indexed) = kept {
-                return Ok(vec![indexed]);
-            }
-            let made = if is_old {
-                let _place = permit.turn().await;
-                let turn = self.old.clone().lock_owned().await;
-                sleep_until(*turn).await;
-                self.make(from, turn).await?
-            } else {
-                let turn = self.new.clone().lock_owned().await;
-                // Whoever had the turn before may have wanted the same slot, or have made it old.
-                let (None, false) = self.look_up(from) else { continue };
-                self.make(from, turn).await?
+            let found = match self.look_up(from) {
+                (Some(kept), _) => vec![kept.slot(topic)],
+                (None, true) => self.find_old(topic, slots.clone(), enough, permit).await?,
+                (None, false) => {
+                    let turn = self.new.clone().lock_owned().await;
+                    // Whoever had the turn before may have wanted the same slot, or have made it old.
+                    let (None, false) = self.look_up(from) else { continue };
+                    self.index_new(from, turn).await?.iter().map(|it| it.slot(topic)).collect()
+                }
             };
-            if !made.is_empty() {
-                return Ok(made);
+            if !found.is_empty() {
+                return Ok(found);
             }
             // It is thinned or damaged here. Nobody else should wait while peers send it.
             self.log.read(from, 1).await?;
         }
     }
 
+    /// The index of `slot` if it is kept, and whether the slot is old.
     fn look_up(&self, slot: Slot) -> (Option<Arc<Indexed>>, bool) {
         let kept = self.kept.lock();
         (kept.slots.get(&slot).cloned(), slot < kept.floor)
     }
 
-    async fn make(&self, from: Slot, mut turn: Turn) -> Result<Vec<Arc<Indexed>>, Rejection> {
+    async fn index_new(
+        &self,
+        from: Slot,
+        turn: OwnedMutexGuard<()>,
+    ) -> Result<Vec<Arc<Indexed>>, Rejection> {
         let (log, metrics) = (self.log.clone(), self.metrics.clone());
-        // The thread holds the turn, so that a reader that hangs up does not free it while the work goes on.
         let work = move || {
-            let began = Instant::now();
             let entries = log.at_hand(from, TURN_BYTES);
             metrics.topic_indexed_bytes.inc_by(entries.iter().map(|it| it.bytes() as u64).sum());
-            let made = Vec::from_iter(entries.into_iter().map(Indexed::of));
-            *turn = Instant::now() + began.elapsed();
-            (made, turn)
+            (Vec::from_iter(entries.into_iter().map(Indexed::of)), turn)
         };
         let (made, _turn) = off_runtime(work).await?;
         let mut kept = self.kept.lock();
         made.iter().for_each(|indexed| kept.add(indexed));
         Ok(made)
     }
+
+    async fn find_old(
+        &self,
+        topic: &[u8],
+        slots: Range<Slot>,
+        enough: usize,
+        permit: &Permit,
+    ) -> Result<Vec<TopicSlot>, Rejection> {
+        let turn = {
+            let _place = permit.turn().await;
+            self.old.clone().acquire_owned().await.map_err(|_| Rejection::away())?
+        };
+        let (log, metrics, topic) = (self.log.clone(), self.metrics.clone(), topic.to_vec());
+        let (end, runtime) = (slots.end.min(self.kept.lock().floor), Handle::current());
+        off_runtime(move || {
+            let (mut found, mut read, mut listed) = (Vec::new(), 0, 0);
+            let mut rest = Duration::ZERO;
+            for slot in (slots.start.0..end.0).map(Slot) {
+                let Some((it, bytes)) = read_old(&log, slot, &topic, &mut rest) else { break };
+                metrics.topic_indexed_bytes.inc_by(bytes as u64);
+                read += SLOT_BYTES + bytes;
+                listed += SLOT_BYTES + it.payments(slot).map(|(_, it)| it.len()).sum::<usize>();
+                found.push(it);
+                if read >= TURN_BYTES || listed >= enough {
+                    break;
+                }
+            }
+            runtime.spawn(async move {
+                tokio::time::sleep(rest).await;
+                drop(turn);
+            });
+            found
+        })
+        .await
+    }
+}
+
+/// What `slot` lists under `topic` and how many bytes were read for it, if it is at hand. The work adds to
+/// the `rest` that the thread must take.
+fn read_old(
+    log: &Reader,
+    slot: Slot,
+    topic: &[u8],
+    rest: &mut Duration,
+) -> Option<(TopicSlot, usize)> {
+    let began = Instant::now();
+    if let Some(found) = log.stores().store().log().topic(slot, topic) {
+        *rest += began.elapsed();
+        return Some(found);
+    }
+    let entry = log.at_hand(slot, 1).pop()?;
+    let bytes = entry.bytes();
+    let found = Indexed::of(entry).slot(topic);
+    *rest += REST_AFTER_INDEXING * began.elapsed();
+    Some((found, bytes))
 }

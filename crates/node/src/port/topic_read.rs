@@ -44,8 +44,9 @@ impl Found {
         let mut found = Self { first: range.start, slots: Vec::new(), payments: 0, bytes: 0 };
         let deadline = Instant::now() + PAGE_TIME;
         loop {
-            for indexed in services.topics.get(found.end(), permit).await? {
-                found.push(TopicSlot::new(&indexed.leaf, &indexed.index, topic));
+            let (rest, room) = (found.end()..range.end, PAGE_BYTES - found.bytes);
+            for slot in services.topics.find(topic, rest, room, permit).await? {
+                found.push(slot);
                 if found.end() >= range.end || found.payments >= limit || found.bytes >= PAGE_BYTES
                 {
                     return Ok(found);

@@ -135,14 +135,14 @@ impl LogStores {
     /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
     /// [`Input::Recall`](tidelog_protocol::retrieval::Input::Recall) brings it back.
     pub fn read(&self, slot: Slot) -> Option<Entry> {
-        let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks }) =
+        let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks, outline }) =
             or_later(self.store.log().read(slot))?
         else {
             return None;
         };
         let batch = leaf.contents.map(|_| Batch::framed(&header, bytes)).transpose().ok()?;
         let evidence = (!chunks.is_empty()).then_some(Evidence { slot, header, chunks });
-        Some(Entry { header, leaf, batch, recoding, evidence, downloaded: 0 })
+        Some(Entry { header, leaf, batch, outline, recoding, evidence, downloaded: 0 })
     }
 
     /// The proof of `slot`, if `certified` covers it and lies within the whole log.
@@ -320,6 +320,7 @@ fn log_entry(entry: &Entry) -> LogEntry {
         header: entry.header,
         bytes,
         chunks,
+        outline: entry.outline.clone(),
     }
 }
 

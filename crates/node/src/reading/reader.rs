@@ -61,7 +61,7 @@ struct ByLength;
 
 impl WeightScale<Slot, Entry> for ByLength {
     fn weight(&self, _: &Slot, entry: &Entry) -> usize {
-        entry.bytes() + ENTRY_BYTES
+        entry.bytes() + entry.outline.len() + ENTRY_BYTES
     }
 }
 

@@ -80,7 +80,14 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
         let (commitment, batch) = &coded[usize::from(slot.0 % 4 != 1)];
         let header = Header::after(&tips[15], batch, *commitment, Digest::ZERO);
         let (leaf, bytes) = (Leaf::new(slot, &header, &Ok(batch.clone())), batch.bytes().clone());
-        let entry = LogEntry { leaf, recoding: None, header, bytes, chunks: Vec::new() };
+        let entry = LogEntry {
+            leaf,
+            recoding: None,
+            header,
+            bytes,
+            chunks: Vec::new(),
+            outline: Default::default(),
+        };
         store.log().append(&[entry]).unwrap();
         tips[15] = header.tip();
         headers.push(header);

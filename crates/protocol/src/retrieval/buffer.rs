@@ -24,7 +24,7 @@ use crate::timer::Timer;
 use crate::wire::retrieval::path_bytes;
 
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
-/// then for its replacement.
+/// then for its replacement. The outlines of judged batches can add a quarter.
 pub const BUFFER_BYTES: usize = 256 << 20;
 /// The budget for recalled slots. One recall takes at most half.
 const RECALL_BYTES: usize = 32 << 20;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
     Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
-    Thresholds, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
+    Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
 };
 
 /// One slot of the log, judged.
@@ -16,6 +16,8 @@ pub struct Entry {
     pub leaf: Leaf,
     /// The batch, or `None` if it is invalid.
     pub batch: Option<Batch>,
+    /// The batch's encoded [`TopicOutline`], on its way to the disk. An entry that is read back has none.
+    pub outline: Bytes,
     /// This validator's chunk of the batch coded afresh, if it is mended.
     pub recoding: Option<Box<Recoding>>,
     /// The proof of the verdict on an unclean batch, if this validator has the chunks for it.
@@ -181,10 +183,11 @@ impl Gathered {
             let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
             Evidence { slot, header, chunks: chunks.collect() }
         });
-        let leaf = Leaf::new(slot, &header, &verdict);
+        let (leaf, index) = Leaf::with_index(slot, &header, &verdict);
+        let outline = index.as_ref().map(TopicOutline::encode).unwrap_or_default();
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);
         let recoding = mended.map(|batch| Recoding::of(thresholds, batch.bytes(), me).into());
-        Ok(Entry { header, leaf, batch, recoding, evidence, downloaded })
+        Ok(Entry { header, leaf, batch, outline, recoding, evidence, downloaded })
     }
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Leaf, Recoding, Slot};
 
-use super::{Archived, FOLDER, LogEntry, Row, WholeLog, tree::Edge};
+use super::{Archived, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge};
 use crate::{
     Error, Result,
     archive::packs::Section,
@@ -127,10 +127,11 @@ impl Appender {
         if entry.leaf.slot > self.len() {
             return Err(Error::Misplaced(entry.leaf.slot));
         }
-        if self.series.is_full_for(Draft::size_of(entry)) {
+        let frame = Outlined(entry);
+        if self.series.is_full_for(Draft::size_of(&frame)) {
             self.roll(log)?;
         }
-        let location = self.series.push(entry);
+        let location = self.series.push(&frame);
         self.note(location, entry.leaf, entry.recoding.is_some());
         Ok(())
     }

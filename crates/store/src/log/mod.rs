@@ -12,6 +12,7 @@ mod append;
 mod read;
 mod survey;
 mod thin;
+mod topics;
 mod tree;
 
 use std::{ops::Range, sync::Arc};
@@ -55,12 +56,16 @@ pub struct LogEntry {
     /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
     /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
     pub chunks: Vec<(ValidatorId, Chunk)>,
+    /// The batch's encoded [outline](tidelog_core::TopicOutline), if it has one. That is written behind
+    /// the entry for [`WholeLog::topic`], and is neither read back with it nor archived.
+    #[serde(skip)]
+    pub outline: Bytes,
 }
 
 impl LogEntry {
     /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
     pub(crate) fn is_sound(&self, settings: &Settings) -> bool {
-        let Self { leaf, recoding, header, bytes, chunks } = self.clone();
+        let Self { leaf, recoding, header, bytes, chunks, .. } = self.clone();
         let Settings { thresholds, me, .. } = *settings;
         let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
         let batch =

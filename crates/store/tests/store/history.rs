@@ -126,6 +126,7 @@ impl History {
             recoding,
             header,
             chunks: Vec::new(),
+            outline: Default::default(),
             bytes: verdict.unwrap_or_default().bytes().clone(),
         }
     }

@@ -24,6 +24,17 @@ async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
     copy(client, &Vec::from_iter((0..count).map(payment))).await
 }
 
+/// The same with payments of 2 KB, which have so many topics more that no batch gets an outline.
+async fn pay_without_outlines(client: &Client, count: usize) -> Vec<Position> {
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let payment = |number: usize| {
+        let more = (0..7).map(|_| Vec::from(rand::random::<[u8; 64]>()));
+        let topics = more.chain([(number % 100).to_string().into_bytes()]);
+        Payment::new(validity, &rand::random::<[u8; 16]>(), topics, &[7; 1520]).unwrap()
+    };
+    copy(client, &Vec::from_iter((0..count).map(payment))).await
+}
+
 fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
     let mut positions = Vec::from_iter(saved.iter().copied().skip(topic).step_by(100));
     positions.sort();
@@ -47,8 +58,8 @@ async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does
     let client = cluster.pinned(0);
     let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
     // This is more than the validator keeps indexes for.
-    let old = [pay(&client, 4000, 10_000).await, pay(&client, 4000, 10_000).await].concat();
-    let new = pay(&client, 1000, 10_000).await;
+    let pay = async |count| pay_without_outlines(&client, count).await;
+    let (old, new) = ([pay(20_000).await, pay(20_000).await].concat(), pay(5000).await);
     let from = new.iter().min().unwrap().slot;
     let read_new = async |topic: usize| {
         let topic = Some(format!("unused {topic}").into());
@@ -69,9 +80,8 @@ async fn many_readers_share_one_pass_over_the_log_and_a_reader_of_old_slots_does
     assert_eq!(indexed().await, before);
 }
 
-/// All readers of old slots share one thread, so a few that each need the whole log indexed never catch up.
+/// Readers of old slots share a few threads, so they would never catch up if each needed the whole log indexed.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that() {
     let cluster = Cluster::start();
     let client = cluster.pinned(0);
@@ -84,7 +94,29 @@ async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more
     let before = indexed().await;
     counted(&client, Slot(0), Some("5")).await.unwrap();
     let cost = indexed().await - before;
-    assert!(cost < 10e6, "known issue: it indexed {cost} bytes again for a late reader of 1 MB");
+    assert!(cost < 10e6, "it indexed {cost} bytes again for a late reader of 1 MB");
+}
+
+#[tokio::test]
+async fn sixteen_late_readers_get_all_their_payments_for_less_than_one_pass_over_the_old_slots() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
+    // The indexes of 64 MiB are kept, so over 30 MB become old. Slots without outlines lie among them.
+    let mut saved = Vec::new();
+    for _ in 0..10 {
+        saved.extend(pay(&client, 1000, 10_000).await);
+        saved.extend(pay_without_outlines(&client, 100).await);
+    }
+    counted(&client, Slot(0), Some("99")).await.unwrap();
+    let before = indexed().await;
+    let read = async |topic: &'static str| {
+        let found = counted(&client, Slot(0), Some(topic)).await.unwrap();
+        assert_eq!(found, of_topic(&saved, topic.parse().unwrap()));
+    };
+    join_all("0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15".split(' ').map(read)).await;
+    let cost = indexed().await - before;
+    assert!((5e6..30e6).contains(&cost), "{cost}");
 }
 
 #[tokio::test]
