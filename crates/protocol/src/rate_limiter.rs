@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Header, Quota};
+use tidelog_core::{Header, Quota, Thresholds};
+
+use crate::wire::retrieval::unclean_overhead;
 
 /// A token bucket that may be overdrawn, so that an amount above the burst passes too, and one that
 /// is known only afterwards can still be charged.
@@ -39,6 +41,13 @@ impl RateLimiter {
     }
 }
 
+/// How many batches a second a lane with this `quota` may have (rule L7). Nobody who votes knows whether a batch
+/// is clean, so the lane's rate of bytes must cover what readers would pay for tiny unclean ones.
+pub(crate) fn batches_per_s(quota: Quota, thresholds: Thresholds) -> u64 {
+    let covered = quota.bytes_per_s / unclean_overhead(thresholds) as u64;
+    covered.max(1).min(quota.batches_per_s.into())
+}
+
 /// Holds a lane to all three rates of its quota (rule L7).
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct QuotaLimiter {
@@ -49,10 +58,10 @@ pub(crate) struct QuotaLimiter {
 
 impl QuotaLimiter {
     /// Allows this `share` of each rate.
-    pub fn new(quota: Quota, share: f64, burst: Duration) -> Self {
+    pub fn new(quota: Quota, thresholds: Thresholds, share: f64, burst: Duration) -> Self {
         let limiter = |per_second: u64| RateLimiter::new(share * per_second as f64, burst);
         Self {
-            batches: limiter(quota.batches_per_s.into()),
+            batches: limiter(batches_per_s(quota, thresholds)),
             transactions: limiter(quota.transactions_per_s),
             bytes: limiter(quota.bytes_per_s),
         }

@@ -1,4 +1,4 @@
-//! What a reader pays for an unclean batch. A lane's quota is charged only its length (rule L7).
+//! What a reader pays for an unclean batch. A lane's quota bounds how often it pays that (rule L7).
 
 use crate::cluster::{Cluster, seconds};
 

@@ -61,8 +61,8 @@ impl Voter {
             votes: BTreeMap::new(),
             waiting: VecDeque::new(),
             unpaid_checks: 0,
-            voted_rates: QuotaLimiter::new(quota, 1.0, VOTED_BURST),
-            ordered_rates: QuotaLimiter::new(quota, 1.0, ORDERED_BURST),
+            voted_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, VOTED_BURST),
+            ordered_rates: QuotaLimiter::new(quota, cx.thresholds(), 1.0, ORDERED_BURST),
             accused: false,
         }
     }

@@ -16,7 +16,7 @@ use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
 use super::parameters::ordering::batch_timer::EACH_LANE;
 use crate::env::Env;
-use crate::rate_limiter::RateLimiter;
+use crate::rate_limiter::{RateLimiter, batches_per_s};
 
 pub(super) struct BatchLimit {
     /// The bytes that the voters take in time.
@@ -65,7 +65,8 @@ impl BatchLimit {
         let (quota, (bytes, transactions)) = (env.own_quota(), self.submitted);
         let each = if transactions > 0.0 { bytes / transactions } else { f64::INFINITY };
         let rate = (each * quota.transactions_per_s as f64).min(quota.bytes_per_s as f64);
-        let seconds = batch_time(env).as_secs_f64().max(1.0 / f64::from(quota.batches_per_s));
+        let batches_per_s = batches_per_s(quota, env.thresholds) as f64;
+        let seconds = batch_time(env).as_secs_f64().max(1.0 / batches_per_s);
         (rate * seconds).ceil() as usize
     }
 

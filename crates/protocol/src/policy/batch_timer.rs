@@ -14,7 +14,7 @@ use tidelog_core::{BatchId, FullBlock, Header};
 use super::links::Links;
 use super::parameters::ordering::batch_timer::*;
 use crate::env::Env;
-use crate::rate_limiter::QuotaLimiter;
+use crate::rate_limiter::{QuotaLimiter, batches_per_s};
 
 pub(super) struct BatchTimer {
     configured: Option<Duration>,
@@ -35,7 +35,7 @@ impl BatchTimer {
             busy_lanes: env.thresholds.n as u32,
             sealed_at: None,
             unordered: VecDeque::new(),
-            quota: QuotaLimiter::new(env.own_quota(), QUOTA_SHARE, QUOTA_BURST),
+            quota: QuotaLimiter::new(env.own_quota(), env.thresholds, QUOTA_SHARE, QUOTA_BURST),
         }
     }
 
@@ -67,7 +67,11 @@ impl BatchTimer {
 
     /// How long a submission may wait before it is better off at another validator (rule D5).
     pub fn longest_wait(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
-        LONGEST_WAIT + self.interval(env, links, queued, full)
+        // A lane with one batch a second would otherwise refuse what came just after the last.
+        let quota_interval =
+            1.0 / (QUOTA_SHARE * batches_per_s(env.own_quota(), env.thresholds) as f64);
+        LONGEST_WAIT.max(Duration::from_secs_f64(quota_interval))
+            + self.interval(env, links, queued, full)
     }
 
     fn interval(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {

@@ -257,6 +257,12 @@ impl Form {
     }
 }
 
+/// What a reader may download for an unclean batch however short it is, in both passes (rule R2). That is
+/// 47 KB at 128 validators, nearly all of it paths.
+pub(crate) fn unclean_overhead(thresholds: Thresholds) -> usize {
+    thresholds.k * (3 * chunk_size(thresholds, 1) + 4 * path_bytes(thresholds))
+}
+
 /// The most bytes of either path of a chunk.
 pub(crate) fn path_bytes(thresholds: Thresholds) -> usize {
     thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>()

@@ -55,3 +55,32 @@ fn an_owner_that_is_offered_ten_times_its_quota_uses_it_and_saves_promptly_what_
     // The clients' windows follow from this limit, and would otherwise let in far too much.
     assert!(cluster.summary(0).queue_limit_bytes <= 100 * 19);
 }
+
+/// At 16 validators, the chunks that judge a mended batch of a few bytes are 4 KB with their paths.
+#[test]
+fn a_liars_tiny_unclean_batches_take_no_more_of_a_readers_disk_than_its_quota_of_bytes() {
+    const BYTES_PER_S: u64 = 10_000;
+    let mut shape = Shape::of(16).with_liar(0);
+    let rates = LaneRates { bytes_per_s: Some(BYTES_PER_S), ..LaneRates::default() };
+    shape.rules.lane_rates.insert(ValidatorId(0), rates);
+    let mut cluster = Cluster::of(shape);
+    cluster.lie(0, [Lie::BadEncoding { batches_per_s: 30.0, batch_bytes: 4 }]).run_for(20 * SECOND);
+    assert!(cluster.invalid_slots().len() > 20);
+    let stored = cluster.stores(3).store().health().log_bytes;
+    assert!(stored < 20 * BYTES_PER_S, "{stored} bytes in 20 s");
+}
+
+#[test]
+fn an_owner_whose_bytes_cover_few_batches_makes_larger_ones_and_still_uses_its_quota() {
+    let mut shape = Shape::of(16);
+    let rates = LaneRates { bytes_per_s: Some(5000), ..LaneRates::default() };
+    shape.rules.lane_rates.insert(ValidatorId(0), rates);
+    let (mut cluster, mut requests) = (Cluster::of(shape), Vec::new());
+    // Four fifths of its quota, for 20 s.
+    for _ in 0..200 {
+        requests.push(cluster.submit_any(0, 397));
+        cluster.run_for(MOMENT);
+    }
+    cluster.run_for(2 * SECOND);
+    assert!(requests.iter().all(|request| cluster.is_saved(*request)));
+}
