@@ -69,6 +69,12 @@ fn histories_of_31_to_64_validators_keep_every_promise() {
 }
 
 #[test]
+#[ignore = "up to half an hour, and 4 GB for each of three histories"]
+fn histories_of_128_validators_keep_every_promise() {
+    assert_passed(&play_all(0..3, Some(128)));
+}
+
+#[test]
 fn a_bad_day_of_128_validators_keeps_every_promise() {
     let history = rehearse(128);
     assert!(history.highest_view >= View(2) && history.troubles.len() >= 3, "{history:?}");
