@@ -125,6 +125,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One liar slowed backfilling to a block a second](bug-liar-paces-backfilling.md)
 - [True answers, given just in time, held up reading](bug-answers-just-in-time.md)
 - [One large bad batch made every later one dear](bug-large-proof-read-again.md)
+- [No test got 500 bad batches a second into the log](bug-liar-that-fenced-itself.md)
+- [A tiny mended batch costs far more than its size (partly open)](bug-tiny-mended-batches.md)
 - [A verified read stopped at an archived unclean batch](bug-archived-unclean-batch.md)
 - [A lost disk was never restored after one unclean batch](bug-unclean-batch-never-restored.md)
 - [One liar could hold up a reader by giving the same chunk for ever](bug-repeated-stand-in-chunk.md)

@@ -64,7 +64,7 @@ These were attacked by reading the code against the rules, and no tests were add
 
 | change | as strict as before? |
 | --- | --- |
-| The lab's payers fetch a head before their load begins. | No: it took a burst at the start out of `thin-payee-16`, between [two misses](topics.md#a-reader-on-5-mbps) and three passes. It was kept, since that burst is above the load that the scenario names. So the bound of 5 s is shown for a steady load, and not for the 15 s after a cold start or for a burst. |
+| The lab's payers fetch a head before their load begins. | No: it took a burst at the start out of `thin-payee-16`, between [two misses](topics.md#a-reader-on-5-mbps) and three passes. It has since been undone, so the scenario has its burst again, and misses its bound of 5 s in some runs. |
 | The simulator counts a transaction's copies for each lane. | Yes. A second copy in an honest lane fails as before, and so does one in a lane that was not handed it. Only an honest copy after a liar's is now allowed. |
 | A helper of the gateway's crash tests may return "expired". | Yes. The older test still fails for any such answer. |
 | A bound for validators that drop submissions went from 8 s to 9 s. | No. At 8 s only 94.6% were saved, so it hid a slower failover. A validator that is overtaken, and has accepted nothing for its grace, now gets no second grace. The bound is 8 s again. |

@@ -23,6 +23,7 @@ message that matters.
 **Large committees get one fixed story.** Six random histories at n = 128 were not done after 200 s
 and had taken 5.5 GB. An asynchronous view is n² messages that each name n validators, so above 256
 the story leaves the second leader alive. At n = 1,000 it took 355 s of one core and 2.5 GB.
+Three random histories at n = 128 are now among the very long tests. Played once, at 710e52e on a saturated machine, they kept every promise, in 83, 936 and 1,907 s.
 
 ## Found in the validator
 

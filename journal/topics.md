@@ -32,7 +32,10 @@ readers on 5 Mbps each follow one topic of 100, which is 3.6 Mbps of payments. T
 | have a head by then (3041228) | 4.1 s, 3.3 s and 2.9 s | 1.17 |
 
 In the first three, each payer waited about a second for that head and then sent its backlog at once. The validators fell up to 4 s behind in reading, and the payees were
-still working that off after the 15th second. The lab's payers now ask beforehand, as one that is running has a head at hand. Nothing in the scenario changed.
+still working that off after the 15th second. For the second three, the lab's payers asked beforehand. That made the load milder only so that the scenario would pass, and it was undone.
+
+**The bound is still missed at times.** Three later runs of each kind, in turn on 32 shared cores, gave **8.4**, 4.7 and 4.0 s as the lab is now, and **8.8**, 3.1 and 3.1 s with the early head.
+Both misses were the first of their runs, and in both the lab reported that its own links had delivered late. It did so for the run of 4.7 s too.
 
 In the second three, the slowest 1% from the 40th second on took 2.5 to 2.8 s. With the first 15 s included they took **5.3, 5.2** and 4.8 s, since validators
 begin about 2 s behind when the full load starts at once. The figures include a fifth reader, on a free link, that starts in the middle.

@@ -34,6 +34,7 @@ struct State {
     reserved: u64,
     unwritable: Option<String>,
     reads: u64,
+    bytes_read: u64,
     read_fault: Option<ReadFault>,
 }
 
@@ -76,6 +77,7 @@ impl MemoryDisk {
             reserved: 0,
             unwritable: None,
             reads: 0,
+            bytes_read: 0,
             read_fault: None,
         }))
     }
@@ -166,6 +168,11 @@ impl MemoryDisk {
     /// How many reads, sizes and listings were asked for.
     pub fn reads(&self) -> u64 {
         self.0.lock().reads
+    }
+
+    /// How many bytes those reads gave.
+    pub fn bytes_read(&self) -> u64 {
+        self.0.lock().bytes_read
     }
 
     /// How many syncs of files were asked for.
@@ -286,7 +293,9 @@ impl Disk for MemoryDisk {
         let mut state = self.0.lock();
         state.try_read(path, offset..offset.saturating_add(length as u64))?;
         let rest = state.inode(path)?.cached.get(offset as usize..).unwrap_or_default();
-        Ok(rest[..length.min(rest.len())].to_vec())
+        let bytes = rest[..length.min(rest.len())].to_vec();
+        state.bytes_read += bytes.len() as u64;
+        Ok(bytes)
     }
 
     fn size(&self, path: &str) -> io::Result<u64> {
