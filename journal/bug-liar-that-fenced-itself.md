@@ -14,3 +14,6 @@ After such a start, the liar waits for the fence before it goes on. Now all 700 
 ## Test
 `five_hundred_bad_batches_a_second_are_judged_in_time_and_cheaply_even_after_a_large_one` in the simulator. It asserts the rate that each honest validator has judged invalid, that none lags by a second, and how
 much each reads from its disk. That is 3 KB for each invalid batch. With the old check of the kept proof put back, it is 2.3 MB, and the test fails.
+
+With real processes, a liar's round trips to its voters hold the rate down. On 32 cores, in three runs each, after batches of 8 MB: one liar of 4 got 157 to 172 invalid batches a second in, three of 10 got 382 to 405,
+and five of 16 got 187 to 444. Reading lagged by 0.3 s at most. With the old check put back, it lagged by 11 to 13 s at 4 validators. **No real run has reached 500 invalid ones.**
