@@ -14,10 +14,14 @@ A start writes its journal, and perhaps the last segment of each series, to new 
 The validator keeps a reserve, with `fallocate`. Every start gives that up, opens the stores, thins the log while the disk is short of room, and
 takes the reserve back before it votes. So starts that can free nothing, as with a bucket that is down, do not use it up.
 
+At first the reserve took whatever room there was. An independent review showed that this halted a validator that had run well with little to spare, after an
+upgrade or a copy, and swallowed the room that was then made for it. Now it grows only while as much again stays free, and a start takes back only what it has found.
+
 ## Test
 
 `store/tests/store/full_disk.rs`, and the runbook for a full disk on a real one of 80 MB.
 
 ## Cost
 
-Up to 50 MB of the disk. A start on a disk that is short of room waits for its archive. A folder has no reserve until this release has run on it.
+Up to 50 MB of the disk. A start on a disk that is short of room waits for its archive. A folder has no reserve until this release has run on it with room to spare.
+On a tight disk, a start that fails or is killed before it has taken the reserve back leaves that room free for any use.

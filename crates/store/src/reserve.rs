@@ -3,6 +3,9 @@
 //! A start writes before it deletes, and so does thinning. So while the validator runs it keeps some
 //! room from all use, its own too. A start gives that up, opens the stores, thins the log if the disk is
 //! short of room, and takes the reserve back before anything else is written.
+//!
+//! The reserve must not itself be what halts a validator. So it grows only into room that is plentiful,
+//! and a start on a tight disk takes back no more than it has found.
 
 use parking_lot::Mutex;
 
@@ -15,20 +18,24 @@ const STEP_BYTES: u64 = 1_000_000;
 
 pub(crate) struct Reserve {
     files: Files,
+    /// How much an earlier process had kept.
+    given_up: u64,
     kept: Mutex<u64>,
 }
 
 impl Reserve {
     /// Frees what an earlier process has kept.
     pub fn give_up(files: &Files) -> Result<Self> {
-        files.free_reserve()?;
-        Ok(Self { files: files.clone(), kept: Mutex::default() })
+        Ok(Self { files: files.clone(), given_up: files.free_reserve()?, kept: Mutex::default() })
     }
 
-    /// Keeps the room that a start needs if the stores hold `stored` bytes, or as much as there is.
-    pub fn keep(&self, stored: u64) {
+    /// Keeps the room that a start needs if the stores hold `stored` bytes, provided that as much
+    /// again stays free.
+    pub fn grow(&self, stored: u64) {
         let (wanted, mut kept) = (needed_for(stored), self.kept.lock());
-        if *kept < wanted && self.files.reserve(wanted).is_ok() {
+        if *kept < wanted && self.files.room().is_ok_and(|room| room >= 2 * wanted - *kept) {
+            // A failure is not repeated. Under a quota, that would take all room as soon as it is made.
+            self.files.reserve(wanted).ok();
             *kept = wanted;
         }
     }
@@ -44,7 +51,11 @@ impl Reserve {
                 break;
             }
         }
-        self.keep(stored);
+        let taken_back = self.given_up.min(needed_for(stored));
+        if taken_back > 0 && self.files.reserve(taken_back).is_ok() {
+            *self.kept.lock() = taken_back;
+        }
+        self.grow(stored);
         Ok(())
     }
 }

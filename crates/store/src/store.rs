@@ -300,7 +300,7 @@ impl Store {
         }
         let has_more = match kind {
             Maintenance::Chunks => {
-                self.reserve.keep(self.stored_bytes());
+                self.reserve.grow(self.stored_bytes());
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
                 let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
                     | unless_archive(self.strike_made_up_chunks())?

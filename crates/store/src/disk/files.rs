@@ -159,8 +159,12 @@ impl Files {
         named("keep", "a reserve of room", self.disk.reserve(bytes))
     }
 
-    pub fn free_reserve(&self) -> Result<()> {
+    pub fn free_reserve(&self) -> Result<u64> {
         named("free", "the reserve of room", self.disk.free_reserve())
+    }
+
+    pub fn room(&self) -> Result<u64> {
+        named("measure", "the free room", self.disk.room())
     }
 
     pub fn remove(&self, path: &str) -> Result<()> {

@@ -22,6 +22,8 @@ const OPEN_FILES: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 const KNOWN_FOLDERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// The file that holds the reserve. Its room lies beyond its end, so it is empty and costs a copy nothing.
 const RESERVE: &str = "reserve";
+/// The unit in which the room that a file takes is given, on any file system.
+const BLOCK_BYTES: u64 = 512;
 
 /// The real [`Disk`].
 pub struct FolderDisk {
@@ -186,14 +188,21 @@ impl Disk for FolderDisk {
         const PIECE: u64 = 250_000;
 
         let file = self.writable(RESERVE)?;
-        let take = |offset| fallocate(&file, FallocateFlags::KEEP_SIZE, offset, PIECE);
+        let take = |at| fallocate(&file, FallocateFlags::KEEP_SIZE, at, PIECE.min(bytes - at));
         match (0..bytes).step_by(PIECE as usize).try_for_each(take) {
             Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
             outcome => Ok(outcome?),
         }
     }
 
-    fn free_reserve(&self) -> io::Result<()> {
-        if_present(self.remove(RESERVE)).map(drop)
+    fn free_reserve(&self) -> io::Result<u64> {
+        let Some(found) = if_present(fs::metadata(self.root.join(RESERVE)))? else { return Ok(0) };
+        self.remove(RESERVE)?;
+        Ok(found.blocks() * BLOCK_BYTES)
+    }
+
+    fn room(&self) -> io::Result<u64> {
+        let volume = rustix::fs::fstatvfs(&self.lock)?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 }

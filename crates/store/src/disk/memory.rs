@@ -125,10 +125,10 @@ impl MemoryDisk {
         self.0.lock().full = full;
     }
 
-    /// Leaves the disk no room but what is freed on it from now on.
-    pub fn fill_up(&self) {
+    /// Leaves the disk `bytes` of room, and what is freed on it from now on.
+    pub fn leave_room(&self, bytes: u64) {
         let mut state = self.0.lock();
-        state.capacity = Some(state.used());
+        state.capacity = Some(state.used() + bytes);
     }
 
     /// Makes writes fail from now on for the files whose path starts with `prefix`, or work again.
@@ -391,8 +391,11 @@ impl Disk for MemoryDisk {
         if state.reserved < bytes { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
-    fn free_reserve(&self) -> io::Result<()> {
-        self.0.lock().reserved = 0;
-        Ok(())
+    fn free_reserve(&self) -> io::Result<u64> {
+        Ok(std::mem::take(&mut self.0.lock().reserved))
+    }
+
+    fn room(&self) -> io::Result<u64> {
+        Ok(self.0.lock().room())
     }
 }

@@ -65,9 +65,14 @@ pub trait Disk: Send + Sync {
         Ok(())
     }
 
-    /// Gives back all that was [reserved](Self::reserve).
-    fn free_reserve(&self) -> io::Result<()> {
-        Ok(())
+    /// Gives back all that was [reserved](Self::reserve), and says how many bytes that was.
+    fn free_reserve(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
+    /// How many bytes are free beside the reserve. A disk that keeps no reserve need not know.
+    fn room(&self) -> io::Result<u64> {
+        Ok(0)
     }
 }
 

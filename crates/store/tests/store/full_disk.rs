@@ -17,7 +17,7 @@ fn filled() -> (Machine, History) {
     let (store, history) = (machine.open(), History::of(31, 100_000));
     store.log().append(&history.entries(0..60)).unwrap();
     tidy(&store).unwrap();
-    machine.disk.fill_up();
+    machine.disk.leave_room(0);
     store.log().append(&history.entries(60..62)).unwrap_err();
     store.commit(&record("any", "thing")).unwrap_err();
     (machine, history)
@@ -81,6 +81,41 @@ fn a_power_cut_at_any_write_of_such_a_start_loses_nothing() {
     }
 }
 
+/// Less than the reserve of a [`filled`] validator, and enough for it to go on.
+const LITTLE_ROOM: u64 = 3_000_000;
+
+#[test]
+fn a_folder_that_has_no_reserve_yet_goes_on_with_less_room_than_one_would_take() {
+    // So it is after an upgrade, after a copy, and once somebody has deleted the reserve.
+    let (machine, history) = filled();
+    machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(LITTLE_ROOM);
+    for _restart in 0..2 {
+        let store = machine.open();
+        tidy(&store).unwrap();
+        assert_goes_on(&store, &history);
+    }
+}
+
+#[test]
+fn the_room_that_is_made_for_a_halted_validator_goes_to_its_reserve_only_once_there_is_plenty() {
+    let (machine, history) = filled();
+    let reserve = machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(LITTLE_ROOM);
+    let store = machine.open();
+    machine.disk.leave_room(0);
+    store.commit(&record("any", "thing")).unwrap_err();
+
+    machine.disk.leave_room(LITTLE_ROOM);
+    tidy(&store).unwrap();
+    store.reopen().unwrap();
+    assert_goes_on(&store, &history);
+
+    machine.disk.leave_room(3 * reserve);
+    tidy(&store).unwrap();
+    assert!(machine.disk.free_reserve().unwrap() >= reserve);
+}
+
 #[test]
 fn a_real_reserve_takes_room_and_gives_it_back() {
     let folder = tempfile::tempdir().unwrap();
@@ -88,6 +123,7 @@ fn a_real_reserve_takes_room_and_gives_it_back() {
     let taken = || folder.path().join("reserve").metadata().map_or(0, |it| it.blocks() * 512);
     disk.reserve(3_000_000).unwrap();
     assert!(taken() >= 3_000_000);
-    disk.free_reserve().unwrap();
+    assert!(disk.room().unwrap() > 0);
+    assert_eq!(taken(), disk.free_reserve().unwrap());
     assert_eq!(taken(), 0);
 }
