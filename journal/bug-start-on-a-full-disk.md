@@ -19,7 +19,7 @@ upgrade or a copy, and swallowed the room that was then made for it. Now it grow
 
 ## Test
 
-`store/tests/store/full_disk.rs`, and the runbook for a full disk on a real one of 80 MB.
+`store/tests/store/full_disk.rs`, and the runbook for a full disk on a real one of 200 MB.
 
 ## Cost
 

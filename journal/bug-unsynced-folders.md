@@ -20,7 +20,7 @@ running process syncs the name of each folder before it first writes there. `sub
 ## Test
 
 The tests in `durable.rs` look at which paths were synced, for a copied folder and for folders that were there already. Each was seen to
-fail with its sync taken out. No test shows that `submit --key` calls them.
+fail with its sync taken out. `the_expiry_of_a_key_is_synced_…` watches the syncs of a real `submit --key`.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -107,4 +107,26 @@ fn lines_that_have_moved_since_the_last_run_are_not_paid_again() {
 
     cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
     assert_eq!(read(&cluster, &[]).len(), 3);
+}
+
+#[test]
+#[ignore = "needs Linux and a C compiler: run checks/all"]
+fn the_expiry_of_a_key_is_synced_with_all_folders_above_it_at_every_run() {
+    let cluster = Cluster::running(4);
+    let library = cluster.path("note_syncs.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/note_syncs.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(built.unwrap().success());
+    // The second run cannot know that the first was not killed before its syncs.
+    for is_first_run in [true, false] {
+        let mut submit = cluster.command(&["submit", "pay", "--key", "k", "--state", "a/new/one"]);
+        let output = submit.env("LD_PRELOAD", &library).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{said}");
+        let state = cluster.path("a/new/one").canonicalize().unwrap();
+        assert!(!is_first_run || said.contains(&format!("synced {}/", state.display())), "{said}");
+        for folder in state.ancestors().take(4) {
+            assert!(said.contains(&format!("synced {}\n", folder.display())), "{folder:?}: {said}");
+        }
+    }
 }

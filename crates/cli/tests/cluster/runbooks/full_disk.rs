@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -20,12 +20,12 @@ for path in filter(pathlib.Path.is_file, pathlib.Path(folder).rglob("*")):
     s3.put_object(Bucket="tidelog", Key=f"{prefix}/{path.relative_to(folder)}", Body=path.read_bytes())
 "#;
 
-/// A mounted disk of 80 MB. A shell unmounts it once its input ends, and so also if the test is killed.
+/// A mounted disk of 200 MB. A shell unmounts it once its input ends, and so also if the test is killed.
 struct SmallDisk(Child);
 
 impl SmallDisk {
     fn at(folder: &Path) -> Self {
-        let script = r#"mkdir "$0" && mount -t tmpfs -o size=80m small "$0" && echo mounted && cat && umount -l "$0""#;
+        let script = r#"mkdir "$0" && mount -t tmpfs -o size=200m small "$0" && echo mounted && cat && umount -l "$0""#;
         let mut shell = Command::new("sh");
         shell.args(["-c", script]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut disk = Self(shell.spawn().unwrap());
@@ -43,7 +43,7 @@ impl Drop for SmallDisk {
 }
 
 #[test]
-#[ignore = "needs root, to mount a small disk"]
+#[ignore = "needs root and mount, for a small disk"]
 fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
     let mut cluster = Cluster::created(4);
     let disk = cluster.path("small");
@@ -53,6 +53,9 @@ fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
     cluster.start_all();
     load(&cluster, 20);
     caught_up_log(&cluster, 3);
+    until("its reserve has grown with its log of 20 MB", || {
+        disk.join("data/reserve").metadata().unwrap().blocks() * 512 >= 20_000_000
+    });
     let fill = || {
         let mut filler = File::options().create(true).append(true).open(disk.join("filler"));
         io::copy(&mut io::repeat(1), filler.as_mut().unwrap()).unwrap_err();
