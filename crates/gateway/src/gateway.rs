@@ -9,6 +9,7 @@ use std::time::Duration;
 use tidelog_client::Client;
 use tidelog_core::{Committee, Validity, Verifier};
 use tidelog_store::{Disk, FolderDisk};
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::courier::{Courier, Settings};
@@ -21,7 +22,8 @@ use crate::read_access::ReadAccess;
 
 /// A gateway that was just killed holds its folder until the kernel has finished its last write.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
-const LOCK_ATTEMPTS: u32 = 100;
+/// The pause between two tries.
+const LOCK_PAUSE: Duration = Duration::from_millis(50);
 
 /// All that an operator chooses.
 pub struct Config {
@@ -114,15 +116,17 @@ impl Gateway {
 }
 
 async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {
-    for attempt in 0..LOCK_ATTEMPTS {
+    let (deadline, mut is_waiting) = (Instant::now() + LOCK_WAIT, false);
+    while Instant::now() < deadline {
         match FolderDisk::open(folder) {
-            Err(tidelog_store::Error::Locked(_)) if attempt > 0 => {}
+            Err(tidelog_store::Error::Locked(_)) if is_waiting => {}
             Err(tidelog_store::Error::Locked(_)) => {
                 tracing::info!("waiting for another process to let go of the outbox");
+                is_waiting = true;
             }
             opened => return opened,
         }
-        tokio::time::sleep(LOCK_WAIT / LOCK_ATTEMPTS).await;
+        tokio::time::sleep(LOCK_PAUSE).await;
     }
     FolderDisk::open(folder)
 }

@@ -134,6 +134,15 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_that_another_holds_is_refused_without_waiting_for_a_sync() {
+        let root = tempfile::tempdir().unwrap();
+        let _held = FolderDisk::open(root.path()).unwrap();
+        SYNCED.take();
+        assert!(matches!(FolderDisk::open(root.path()), Err(crate::Error::Locked(_))));
+        assert_eq!(SYNCED.take(), [] as [PathBuf; 0]);
+    }
+
+    #[test]
     fn a_folder_that_was_made_and_never_synced_is_synced_before_its_first_file() {
         let root = tempfile::tempdir().unwrap();
         let disk = FolderDisk::open(root.path()).unwrap();

@@ -42,7 +42,7 @@ impl FolderDisk {
         let root = std::path::absolute(&root).unwrap_or_else(|_| root.as_ref().to_owned());
         let failed =
             |action, cause| Error::Disk { action, path: root.display().to_string(), cause };
-        durable::create_folders(&root).map_err(|cause| failed("create", cause))?;
+        fs::create_dir_all(&root).map_err(|cause| failed("create", cause))?;
         let lock = File::open(&root).map_err(|cause| failed("open", cause))?;
         match lock.try_lock() {
             Ok(()) => {}
@@ -55,6 +55,8 @@ impl FolderDisk {
             durable_folders: Mutex::new(LruCache::new(KNOWN_FOLDERS)),
             lock,
         };
+        // The syncs come last, so that a refusal waits for no disk.
+        durable::create_folders(&root).map_err(|cause| failed("sync", cause))?;
         durable::sync_tree(&root).map_err(|cause| failed("sync", cause))?;
         Ok(disk)
     }
