@@ -81,6 +81,16 @@ fn a_power_cut_at_any_write_of_such_a_start_loses_nothing() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
+    let (machine, _) = filled();
+    machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(0);
+    let refusal = start_with_a_budget(&machine, Machine::new(settings()).archive).err();
+    assert!(refusal.is_none(), "known issue: it needs room before it can make any: {refusal:?}");
+}
+
 /// Less than the reserve of a [`filled`] validator, and enough for it to go on.
 const LITTLE_ROOM: u64 = 3_000_000;
 

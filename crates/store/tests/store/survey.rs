@@ -134,7 +134,7 @@ fn it_is_not_sound_while_its_archive_is_down_or_another_s_and_loses_nothing_for_
         put_in_place(&machine, if is_on { &swapped } else { &own })
     }];
     // Whoever has named the archive may have written packs too, so it is searched afterwards.
-    for (fault, steps_to_be_sound) in faults.into_iter().zip([1, 20]) {
+    for (fault, steps_to_be_sound) in faults.into_iter().zip([1, 2]) {
         maintain(&store, 20);
         fault(true);
         maintain(&store, STEPS_TO_LOOK);
@@ -142,7 +142,8 @@ fn it_is_not_sound_while_its_archive_is_down_or_another_s_and_loses_nothing_for_
         fault(false);
         for _ in 0..steps_to_be_sound {
             maintain(&store, 1);
-            assert_eq!(store.health().lost_slots(store.log().len()), 0);
+            let health = store.health();
+            assert_eq!((health.lost_slots(store.log().len()), health.archive_alarm), (0, None));
         }
         assert!(is_sound(&store), "{:?}", store.health());
     }
