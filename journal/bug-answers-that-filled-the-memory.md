@@ -10,7 +10,7 @@ still queued for that validator, so they were queued again and again.
 ## Fix
 The stubs add up what a message will allocate before they decode it (`api/src/footprint.rs`, with a table that `build.rs` makes from the schema).
 It may take 1 MB and 16 times its length, and 96 MB at most. A status or a head may be 256 KB long.
-Python counts the parts of JSON and of protobuf before it parses them, and limits a gRPC message to 16 MB, and so the answers to pings that a liar leaves unread.
+Python counts the parts of JSON and of protobuf before it parses them, and limits a gRPC message to 16 MB, and so the answers to pings that a liar leaves unread. A head may be 1 MB of JSON.
 An answer to a request that has not left the queue is a lie (`client/src/unsent.rs`), so the queue holds only what the validator owes.
 True batches of tiny transactions take 30 times their bytes once they are read. So Python takes from a page only up to the batch that passes 200,000 entries.
 A gateway kept up to 64 reads between requests, each with the batch that it had read ahead. That now counts against their 160 MB:

@@ -17,7 +17,7 @@ from grpclib.encoding.base import CodecBase
 from grpclib.server import Server
 from test_vectors import CLUSTER, RECEIPT
 
-from tidelog import Client, Refused, Unproven, log, servers, wire
+from tidelog import Client, Gateway, Refused, Unproven, log, servers, wire
 
 OK = b"HTTP/1.1 200 OK\r\n\r\n"
 TRUE_ANSWER = [OK, json.dumps(RECEIPT).encode()]
@@ -96,6 +96,19 @@ def test_json_of_many_empty_parts_takes_little_more_than_its_length():
         _, peak = tracemalloc.get_traced_memory()
         tracemalloc.stop()
     assert peak < 4 * len(bomb)
+
+
+def test_a_head_is_not_read_beyond_what_a_head_can_take():
+    with port(lambda _: [OK, b" " * 2_000_000]) as liar, pytest.raises(Unproven, match="too long"):
+        client(liar).head()
+
+
+def test_a_gateway_s_page_may_be_as_long_as_that_of_a_batch_of_the_most_transactions():
+    entry = b'{"slot":1000000,"index":1000000,"data":"eA==","topics":[]}'
+    padding = [b" " * len(entry) * 2_000] * 1_000
+    page = [OK, *padding, b'{"entries":[' + entry + b'],"next":1000001,"retrieved":1000001}']
+    with port(lambda _: page) as gateway:
+        assert [it.data for it in Gateway(gateway).read()] == [b"x"]
 
 
 def test_a_page_of_many_crowded_batches_is_taken_one_batch_at_a_time(monkeypatch):

@@ -19,7 +19,7 @@ use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{Error, Page, Read, Reader};
 
-/// More entries than this are not held while a read waits. A liar's batch can have 1.6 million, of 120 bytes each.
+/// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
 
 /// Which entries to read.

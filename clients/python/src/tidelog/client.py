@@ -24,6 +24,8 @@ from .untrusted import require
 
 # How long new payments share one head. That much of their lifetime may be gone.
 HEAD_SECONDS = 10
+# The proof of a head is under 256 KB before it is turned into JSON.
+MOST_HEAD_BYTES = 1 << 20
 
 
 class Client:
@@ -134,7 +136,8 @@ class Client:
         """A slot that is later than all that was saved before this call."""
         challenge = os.urandom(32)
         check = partial(barrier_slot, self._cluster, challenge)
-        return self._servers.ask(f"/v1/head?challenge={challenge.hex()}", check)
+        path = f"/v1/head?challenge={challenge.hex()}"
+        return self._servers.ask(path, check, most_bytes=MOST_HEAD_BYTES)
 
     def payment(
         self, key: str | bytes, data: bytes, *, topics: Iterable[str | bytes] = ()

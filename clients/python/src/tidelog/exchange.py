@@ -16,8 +16,6 @@ from urllib.request import AbstractHTTPHandler, OpenerDirector, ProxyHandler, Re
 
 from .untrusted import require
 
-# An honest answer is under 17 MB before it is turned into JSON.
-MOST_ANSWER_BYTES = 64 << 20
 # A problem document has a few sentences.
 MOST_PROBLEM_BYTES = 64 << 10
 # An answer that comes more slowly than this is being held back, and not just on a thin link.
@@ -29,7 +27,11 @@ class StillArriving(TimeoutError):
 
 
 def exchange(
-    request: Request, seconds: float, tls: SSLContext | None, vet: Callable[[], None]
+    request: Request,
+    seconds: float,
+    most_bytes: int,
+    tls: SSLContext | None,
+    vet: Callable[[], None],
 ) -> tuple[HTTPResponse, bytearray]:
     """The answer to `request`, whatever its status, and its body. `vet` follows the TLS handshake."""
     deadline, body = time.monotonic() + seconds, bytearray()
@@ -37,7 +39,7 @@ def exchange(
         with ExitStack() as stack:
             opener = _opener(stack, deadline, tls, vet)
             answer = stack.enter_context(opener.open(request, timeout=seconds))
-            most = MOST_ANSWER_BYTES if answer.status == 200 else MOST_PROBLEM_BYTES
+            most = most_bytes if answer.status == 200 else MOST_PROBLEM_BYTES
             while part := answer.read1(1 << 16):
                 body += part
                 require(len(body) <= most, "the answer is too long")

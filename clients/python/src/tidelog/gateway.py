@@ -21,6 +21,8 @@ CHANGED_BY_HTTP = (
 )
 # A slot that no log reaches.
 BEYOND_THE_LOG = 2**53 - 1
+# A page holds whole batches. A liar's can have 2 million transactions, each with 60 bytes of JSON.
+MOST_PAGE_BYTES = 256 << 20
 
 
 @dataclass(frozen=True)
@@ -139,6 +141,5 @@ class Gateway:
             ]
             return entries, answer["next"], answer["retrieved"]
 
-        return self._server.ask(
-            f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}", page
-        )
+        path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
+        return self._server.ask(path, page, most_bytes=MOST_PAGE_BYTES)

@@ -16,6 +16,8 @@ from .untrusted import parse, untrusted
 PAUSE_SECONDS = 0.2
 # How long one of several servers may take. A validator itself gives up after 15 s.
 ATTEMPT_SECONDS = 20
+# A validator's honest answer is under 17 MB before it is turned into JSON.
+MOST_ANSWER_BYTES = 64 << 20
 # With these, the server asks to be tried again. After 504 the outcome is unknown.
 PASSING_STATUSES = {429, 503, 504}
 
@@ -86,6 +88,7 @@ class Servers:
         headers: Mapping[str, bytes] | None = None,
         *,
         large: bool = False,
+        most_bytes: int = MOST_ANSWER_BYTES,
     ) -> T:
         """What `check` makes of the first answer that it accepts.
 
@@ -103,7 +106,7 @@ class Servers:
             for name, raw in (headers or {}).items():
                 request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
-                text = self._fetch(address, request, min(left, allowed))
+                text = self._fetch(address, request, min(left, allowed), most_bytes)
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
@@ -123,8 +126,9 @@ class Servers:
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
 
-    def _fetch(self, address: str, request: Request, seconds: float) -> bytearray:
-        answer, body = exchange(request, seconds, self.tls(address), lambda: self.vet(address))
+    def _fetch(self, address: str, request: Request, seconds: float, most_bytes: int) -> bytearray:
+        tls = self.tls(address)
+        answer, body = exchange(request, seconds, most_bytes, tls, lambda: self.vet(address))
         if answer.status == 200:
             return body
         detail = answer.reason
