@@ -157,6 +157,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A bucket that was kept did not serve at once, and was restored all the same](bug-kept-bucket-restored.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
+- [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)
 
 **The gateway**
 

@@ -15,6 +15,7 @@ tests:
 
       - { series: 'up{job="tidelog-gateway", instance="down"}', values: 0x30 }
       - { series: 'tidelog_gateway_halted{instance="halted"}', values: 1x30 }
+      - { series: 'tidelog_gateway_halted{instance="relapsing"}', values: 1x17 0 1x11 }
       - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
       - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
       - { series: 'tidelog_gateway_outdated{instance="outdated"}', values: 1x30 }
@@ -37,6 +38,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
+          - { labels: '{alertname="GatewayHalted", instance="relapsing"}', value: 1 }
           - { labels: '{alertname="GatewayOutdated", instance="outdated"}', value: 1 }
           - { labels: '{alertname="GatewayUnknownPayments", instance="upgraded"}', value: 1 }
           - { labels: '{alertname="GatewayNotCleared", instance="moved"}', value: 1 }

@@ -14,6 +14,7 @@ groups:
       - alert: GatewayHalted
         expr: tidelog_gateway_halted == 1
         for: 30s
+        keep_firing_for: 2m  # A disk that is all but full seems to work for a moment at each reopening.
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"

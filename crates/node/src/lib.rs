@@ -7,6 +7,7 @@
 pub mod config;
 mod error;
 pub mod found;
+mod halts;
 mod hooks;
 mod observer;
 pub mod ordering;

@@ -13,6 +13,7 @@ use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
 
+use crate::halts::Halts;
 use crate::overview;
 use crate::quota_use::QuotaUse;
 use crate::reading::Reader;
@@ -48,8 +49,7 @@ pub(crate) struct StatusBoard {
 struct Notes {
     /// The orderer's latest summary, and when it was posted.
     summary: Option<(Summary, Instant)>,
-    /// Why it cannot use its disk.
-    halted: Option<String>,
+    halts: Halts,
     /// What is wrong with its settings, by topic.
     warnings: BTreeMap<&'static str, String>,
     /// How many reloads have had each outcome.
@@ -69,7 +69,7 @@ impl StatusBoard {
     pub fn new(me: ValidatorId, cluster: &Cluster, vote_only: bool, mesh: Mesh) -> Self {
         let notes = Notes {
             summary: None,
-            halted: None,
+            halts: Halts::default(),
             warnings: BTreeMap::new(),
             reloads: RELOAD_LABELS.map(|outcome| (outcome, 0)).into(),
             committing_since: None,
@@ -109,13 +109,13 @@ impl StatusBoard {
 
     /// Says that the validator has stopped voting, and logs it the first time.
     pub fn halt(&self, why: &impl Display) {
-        if self.notes.lock().halted.replace(why.to_string()).is_none() {
+        if self.notes.lock().halts.halt(why.to_string(), Instant::now()) {
             tracing::error!("not voting until its disk works again: {why}");
         }
     }
 
     pub fn resume(&self) {
-        if self.notes.lock().halted.take().is_some() {
+        if self.notes.lock().halts.resume(Instant::now()) {
             tracing::warn!("its disk works again");
         }
     }
@@ -232,7 +232,8 @@ impl StatusBoard {
             ..Status::default()
         };
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
-        let mut details = Vec::from_iter(notes.halted.clone());
+        let halted = notes.halts.why(Instant::now());
+        let mut details = Vec::from_iter(halted.map(String::from));
         if lacks_quorum {
             stalls.push(silence);
             let needed = self.thresholds.q - 1;
@@ -255,7 +256,7 @@ impl StatusBoard {
             let lost = reader.stores().lost_recent_block(summary);
             details.extend(lost.map(|number| format!("it is repairing block {number}")));
         }
-        if notes.halted.is_some() {
+        if halted.is_some() {
             status.set_state(State::Halted);
         }
         status.stalled_ms = stalls.into_iter().max().unwrap_or_default().as_millis() as u64;

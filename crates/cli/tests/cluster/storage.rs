@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 use std::thread;
+use std::time::Instant;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
@@ -98,28 +99,46 @@ fn the_first_slot_is_read_after_every_validator_has_thinned_it_and_one_is_gone()
     assert_eq!(caught_up_log(&cluster, 3).len(), 401);
 }
 
+/// A limit on file size fails writes as a full disk does, and needs no privilege.
+fn limit_files(cluster: &Cluster, node: usize, current: Option<u64>) {
+    let process = Pid::from_raw(cluster.process_id(node) as i32);
+    prlimit(process, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+}
+
+#[test]
+fn a_validator_that_can_start_again_but_not_store_chunks_stays_halted() {
+    let cluster = Cluster::running(4);
+    load(&cluster, 4);
+    caught_up_log(&cluster, 3);
+    limit_files(&cluster, 3, Some(1 << 20));
+    let (start, mut halts, mut was_halted) = (Instant::now(), 0, false);
+    until("it has been halted, and watched for a while", || {
+        cluster.submit(0, &format!("pay {:?}", start.elapsed()));
+        let is_halted = cluster.status(3)["state"] == "halted";
+        halts += u64::from(is_halted && !was_halted);
+        was_halted = is_halted;
+        halts > 0 && start.elapsed().as_secs() >= 20
+    });
+    // Only a machine so busy that 5 s pass without a write may make it two halts more.
+    assert!(halts <= 2 + 2 * (start.elapsed().as_secs() / 5), "it was halted {halts} times");
+
+    limit_files(&cluster, 3, None);
+    cluster.until_voting(3);
+}
+
 #[test]
 fn a_validator_that_cannot_write_says_so_serves_reads_and_resumes_by_itself() {
     let mut cluster = Cluster::running(4);
     let before = cluster.submit(3, "before");
     assert_eq!(cluster.log(3), std::slice::from_ref(&before));
 
-    // A limit on file size fails writes as a full disk does, and needs no privilege.
-    let limit = |current| {
-        prlimit(
-            Pid::from_raw(cluster.process_id(3) as i32),
-            Resource::Fsize,
-            Rlimit { current, maximum: None },
-        )
-        .unwrap()
-    };
-    limit(Some(0));
+    limit_files(&cluster, 3, Some(0));
     let during = cluster.submit(0, "during");
     until("it stops voting", || cluster.status(3)["state"] == "halted");
     until_detail(&cluster, 3, "cannot write", true);
     assert_eq!(first_entry(&cluster, 3), before);
 
-    limit(None);
+    limit_files(&cluster, 3, None);
     cluster.until_voting(3);
     cluster.kill(0);
     let after = cluster.submit(3, "needs its vote");
