@@ -20,7 +20,7 @@ The victims' links are now really flooded there. Before, the test had them lie t
 
 ## Cost
 
-A stamp uses one more bit of its flags, which the release before ignores and never sets.
+A stamp uses one more bit of its flags, so the wire has version 4, and all validators must be upgraded together.
 
 **Still open:** liars that flood f honest peers can now *hide* a queue, since the stamps of the two cases are the same. In the model a full uplink then kept
 about 200 ms of its 250, and was fully used (`nor_do_liars_that_flood_f_others_hide_one`). That is the lesser harm, as the old fault nearly stopped reading.

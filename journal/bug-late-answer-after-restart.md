@@ -22,4 +22,4 @@ two answers are never joined. Nothing rests on chance.
 
 ## Cost
 
-The wire version is 3. Each part, of up to 8 KB, is 33 to 42 bytes longer.
+The wire version rose to 3. Each part, of up to 8 KB, is 33 to 42 bytes longer.

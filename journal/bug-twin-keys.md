@@ -20,4 +20,4 @@ The listener's id is under the token's tag (M6). A member also [signs its file](
 
 ## Cost
 
-The wire has version 3, so all validators must be upgraded together.
+The wire version rose to 3, so all validators must be upgraded together.
