@@ -17,11 +17,14 @@ that is over it is not read from. Framing and TLS's padding are charged on every
 The rate of chunks follows the peer's own quota. That of control messages is the sum of all that an honest peer can send. Most of that is answers, so the peer that
 answers now keeps to a budget of bytes that is set from f, and the asker allows for just that (M5). By arithmetic, with lanes of 1 MB/s, f liars get at most a third of 200 Mbps up to n = 40, and 114 Mbps at n = 128, where they had 712.
 
+An independent review then found an honest owner that exceeded its rate of chunks. On a lane of 25 KB/s it repeated a batch of 1 MB every 8 s while the votes were late, and those repeats
+made the next batch late. After a restart, four saves in a row took 36, 46, 69 and 120 s, where the quota explains 40. So a lane's repeats now keep within its quota (L2), as that rate assumes.
+
 **Still open:** no peer's share can fall below what an honest leader needs, so in a much larger cluster liars still fill such a link.
 
 ## Test
 
-`net/src/connection/tests.rs`, `protocol/src/answer_budget.rs`, and `node/src/peers/tests.rs`, which adds up an honest peer's real messages for n = 4 to 1,000. One test there is expected to fail.
+`net/src/connection/tests.rs`, `protocol/src/answer_budget.rs`, `protocol/src/policy/offers.rs`, and `node/src/peers/tests.rs`, which adds up an honest peer's real messages for n = 4 to 1,000. One test there is expected to fail.
 
 ## Cost
 

@@ -82,7 +82,7 @@ impl OwnLane<'_> {
         let Self { cx, policy, owner: Owner { disperser, .. }, .. } = self;
         for id in policy.overdue_batches(&mut cx.env, disperser) {
             let silent = disperser.ask_again(cx, id);
-            policy.on_silent(&cx.env, id, &silent);
+            policy.on_silent(&cx.env, disperser, id, &silent);
         }
         while let Some(offer) = policy.next_offer(&mut cx.env, disperser) {
             let bytes = disperser.offer(cx, offer.id, offer.to);

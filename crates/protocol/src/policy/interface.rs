@@ -163,8 +163,8 @@ impl Policy {
     }
 
     /// The `silent` peers have no vote on an overdue batch, and so may lack their chunk.
-    pub fn on_silent(&mut self, env: &Env, id: BatchId, silent: &ValidatorSet) {
-        self.offers.offer_again(env, id, silent);
+    pub fn on_silent(&mut self, env: &Env, votes: &impl Votes, id: BatchId, silent: &ValidatorSet) {
+        self.offers.offer_again(env, votes, id, silent);
     }
 
     /// The offers to `peer` that were under way may be lost.

@@ -53,6 +53,8 @@ struct Schedule {
     /// When the votes of the needed peers that have their offer should all be in.
     due: Duration,
     again: Backoff,
+    /// When it was launched, or last offered again to all that were silent.
+    repeated_at: Duration,
 }
 
 /// The batches that need votes, each with how many it has.
@@ -108,6 +110,7 @@ impl Offers {
             hedges: 0,
             due: env.now,
             again: Backoff::new(env.now, OFFER_AGAIN),
+            repeated_at: env.now,
         });
     }
 
@@ -120,9 +123,23 @@ impl Offers {
     }
 
     /// Plans new offers to the `silent` peers, unless one may still be on its way.
-    pub fn offer_again(&mut self, env: &Env, id: BatchId, silent: &ValidatorSet) {
-        let lost = silent.iter().filter(|peer| !self.peers.is_in_transit(env.now, *peer, id));
-        if let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) {
+    ///
+    /// A peer reads no more than twice the lane's quota (rule M5), and a repeat that waits for that
+    /// delays the next batch, which is then repeated too. So the batches share one quota for repeats.
+    pub fn offer_again(
+        &mut self,
+        env: &Env,
+        votes: &impl Votes,
+        id: BatchId,
+        silent: &ValidatorSet,
+    ) {
+        let sharing = uncertified(&mut self.batches, votes).count();
+        let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) else { return };
+        let bytes_per_s = env.own_quota().bytes_per_s as f64;
+        let wait = Duration::from_secs_f64((sharing * batch.times.bytes) as f64 / bytes_per_s);
+        if env.now >= batch.repeated_at + wait {
+            batch.repeated_at = env.now;
+            let lost = silent.iter().filter(|peer| !self.peers.is_in_transit(env.now, *peer, id));
             batch.plan.needed.extend(lost);
         }
     }
@@ -229,5 +246,57 @@ impl Schedule {
             self.hedges += 1;
         }
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Generation, Height, Rules, Thresholds};
+
+    use super::*;
+
+    struct NoVotes;
+
+    impl Votes for NoVotes {
+        fn is_unordered(&self, _: BatchId) -> bool {
+            true
+        }
+
+        fn count(&self, _: BatchId) -> Option<usize> {
+            Some(0)
+        }
+
+        fn has_vote(&self, _: BatchId, _: ValidatorId) -> bool {
+            false
+        }
+    }
+
+    /// Peers read no more than twice the quota (rule M5), so more would pile up ahead of the next batch.
+    #[test]
+    fn large_batches_of_a_small_lane_are_all_offered_again_but_no_faster_than_its_quota() {
+        let (mut rules, peer) = (Rules::for_size(4), ValidatorId(1));
+        rules.default_quota.bytes_per_s = 25_000;
+        let env = &mut Env::new(ValidatorId(0), Thresholds::of(4), rules, Duration::ZERO, 0);
+        let (links, mut offers) = (Links::new(env), Offers::new(env));
+        for (height, length) in [(2, 1_000_000), (3, 1_000_000), (4, 0)] {
+            let opening = Header::opening(env.me, Generation(1));
+            let header = Header { height: Height(height), length, ..opening };
+            offers.on_launched(env, &links, &NoVotes, &header);
+        }
+
+        let mut repeats = [-1; 3];
+        while env.now < Duration::from_secs(400) {
+            for id in offers.hedge(env, &NoVotes) {
+                offers.offer_again(env, &NoVotes, id, &ValidatorSet::from_iter([peer]));
+            }
+            while let Some(offer) = offers.next(env, &NoVotes) {
+                offers.on_offered(env, &links, offer, 0);
+                repeats[offer.id.height.0 as usize - 2] += i32::from(offer.to == peer);
+            }
+            env.now += Duration::from_millis(100);
+        }
+        // The quota of that time is 10 MB.
+        let [first, second, empty] = repeats;
+        assert!(first + second <= 10 && first.min(second) >= 3 && empty >= 40, "{repeats:?}");
     }
 }
