@@ -18,4 +18,5 @@ In five runs on a saturated machine the p99 was then 30 to 34 s. An established 
 `a_peer_whose_link_is_up_for_a_second_at_a_time_is_reached_whenever_it_is_up` in `net/src/dial.rs`, and `net/tests/mesh/flapping.rs`, in which the kernel drops packets.
 
 ## Cost
-Five SYNs a second for each peer whose machine does not answer. On a path with a round trip of over 2 s the first handshakes fail, one for each doubling.
+Five SYNs a second for each peer whose machine does not answer, each from a new port, which a firewall that tracks connections remembers for a while.
+On a path with a round trip of over 2 s the first handshakes fail, one for each doubling.

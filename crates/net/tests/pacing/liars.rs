@@ -148,12 +148,22 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
     }
 }
 
+/// A flood's queue in milliseconds, in each of four seconds. The last one overflows.
+const RISING: [u64; 4] = [30, 60, 120, 1000];
+const ON_AND_OFF: [u64; 4] = [0, 0, 1000, 1000];
+
 /// Runs for 20 s, while the last f validators tell a `lie` and flood the f before them. The flood is
-/// on validator 0's paths to those, and keeps rising until it overflows.
-fn run_with_floods(cluster: &mut Cluster, n: usize, direction: Direction, lie: Lie) {
+/// on validator 0's paths to those.
+fn run_with_floods(
+    cluster: &mut Cluster,
+    n: usize,
+    direction: Direction,
+    lie: Lie,
+    floods: [u64; 4],
+) {
     let f = (n - 1) / 3;
     cluster.watch(direction, 1);
-    for flood_ms in [30, 60, 120, 1000].repeat(5) {
+    for flood_ms in floods.repeat(5) {
         for liar in n - f..n {
             cluster[liar].lie = Some(lie);
             let victim = &mut cluster[liar - f];
@@ -168,7 +178,7 @@ fn run_with_floods(cluster: &mut Cluster, n: usize, direction: Direction, lie: L
 fn liars_that_flood_f_others_do_not_make_an_idle_uplink_look_full() {
     for n in [4, 7, 16] {
         let mut cluster = Cluster::through(n, Up, 200.0);
-        run_with_floods(&mut cluster, n, Up, GLOOM);
+        run_with_floods(&mut cluster, n, Up, GLOOM, RISING);
         let mbps = cluster[0].pacing.bandwidth().uplink / MBPS;
         assert!(mbps > 100.0, "with {n} validators, 200 Mbps are taken for {mbps:.1}");
     }
@@ -177,16 +187,42 @@ fn liars_that_flood_f_others_do_not_make_an_idle_uplink_look_full() {
 #[test]
 fn nor_a_downlink() {
     let mut cluster = Cluster::through(7, Down, 200.0);
-    run_with_floods(&mut cluster, 7, Down, GLOOM);
+    run_with_floods(&mut cluster, 7, Down, GLOOM, RISING);
     let mbps = cluster[0].pacing.bandwidth().downlink / MBPS;
     assert!(mbps > 100.0, "200 Mbps are taken for {mbps:.1}");
+}
+
+/// What is made of a link of 200 Mbps that carries a few chunks and no download.
+fn mbps_of_an_unused_link(direction: Direction, floods: [u64; 4]) -> f64 {
+    let mut cluster = Cluster::new(7);
+    cluster.link(direction).mbps = 200.0;
+    cluster.load = Some(Load { direction, share: 0.03, is_seen: true });
+    run_with_floods(&mut cluster, 7, direction, GLOOM, floods);
+    let bandwidth = cluster[0].pacing.bandwidth();
+    if direction == Up { bandwidth.uplink / MBPS } else { bandwidth.downlink / MBPS }
+}
+
+#[test]
+fn nor_an_uplink_without_downloads() {
+    for floods in [RISING, ON_AND_OFF] {
+        let mbps = mbps_of_an_unused_link(Up, floods);
+        assert!(mbps > 100.0, "200 Mbps are taken for {mbps:.1}");
+    }
+}
+
+/// A victim's word that its uplink is full waits behind the flood.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_a_downlink_without_downloads_by_floods_that_come_and_go() {
+    let mbps = mbps_of_an_unused_link(Down, ON_AND_OFF);
+    assert!(mbps > 100.0, "known issue: 200 Mbps are taken for {mbps:.1}");
 }
 
 #[test]
 fn a_link_that_is_full_meanwhile_is_used_and_keeps_a_short_queue() {
     for direction in [Down, Up] {
         let mut cluster = Cluster::through(7, direction, 50.0);
-        run_with_floods(&mut cluster, 7, direction, GLOOM);
+        run_with_floods(&mut cluster, 7, direction, GLOOM, RISING);
         let seen = cluster.watch(direction, 3);
         assert!(seen.share > 0.5 && seen.median_queue_ms < 60, "{seen:?}");
     }
@@ -217,7 +253,7 @@ fn liars_that_flood_fewer_than_f_others_do_not_hide_a_queue() {
 #[should_panic(expected = "known issue")]
 fn nor_do_liars_that_flood_f_others_hide_one() {
     let mut cluster = beside_deniers();
-    run_with_floods(&mut cluster, 7, Up, DENIAL);
+    run_with_floods(&mut cluster, 7, Up, DENIAL, RISING);
     let seen = cluster.watch(Up, 3);
     assert!(seen.median_queue_ms < 60, "known issue: a queue is hidden: {seen:?}");
 }
