@@ -17,8 +17,11 @@ primary has its session at work, and otherwise connects anew (`watch.rs`).
 Afterwards the follower went on after 41 s beside the frozen primary, 31 s after a lost `COMMIT` and 61 s after a lost `COPY`, and a new one
 after 5 s. A write that a trigger held for 80 s still ended well.
 
+Another review found that a pooler with no connection to spare looks frozen too, so a write of 100 s through one was given up again and again.
+A follower now waits twice as long after each time that no server has answered. A run without `--follow` still ends there.
+
 ## Test
-`export/hangs.rs` among the cluster's tests.
+`export/hangs.rs` among the cluster's tests, and the test in `watch.rs`.
 
 ## Cost
 That second connection. A `COPY` of which no row arrives in 30 s is ended, so a row of 1 MB needs a link of about 0.3 Mbps.

@@ -26,7 +26,7 @@ use crate::access::{self, Access};
 use crate::state;
 use database::{Database, is_passing};
 use table::{Names, Rows, Source, Table};
-use watch::Watch;
+use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
 const GATHERING: Duration = Duration::from_millis(100);
@@ -71,13 +71,18 @@ pub async fn run(args: Args) -> Result<()> {
         Export { client: access.client(&cluster, options).await?, table, follow, rows: 0 };
 
     let (mut has_connected, mut reported) = (false, String::new());
+    let patience = &Patience::new();
     let next = loop {
         let (passing, error) = match database.connect().await {
             Ok(mut session) => {
                 has_connected = true;
                 reported.clear();
-                let watch =
-                    Watch { database: &database, session: &session.name, table: &names.rows };
+                let watch = Watch {
+                    database: &database,
+                    session: &session.name,
+                    table: &names.rows,
+                    patience,
+                };
                 match export.over(&mut session.client, watch).await {
                     Ok(next) => break next,
                     Err(error) => (is_passing(&error), error),
@@ -137,6 +142,9 @@ impl Export<'_> {
                 }
             };
             self.rows += written.rows;
+            if written.rows > 0 {
+                watch.patience.reset();
+            }
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
             // which has to look back for earlier copies of payments.
             let near = rows.next..rows.next.plus(Validity::LONGEST.into());

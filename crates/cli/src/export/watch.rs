@@ -4,7 +4,9 @@
 //! connection. Nor will a deadline do, since a trigger, a lock or a synchronous standby may hold up a write for any
 //! length of time. So while a call is overdue, the exporter asks over a second connection what has become of the first.
 
+use std::cell::Cell;
 use std::io;
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::{sleep, timeout};
@@ -12,11 +14,32 @@ use tokio::time::{sleep, timeout};
 use super::database::{Database, SESSION_NAME, SILENCE, Session, is_passing, state_of};
 use super::frozen::Copiers;
 
+/// A table that gets no rows never resets its [`Patience`], and a frozen server must still be left.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
+
+/// How long a call lasts before each question. It outlives the sessions.
+///
+/// A pooler with no connection to spare looks just like a frozen server. So this doubles whenever no server
+/// has answered, or a long write through such a pooler would be given up for ever.
+pub struct Patience(Cell<Duration>);
+
+impl Patience {
+    pub fn new() -> Self {
+        Self(Cell::new(SILENCE))
+    }
+
+    /// Rows have got through.
+    pub fn reset(&self) {
+        self.0.set(SILENCE);
+    }
+}
+
 /// Watches over the calls of one session.
 pub struct Watch<'a> {
     pub database: &'a Database,
     pub session: &'a str,
     pub table: &'a str,
+    pub patience: &'a Patience,
 }
 
 impl Watch<'_> {
@@ -33,13 +56,17 @@ impl Watch<'_> {
     async fn until_lost(&self) {
         let mut copiers = Copiers::default();
         loop {
-            sleep(SILENCE).await;
+            sleep(self.patience.0.get()).await;
             let is_lost = match self.database.connect().await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)
                 }
+                Err(error) if is_passing(&error) && state_of(&error).is_none() => {
+                    self.patience.0.update(|it| LONGEST_PATIENCE.min(2 * it));
+                    true
+                }
                 // A server that refuses, say for want of connections, may be at work on the call.
-                Err(error) => is_passing(&error) && state_of(&error).is_none(),
+                Err(_) => false,
             };
             if is_lost {
                 return;
@@ -57,5 +84,33 @@ impl Watch<'_> {
             SILENCE.as_secs() / 2
         );
         second.client.query(&at_work, &[&self.session]).await.is_ok_and(|rows| rows.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_write_gets_through_a_pooler_with_no_connection_to_spare() {
+        let pooler = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = format!("--database=postgresql://exporter@{}", pooler.local_addr().unwrap());
+        let command = Database::augment_args(Command::new("export"));
+        let database =
+            &Database::from_arg_matches(&command.get_matches_from(["", &address])).unwrap();
+        let watch = Watch { database, session: "", table: "", patience: &Patience::new() };
+        let write = async || {
+            sleep(7 * SILENCE).await;
+            Ok(())
+        };
+
+        for _ in 0..3 {
+            assert!(watch.over(write()).await.is_err());
+        }
+        watch.over(write()).await.unwrap();
+        watch.patience.reset();
+        assert!(watch.over(write()).await.is_err());
     }
 }
