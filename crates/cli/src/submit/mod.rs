@@ -2,6 +2,7 @@
 
 mod lines;
 mod payer;
+mod sent_lines;
 
 use std::ffi::OsString;
 use std::fs::File;

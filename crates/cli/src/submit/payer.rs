@@ -1,12 +1,11 @@
 //! `submit --key` and `--topic`: puts transactions in envelopes, so that each counts once.
 //!
 //! A payment is its bytes, and those hold its expiry. So before anything is sent under a key, its expiry
-//! is written to a file, and the same command run again makes the same payment. With `--lines` a second file has
-//! a hash of each line that was sent, since a line that has moved has another key, and would be paid again.
+//! is written to a file, and the same command run again makes the same payment. With `--lines` it also
+//! keeps [which lines were sent](super::sent_lines).
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::fs;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -16,11 +15,9 @@ use tidelog_client::{Client, check_key};
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 use tidelog_store::durable;
 
+use super::sent_lines::SentLines;
 use crate::access::with_remedy;
 use crate::state;
-
-/// It guards against mistakes only, so it can be short.
-type LineHash = [u8; 8];
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Payments, which count once however often they are sent")]
@@ -46,8 +43,8 @@ pub(super) struct Payer {
     key: String,
     /// That of the user's key. A random key needs none, and takes a fresh one each time.
     validity: Option<Validity>,
-    /// The hashes of the lines that were sent under the user's key.
-    sent_lines: Option<File>,
+    /// The lines that were sent under the user's key.
+    sent_lines: Option<SentLines>,
 }
 
 impl Terms {
@@ -73,8 +70,8 @@ impl Terms {
             let expiry = payer.expiry(&path, Digest::of(draft.bytes())).await?;
             payer.validity = Some(Validity { expiry, ..timeless });
             if data.is_none() {
-                let path = path.with_extension("lines");
-                payer.sent_lines = Some(open(&path).with_context(|| cannot_keep(&path))?);
+                payer.sent_lines =
+                    Some(SentLines::open(&path).with_context(|| cannot_keep(&path))?);
             }
         }
         Ok(payer)
@@ -103,11 +100,8 @@ impl Payer {
 
     /// Writes down that `payments` are the lines from `first` on, unless an earlier run had others there.
     pub fn claim_lines(&self, first: u64, payments: &[Bytes]) -> Result<()> {
-        let Some(file) = &self.sent_lines else { return Ok(()) };
-        let hash =
-            |payment: &Bytes| *Digest::of(payment).0.first_chunk().expect("a digest is longer");
-        let hashes: Vec<LineHash> = payments.iter().map(hash).collect();
-        let other = record(file, first, &hashes).context("cannot keep the keys; see --state")?;
+        let Some(sent) = &self.sent_lines else { return Ok(()) };
+        let other = sent.claim(first, payments).context("cannot keep the keys; see --state")?;
         let Some(number) = other else { return Ok(()) };
         bail!(
             "the key {}/{number} was used for another line, so the rest was not sent\n\
@@ -153,7 +147,7 @@ impl Payer {
 }
 
 /// Writes the file whole or not at all. If another run has just made it, that one's stays.
-fn create(path: &Path, text: &str) -> std::io::Result<()> {
+pub(super) fn create(path: &Path, text: &str) -> std::io::Result<()> {
     let folder = path.parent().unwrap_or(Path::new("."));
     fs::create_dir_all(folder)?;
     let mut file = NamedTempFile::new_in(folder)?;
@@ -167,30 +161,4 @@ fn create(path: &Path, text: &str) -> std::io::Result<()> {
 
 fn cannot_keep(path: &Path) -> String {
     format!("cannot keep the key in {}; see --state", path.display())
-}
-
-fn open(path: &Path) -> std::io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-    path.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
-    Ok(file)
-}
-
-/// Makes `hashes` durable from line `first` on, or else returns the first line that has another.
-fn record(mut file: &File, first: u64, hashes: &[LineHash]) -> std::io::Result<Option<u64>> {
-    let (offset, bytes) = (first * size_of::<LineHash>() as u64, hashes.as_flattened());
-    // After a failure the run ends, and that gives up the lock.
-    file.lock()?;
-    let mut known = Vec::new();
-    file.seek(SeekFrom::Start(offset))?;
-    file.take(bytes.len() as u64).read_to_end(&mut known)?;
-    // A power cut can leave zeros in place of what was not synced, and so not sent.
-    let differs =
-        |(known, new): &(&LineHash, &LineHash)| known != new && **known != LineHash::default();
-    let other = known.as_chunks().0.iter().zip(hashes).position(|pair| differs(&pair));
-    if other.is_none() {
-        file.write_all_at(bytes, offset)?;
-        file.sync_data()?;
-    }
-    file.unlock()?;
-    Ok(other.map(|at| first + at as u64))
 }

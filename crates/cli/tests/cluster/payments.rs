@@ -1,8 +1,10 @@
 //! Payments count once, through `submit --key`, `read` and `verify`.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -129,4 +131,35 @@ fn the_expiry_of_a_key_is_synced_with_all_folders_above_it_at_every_run() {
             assert!(said.contains(&format!("synced {}\n", folder.display())), "{folder:?}: {said}");
         }
     }
+}
+
+/// The file with the hashes of the lines, of the only key that was used.
+fn hashes_of_lines(cluster: &Cluster) -> PathBuf {
+    let mut files = fs::read_dir(cluster.path("state")).unwrap().map(|it| it.unwrap().path());
+    files.find(|path| path.extension().is_some_and(|it| it == "lines")).unwrap()
+}
+
+#[test]
+fn garbage_that_a_power_cut_leaves_for_lines_that_were_not_sent_does_not_stop_the_next_run() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    cluster.piped(&submit, b"pay alice 10\n");
+    let mut hashes = File::options().append(true).open(hashes_of_lines(&cluster)).unwrap();
+    hashes.write_all(b"rubbish for two.").unwrap();
+
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
+    let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\n");
+    assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line"));
+    assert_eq!(read(&cluster, &[]).len(), 3);
+}
+
+#[test]
+fn lines_that_an_earlier_release_has_sent_and_not_counted_are_still_known() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
+    fs::remove_file(hashes_of_lines(&cluster).with_extension("count")).unwrap();
+    let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\npay bob 20\n");
+    assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line"));
+    assert_eq!(read(&cluster, &[]).len(), 2);
 }

@@ -1,0 +1,72 @@
+//! What was sent under one key with `--lines`. A line that has moved has another key, and would be paid again.
+//!
+//! One file has a hash of each line. A power cut can leave anything in place of hashes that were not yet
+//! synced, so a second file says how many count. It does that by its length, which is either the old or the new.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use tidelog_core::Digest;
+
+use super::payer::create;
+
+/// It guards against mistakes only, so it can be short.
+type LineHash = [u8; HASH_BYTES as usize];
+const HASH_BYTES: u64 = 8;
+
+pub(super) struct SentLines {
+    hashes: File,
+    count: File,
+}
+
+impl SentLines {
+    /// Opens or makes the two files beside the one at `key`.
+    pub fn open(key: &Path) -> io::Result<Self> {
+        let (hashes, count) = (key.with_extension("lines"), key.with_extension("count"));
+        let hashes =
+            File::options().read(true).write(true).create(true).truncate(false).open(hashes)?;
+        if !fs::exists(&count)? {
+            // Earlier releases kept no count, and may have sent every line that has a hash.
+            create(&count, &"\0".repeat((hashes.metadata()?.len() / HASH_BYTES) as usize))?;
+        }
+        key.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
+        Ok(Self { hashes, count: File::options().write(true).open(count)? })
+    }
+
+    /// Makes it durable that `payments` are the lines from `first` on, or else returns the first line
+    /// that was another.
+    pub fn claim(&self, first: u64, payments: &[Bytes]) -> io::Result<Option<u64>> {
+        let hash = |it: &Bytes| *Digest::of(it).0.first_chunk().expect("a digest is longer");
+        let new: Vec<LineHash> = payments.iter().map(hash).collect();
+        let end = first + new.len() as u64;
+        // After a failure the run ends, and that gives up the lock.
+        self.hashes.lock()?;
+        let count = self.count.metadata()?.len();
+        let known = self.read(first, end.min(count))?;
+        // Zeros are what a power cut has left of hashes that an earlier release had not synced.
+        let differs =
+            |(known, new): (&LineHash, &LineHash)| known != new && *known != LineHash::default();
+        let other = known.iter().zip(&new).position(differs);
+        if other.is_none() {
+            // What is there already is not written again, since a power cut could then spoil it.
+            let same = known.iter().zip(&new).take_while(|(known, new)| known == new).count();
+            let offset = (first + same as u64) * HASH_BYTES;
+            self.hashes.write_all_at(new[same..].as_flattened(), offset)?;
+            self.hashes.sync_data()?;
+            self.count.set_len(count.max(end))?;
+            self.count.sync_all()?;
+        }
+        self.hashes.unlock()?;
+        Ok(other.map(|at| first + at as u64))
+    }
+
+    fn read(&self, first: u64, end: u64) -> io::Result<Vec<LineHash>> {
+        let (mut file, mut bytes) = (&self.hashes, Vec::new());
+        file.seek(SeekFrom::Start(first * HASH_BYTES))?;
+        file.take(end.saturating_sub(first) * HASH_BYTES).read_to_end(&mut bytes)?;
+        Ok(bytes.as_chunks().0.to_vec())
+    }
+}
