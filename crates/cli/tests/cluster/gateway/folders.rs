@@ -1,17 +1,16 @@
 //! A gateway on a folder that is moved, old, copied or full.
 
+use std::fs;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use tidelog_core::{Payment, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
 use tidelog_store::{Disk, FolderDisk, RecordLog};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 
 use super::harness::*;
+use super::thin_link;
 use crate::harness::{Cluster, TIMEOUT};
 
 const OUTDATED: &str = "the outbox is an old one, or a copy of it is in use";
@@ -154,32 +153,9 @@ async fn and_on_a_link_so_thin_that_the_page_with_the_seal_takes_over_a_minute()
     const BYTES_PER_SECOND: u32 = 14_000;
     let cluster = with_a_copy().await;
     pay_and_put_back(&cluster, &"1".repeat(900_000)).await;
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let port = cluster_file(&cluster).addresses[0].client.replace("http://", "");
-    cluster.edit(".tidelog/cluster.toml", &port, &listener.local_addr().unwrap().to_string());
-    tokio::spawn(async move {
-        while let Ok((near, _)) = listener.accept().await {
-            tokio::spawn(throttle(near, port.clone(), BYTES_PER_SECOND));
-        }
-    });
-    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    let (gateway, app) = thin_link::start(&cluster, BYTES_PER_SECOND);
     app.until_metric("outdated", 1).await;
-}
-
-/// Connects `near` to `far`, whose answers it passes on slowly.
-async fn throttle(mut near: TcpStream, far: String, bytes_per_second: u32) -> io::Result<()> {
-    let mut far = TcpStream::connect(far).await?;
-    let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
-    let mut ticks = tokio::time::interval(Duration::from_millis(100));
-    let mut buffer = vec![0; bytes_per_second as usize / 10];
-    let slowly = async {
-        while let length @ 1.. = answers.read(&mut buffer).await? {
-            to_near.write_all(&buffer[..length]).await?;
-            ticks.tick().await;
-        }
-        Ok(())
-    };
-    tokio::try_join!(tokio::io::copy(&mut requests, &mut to_far), slowly).map(drop)
+    assert!(gateway.stop() > Duration::from_secs(60));
 }
 
 /// Pays `data` under the key "since", and then puts "copy" in the place of "outbox".
