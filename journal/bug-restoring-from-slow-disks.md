@@ -19,6 +19,9 @@ Three faults, all as old as 77a5a8b. The first run left no trace that tells whic
 The time that an answer of blocks needed holds for the next, while the peers take turns (R7). The search for a block sets out from the one before.
 The index says whether a slot is invalid.
 
+An independent review found that all the patience was kept, even what an outage had built up. After nine doublings a silent liar got 514 s in every round, for as long
+as honest answers took over a second. Now only what the last answer needed is kept (`a_slow_answer_keeps_no_more_patience_than_it_needed`).
+
 ## Test
 
 `peers_that_are_all_slow_to_read_their_blocks_…`: with 3 s for each answer, 71 answers in 163 s became 20 in 57 s, where 14 are needed.

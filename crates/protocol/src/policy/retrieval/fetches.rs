@@ -69,15 +69,19 @@ impl BlockFetch {
     /// Only a peer whose answer `is_full` is asked again in this round. Otherwise a liar could set the
     /// pace, by giving one true block at a time, each just before it is late.
     ///
-    /// Patience that an answer needed is kept, since the next takes as long to read. Meanwhile the peers
-    /// take turns, so that a liar cannot keep it up: the first quick answer ends it.
+    /// The patience that an answer needed is kept, since the next takes as long to read. No more is, since
+    /// each silent liar uses all of it. Meanwhile the peers take turns, so that a liar cannot keep it up.
     pub fn got_blocks(&mut self, now: Duration, peer: ValidatorId, is_full: bool) {
         if !is_full {
             return;
         }
-        self.is_patient_enough = self.patience.now > 0 && now > self.asked_at + TIMEOUT;
+        let took = now - self.asked_at;
+        let is_enough =
+            |patience: &u32| took.div_duration_f64(TIMEOUT).log2() <= f64::from(*patience);
+        let needed = (0..self.patience.now).find(is_enough).unwrap_or(self.patience.now);
+        self.patience = Patience { now: needed, next: needed };
+        self.is_patient_enough = needed > 0;
         if !self.is_patient_enough {
-            self.patience = Patience::default();
             self.tried.remove(peer);
         }
     }
@@ -185,5 +189,23 @@ mod tests {
             assert!(timeout_after_ten_rounds(true, fetch) < Duration::from_secs(2));
             assert!(timeout_after_ten_rounds(false, fetch) > Duration::from_secs(100));
         }
+    }
+
+    /// Otherwise each silent liar would cost minutes in every round, for as long as honest answers are slow.
+    #[test]
+    fn a_slow_answer_keeps_no_more_patience_than_it_needed() {
+        let mut sources = Sources::new(ValidatorId(0), Thresholds::of(4));
+        let after_an_outage = Patience { now: 9, next: 9 };
+        let mut fetch = BlockFetch { patience: after_an_outage, ..BlockFetch::default() };
+        let (wanted, took) = ((BlockNumber(1), BlockNumber(2)), 3 * TIMEOUT);
+        fetch.poll(wanted, &mut sources, &mut Timer { now: Duration::ZERO, next: None });
+        let (peer, last) = fetch.awaited.unwrap();
+        sources.cancel(took, peer, |_| false);
+        fetch.report(peer, last, End::Answered);
+        fetch.got_blocks(took, peer, true);
+
+        fetch.poll(wanted, &mut sources, &mut Timer { now: took, next: None });
+        let timeout = sources.deadlines().next().unwrap().0 - took;
+        assert!(took < timeout && timeout < 2 * took, "the next peer gets {timeout:?}");
     }
 }
