@@ -156,6 +156,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
 - [A bucket that was kept did not serve at once, and was restored all the same](bug-kept-bucket-restored.md)
+- [Whoever could write to a bucket could make its validator lie](bug-forged-packs.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)

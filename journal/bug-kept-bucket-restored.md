@@ -22,5 +22,4 @@ downloaded again. That matters to a validator that only votes, while more than f
 ## Cost
 
 Each start lists the newest folders of the archive. Adopting reads the whole archive once, and the gaps in it are downloaded one after the other.
-The verdict of a thinned slot cannot be computed from
-one chunk, so a kept bucket is trusted for it as a disk is: whoever can forge objects there can make that validator sign a false checkpoint.
+At first the bucket was trusted for the verdicts of thinned slots, which was [a bug of its own](bug-forged-packs.md).

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidelog_core::{Digest, Rules, Thresholds, ValidatorId};
 use tidelog_protocol::Tuning;
-use tidelog_store::Settings;
+use tidelog_store::{ArchiveKey, Settings};
 
 use crate::Signatures;
 
@@ -78,6 +78,7 @@ impl Shape {
 
     pub(crate) fn settings(&self, id: ValidatorId) -> Settings {
         Settings {
+            archive_key: Some(ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO)),
             chunk_budget: self.chunk_budget,
             log_budget: self.log_budget,
             // Small, so that short runs see many segments.

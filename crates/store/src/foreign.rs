@@ -1,4 +1,4 @@
-//! Telling by its content that a pack is another validator's, or another cluster's (rule S9).
+//! Telling by its content that a pack is another validator's, another cluster's, or forged (rule S9).
 //!
 //! A pack's name and checksums depend only on its slots, so a foreign one is flawless by those.
 
@@ -27,7 +27,7 @@ pub(crate) fn own_frames(settings: Settings, blocks: Arc<Blocks>) -> OwnFrames {
         if sample.any(|(slot, header)| is_of_another_log(&blocks, slot, &header)) {
             return Vec::new();
         }
-        frames.retain(|frame| !holds_foreign_chunk(&settings, section, frame));
+        frames.retain(|frame| !holds_foreign_bytes(&settings, section, frame));
         frames
     })
 }
@@ -43,21 +43,15 @@ fn is_of_another_log(blocks: &Blocks, slot: Slot, header: &Header) -> bool {
     matches!(blocks.containing(slot), Ok(Some(full)) if full.header(slot) != Some(header))
 }
 
-fn holds_foreign_chunk(settings: &Settings, section: Section, frame: &Frame) -> bool {
+fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> bool {
     let Settings { thresholds, me, .. } = *settings;
     match section {
         Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
             stored.is_chunk_of(&stored.header)
                 && stored.chunk.verify(thresholds, &stored.header, me).is_none()
         }),
-        Section::Log => match frame.value::<(Slot, Archived)>() {
-            Some((_, Archived::Thinned { header, chunk, .. })) => {
-                chunk.verify(thresholds, &header, me).is_none()
-            }
-            Some((_, archived)) => archived
-                .recoding()
-                .is_some_and(|it| it.clone().verify(thresholds, archived.header(), me).is_none()),
-            None => false,
-        },
+        Section::Log => frame
+            .value::<(Slot, Archived)>()
+            .is_some_and(|(slot, it)| it.leaf().slot != slot || !it.is_sound(settings)),
     }
 }

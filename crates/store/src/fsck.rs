@@ -12,13 +12,11 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, FullBlock, Slot};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, Result, Settings, Store,
-    archive::packs::Section,
-    blocks,
+    Archive, Disk, Error, Found, Held, Result, Settings, Store, blocks,
     chunks::{self, Stored},
     disk::ScratchDisk,
     format::{Location, Manifest, Segment, segment_path},
-    log::{self, Archived},
+    log,
     losses::{Loss, Lost},
     safety,
 };
@@ -223,12 +221,10 @@ impl Inspector<'_> {
         let held = self.store.log().read(slot)?;
         let (leaf, header, is_sound) = match held.clone() {
             Some(Held::Whole(entry)) => (entry.leaf, entry.header, entry.is_sound(&self.settings)),
-            Some(Held::Thinned(_)) => {
-                match self.store.packs.find::<Archived>(Section::Log, slot)? {
-                    Some(it) => (it.leaf(), *it.header(), it.is_sound(&self.settings)),
-                    None => return Ok(None),
-                }
-            }
+            Some(Held::Thinned(_)) => match self.store.log().archived_copy(slot)? {
+                Some(it) => (it.leaf(), *it.header(), it.is_sound(&self.settings)),
+                None => return Ok(None),
+            },
             _ => return Ok(None),
         };
         let block = self.store.blocks().containing(slot)?;

@@ -22,6 +22,7 @@
 //! as it is.
 
 mod archive;
+mod archive_key;
 mod blocks;
 mod chunks;
 mod commit;
@@ -50,6 +51,7 @@ mod upgrade;
 mod writer;
 
 pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
+pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;
 pub use disk::{Disk, FolderDisk, durable};

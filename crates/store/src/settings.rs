@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Thresholds, ValidatorId};
 
-use crate::Owner;
+use crate::{ArchiveKey, Owner};
 
-/// What a store must be told. All but the first three fields may change between starts.
+/// What a store must be told. All but the first four fields may change between starts.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// The cluster's identity.
@@ -14,6 +14,8 @@ pub struct Settings {
     pub me: ValidatorId,
     /// The cluster's size.
     pub thresholds: Thresholds,
+    /// What tags the archived slots. Without it, no verdict is taken from an archive that the disk does not know.
+    pub archive_key: Option<ArchiveKey>,
     /// The most bytes that the folder `chunks` ever holds.
     pub chunk_budget: u64,
     /// The bytes of whole batches to keep out of the archive, if not all.
@@ -42,6 +44,7 @@ impl Settings {
             cluster,
             me,
             thresholds,
+            archive_key: None,
             chunk_budget: 1_024_000_000,
             log_budget: None,
             retention: Retention::default(),

@@ -18,7 +18,7 @@ use tidelog_core::{
     Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
     read_toml,
 };
-use tidelog_store::{BucketArchive, Disk, FolderArchive, Settings};
+use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings};
 
 /// All that a validator needs to start, checked.
 pub struct Config {
@@ -143,6 +143,7 @@ impl Config {
         let NodeFile { limits, archive, .. } = &self.file;
         let (committee, bytes) = (&self.cluster.committee, |mb: u64| mb.saturating_mul(1_000_000));
         Settings {
+            archive_key: Some(ArchiveKey::derive(&self.secrets.signing, committee.id())),
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
             retention: archive.keep,

@@ -155,11 +155,21 @@ impl Packs {
 
     /// The value at `slot`. `None` means that the archive answered, and has no good copy.
     pub fn find<T: DeserializeOwned>(&self, section: Section, slot: Slot) -> Result<Option<T>> {
+        self.find_map(section, slot, Some)
+    }
+
+    /// Like [`Self::find`], but passes over the copies of which `accept` makes nothing.
+    pub fn find_map<T: DeserializeOwned, U>(
+        &self,
+        section: Section,
+        slot: Slot,
+        accept: impl Fn(T) -> Option<U>,
+    ) -> Result<Option<U>> {
         let listing = self.listing(section.folder(slot))?;
         for (_, name) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
             let value = self.pack(name)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
-            if let Some((_, value)) = value {
-                return Ok(Some(value));
+            if let Some(accepted) = value.and_then(|(_, value)| accept(value)) {
+                return Ok(Some(accepted));
             }
         }
         Ok(None)

@@ -1,15 +1,15 @@
 //! Growing the log over the slots that its archive has kept through the loss of the disk (rule S10).
 //!
 //! The archive holds each thinned slot with its leaf, so such a slot need be neither downloaded nor
-//! uploaded again. It is **adopted** once it has been read and held against its block. Whatever is
-//! missing or fails is left to retrieval, and adopting goes on behind it.
+//! uploaded again. It is **adopted** once it has been held against its block and its [tag](super::vouched).
+//! Whatever is missing or fails is left to retrieval, and adopting goes on behind it.
 
 use std::ops::Range;
 
 use tidelog_core::Slot;
 
 use super::{Archived, WholeLog};
-use crate::{Blocks, Result, archive::packs::Section, format::Draft};
+use crate::{Blocks, Result, format::Draft};
 
 /// The most slots that one piece of maintenance reads.
 const SLOTS_AT_ONCE: u64 = 4096;
@@ -101,11 +101,7 @@ impl WholeLog {
 
     fn kept(&self, slot: Slot, blocks: &Blocks) -> Result<Kept> {
         let Some(block) = blocks.containing(slot)? else { return Ok(Kept::Unknown) };
-        let archived = self.packs.find::<Archived>(Section::Log, slot)?.filter(|archived| {
-            archived.leaf().slot == slot
-                && block.header(slot) == Some(archived.header())
-                && archived.is_sound(&self.settings)
-        });
+        let archived = self.tagged_copy(slot, |it| block.header(slot) == Some(it.header()))?;
         Ok(archived.map_or(Kept::Useless, Kept::Sound))
     }
 }

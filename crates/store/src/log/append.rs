@@ -9,7 +9,6 @@ use tidelog_core::{Leaf, Recoding, Slot};
 use super::{Archived, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge};
 use crate::{
     Error, Result,
-    archive::packs::Section,
     format::{Draft, Location, Series, segment_path},
     losses::Loss,
 };
@@ -62,7 +61,7 @@ impl Appender {
             let frames = Location::scan::<(Leaf, Option<Recoding>)>(&log.files, FOLDER, segment)?;
             for (location, (leaf, recoding)) in frames {
                 if appender.bridge(log, leaf.slot, replay)? {
-                    appender.note(location, leaf, recoding.is_some());
+                    appender.note(log, location, leaf, recoding.is_some());
                 }
             }
             appender.write_tables(log)?;
@@ -101,8 +100,7 @@ impl Appender {
             let missing = self.len();
             let mut hash = log.tree.leaf_hash(missing)?;
             if hash.is_none() && replay == Replay::Everything {
-                hash =
-                    log.packs.find::<Archived>(Section::Log, missing)?.map(|it| it.leaf().hash());
+                hash = log.vouched_copy(missing, None)?.map(|it| it.leaf().hash());
             }
             let Some(hash) = hash else { return Ok(false) };
             self.edge.push(hash);
@@ -132,16 +130,17 @@ impl Appender {
             self.roll(log)?;
         }
         let location = self.series.push(&frame);
-        self.note(location, entry.leaf, entry.recoding.is_some());
+        self.note(log, location, entry.leaf, entry.recoding.is_some());
         Ok(())
     }
 
-    fn note(&mut self, location: Location, leaf: Leaf, mended: bool) {
+    fn note(&mut self, log: &WholeLog, location: Location, leaf: Leaf, mended: bool) {
         let repaired = leaf.slot < self.len();
         if !repaired {
             self.edge.push(leaf.hash());
         }
-        self.rows.push((leaf.slot.0, Row { leaf, mended, location, repaired }));
+        let is_tagged = log.settings.archive_key.is_some();
+        self.rows.push((leaf.slot.0, Row { leaf, mended, location, repaired, is_tagged }));
     }
 
     /// Adds the `slots` from `first` on, which only the archive has, unless the log has changed meanwhile.

@@ -14,6 +14,7 @@ mod survey;
 mod thin;
 mod topics;
 mod tree;
+mod vouched;
 
 use std::{ops::Range, sync::Arc};
 
@@ -118,16 +119,21 @@ struct Row {
     location: Location,
     /// Whether the frame is a repair, and so lies out of slot order.
     repaired: bool,
+    /// Whether a recoding gets a [tag](vouched) when it is thinned. In the rows of releases that had no
+    /// tags this is padding, which reads as `false`.
+    is_tagged: bool,
 }
 
 impl Row {
     /// The row of a slot that only the archive has. It names the first segment that was deleted.
     fn archived(slot: &Archived) -> Self {
         let location = Location { segment: 0, offset: 0, size: 0 };
-        Self { leaf: slot.leaf(), mended: slot.recoding().is_some(), location, repaired: false }
+        let mended = slot.recoding().is_some();
+        Self { leaf: slot.leaf(), mended, location, repaired: false, is_tagged: true }
     }
 }
 
+/// Wide enough for any slot below 2⁶³.
 type Rows = Table<Row, 129>;
 
 fn rows(files: &Files) -> Rows {

@@ -33,7 +33,7 @@ impl WholeLog {
                 return Ok(self.damaged(slot));
             }
         }
-        let archived = match (self.packs.find::<Archived>(Section::Log, slot), &row) {
+        let archived = match (self.vouched_copy(slot, row.as_ref()), &row) {
             (Err(_), Some(row)) => return Ok(Held::Thinned(row.leaf)),
             (found, _) => found?,
         };
@@ -69,7 +69,7 @@ impl WholeLog {
             return Ok(None);
         }
         let row = match self.row(slot)? {
-            None => self.packs.find(Section::Log, slot)?.as_ref().map(Row::archived),
+            None => self.vouched_copy(slot, None)?.as_ref().map(Row::archived),
             row => row,
         };
         if row.is_none() {
@@ -83,7 +83,7 @@ impl WholeLog {
         Ok(match self.read(slot)? {
             Some(Held::Whole(entry)) => entry.recoding,
             Some(Held::Thinned(_)) => {
-                let archived = self.packs.find::<Archived>(Section::Log, slot)?;
+                let archived = self.archived_copy(slot)?;
                 archived.and_then(|archived| archived.recoding().cloned()).map(Box::new)
             }
             Some(Held::Damaged) | None => None,
@@ -106,29 +106,33 @@ impl WholeLog {
         if slot >= self.len() {
             return Ok(0);
         }
-        let held = if self.is_archived(slot)? { None } else { self.read(slot)? };
+        let held = if self.archived_row(slot)?.is_some() { None } else { self.read(slot)? };
         self.tree.scrub(slot)?;
         Ok(if let Some(Held::Whole(entry)) = held { entry.bytes.len() as u64 } else { 0 })
     }
 
     /// Like [`Self::scrub`], for a slot that has moved to the archive.
     pub(crate) fn scrub_archived(&self, slot: Slot) -> Result<u64> {
-        let archived = if self.is_archived(slot)? { self.archived(slot)? } else { None };
-        Ok(archived.as_ref().map_or(0, Draft::size_of))
+        Ok(self.archived(slot)?.as_ref().map_or(0, Draft::size_of))
     }
 
     /// This validator's chunk of the clean batch at `slot`, if the archive has it.
     pub(crate) fn archived_chunk(&self, header: &Header, slot: Slot) -> Result<Option<Chunk>> {
-        let archived = self.archived(slot)?.filter(|archived| archived.header() == header);
-        Ok(archived.and_then(|archived| archived.into_chunk(&self.settings)))
+        // The header vouches for the chunk, so neither a row nor a tag is needed.
+        let chunk = self.packs.find_map(Section::Log, slot, |archived: Archived| {
+            (archived.header() == header).then(|| archived.into_chunk(&self.settings))?
+        })?;
+        if chunk.is_none() {
+            self.archived(slot)?;
+        }
+        Ok(chunk)
     }
 
-    /// What the archive has of `slot`. If that is nothing and the slot was moved there, it is lost.
+    /// What the archive has of `slot`, if it was moved there. If that is nothing, the slot is lost.
     fn archived(&self, slot: Slot) -> Result<Option<Archived>> {
-        // This comes first, since a thinning may move the slot at any moment.
-        let was_moved = self.is_archived(slot);
-        let archived = self.packs.find(Section::Log, slot)?;
-        if archived.is_none() && was_moved? {
+        let Some(row) = self.archived_row(slot)? else { return Ok(None) };
+        let archived = self.vouched_copy(slot, Some(&row))?;
+        if archived.is_none() {
             self.damaged(slot);
         }
         Ok(archived)
@@ -141,9 +145,10 @@ impl WholeLog {
         if extent.first_segment > 0 { extent.len } else { Slot(0) }
     }
 
-    fn is_archived(&self, slot: Slot) -> Result<bool> {
-        Ok(slot < self.archived_below()
-            && self.row(slot)?.is_some_and(|row| !self.is_local(&row.location)))
+    /// The row of `slot`, if it says that the slot has moved to the archive.
+    fn archived_row(&self, slot: Slot) -> Result<Option<Row>> {
+        let row = if slot < self.archived_below() { self.row(slot)? } else { None };
+        Ok(row.filter(|row| !self.is_local(&row.location)))
     }
 
     /// Reports damage anywhere in the tree.

@@ -12,7 +12,6 @@ use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
 use super::{FOLDER, LogEntry, WholeLog};
 use crate::{
     Result, Retention, Settings,
-    archive::packs::Section,
     format::{Draft, Location, segment_path},
     losses::Loss,
 };
@@ -110,7 +109,7 @@ impl WholeLog {
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
             .collect();
-        self.packs.put(Section::Log, &archived)?;
+        self.put_tagged(&archived)?;
         let thinned_below = self.audit(segment, &archived)?;
         if self.files.has_damage(&segment_path(FOLDER, segment)) {
             // It may also have held the repairs of older slots, which the audit does not go back to.

@@ -11,13 +11,13 @@ use crate::{
     whole_log::{BUDGET, thinned},
 };
 
-fn lose_all_but_the_archive(machine: &Machine) {
+pub fn lose_all_but_the_archive(machine: &Machine) {
     let lost = machine.disk.files().into_keys().filter(|path| !path.starts_with("archive/"));
     lost.for_each(|path| machine.disk.remove(&path).unwrap());
 }
 
 /// Plays retrieval until the log is complete and repaired, and returns the slots that it downloaded.
-fn retrieve(store: &Store, history: &History) -> Vec<u64> {
+pub fn retrieve(store: &Store, history: &History) -> Vec<u64> {
     store.blocks().backfill(&history.blocks[1..]).unwrap();
     store.owe_chunks_below(Slot(history.slots.len() as u64));
     let (log, mut downloaded) = (store.log(), Vec::new());
@@ -38,7 +38,7 @@ fn retrieve(store: &Store, history: &History) -> Vec<u64> {
     }
 }
 
-fn assert_complete(machine: &Machine, history: &History) {
+pub fn assert_complete(machine: &Machine, history: &History) {
     let (store, len) = (machine.open(), history.slots.len() as u64);
     assert_eq!(store.log().root(Slot(len)).unwrap(), Some(history.tree(len).root()));
     for (slot, batch) in (0..).zip(&history.slots) {

@@ -7,7 +7,7 @@ use tidelog_core::{
     Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Invalid, Layout, Leaf, Recoding,
     Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree,
 };
-use tidelog_store::{Commit, Judged, LogEntry, Settings};
+use tidelog_store::{ArchiveKey, Commit, Judged, LogEntry, Settings};
 
 pub const ME: ValidatorId = ValidatorId(2);
 
@@ -17,7 +17,9 @@ pub fn thresholds() -> Thresholds {
 
 /// Segments so small that a few batches fill one.
 pub fn settings() -> Settings {
-    Settings { segment_bytes: 2000, ..Settings::new(Digest::of(b"cluster"), ME, thresholds()) }
+    let cluster = Digest::of(b"cluster");
+    let archive_key = Some(ArchiveKey::derive(&[7; 32], cluster));
+    Settings { archive_key, segment_bytes: 2000, ..Settings::new(cluster, ME, thresholds()) }
 }
 
 #[derive(Clone)]

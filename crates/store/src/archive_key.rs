@@ -1,0 +1,45 @@
+//! The key by which a validator knows its own verdicts in an archive that others can write to (rule S10).
+
+use std::fmt;
+
+use hmac::{Hmac, KeyInit, Mac as _};
+use sha2::Sha256;
+use tidelog_core::{Digest, Hasher};
+
+use crate::log::Archived;
+
+/// A secret that tags what is archived, and that can be derived again after the loss of the disk.
+/// `Debug` does not show it.
+#[derive(Clone, Copy)]
+pub struct ArchiveKey(Digest);
+
+impl ArchiveKey {
+    /// The key of the validator of `cluster` that has this `secret`.
+    pub fn derive(secret: &[u8; 32], cluster: Digest) -> Self {
+        Self(Hasher::new(b"tidelog/archive/").bytes(secret).bytes(&cluster.0).finish())
+    }
+
+    pub(crate) fn tag(&self, archived: &Archived) -> Digest {
+        Digest(self.mac(archived).finalize().into_bytes().into())
+    }
+
+    pub(crate) fn has_made(&self, tag: &Digest, archived: &Archived) -> bool {
+        self.mac(archived).verify_slice(&tag.0).is_ok()
+    }
+
+    /// The leaf names the slot and the header. These and the recoding's root decide all other bytes.
+    fn mac(&self, archived: &Archived) -> Hmac<Sha256> {
+        let mut mac = Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length");
+        mac.update(&archived.leaf().hash().0);
+        if let Some(recoding) = archived.recoding() {
+            mac.update(&recoding.root.0);
+        }
+        mac
+    }
+}
+
+impl fmt::Debug for ArchiveKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("ArchiveKey(hidden)")
+    }
+}

@@ -1,0 +1,149 @@
+//! Whoever can write to a bucket can take data away, but cannot make its validator say anything false (rule S10).
+
+use tidelog_core::{Contents, Digest, Leaf, Recoding, Slot};
+use tidelog_store::{ArchiveKey, Disk, Held, LogEntry, Retention, Settings};
+
+use crate::{
+    adoption::{assert_complete, lose_all_but_the_archive, retrieve},
+    history::{History, ME, settings, thresholds},
+    machine::{Machine, tidy},
+};
+
+const SLOTS: u64 = 4;
+const MENDED: u64 = 3;
+
+fn history() -> History {
+    let mut history = History::new();
+    let clean = [0, 1, 2].map(|lane| history.disperse(lane, 300));
+    let mended = history.disperse_mended(3, 300);
+    history.order(&[&clean[..], &[mended]].concat());
+    history
+}
+
+/// A machine whose archive has each of the `entries` in a pack of its own.
+fn archiving(entries: &[LogEntry], settings: Settings) -> Machine {
+    let machine = Machine::new(Settings { log_budget: Some(1), ..settings });
+    let store = machine.open();
+    for entry in entries {
+        store.log().append(std::slice::from_ref(entry)).unwrap();
+        tidy(&store).unwrap();
+    }
+    machine
+}
+
+/// Lies about one slot each, with the true header and flawless chunks.
+fn lies(history: &History) -> Vec<LogEntry> {
+    let entry = history.entry(1);
+    let with = |contents| LogEntry { leaf: Leaf { contents, ..entry.leaf }, ..entry.clone() };
+    let other = history.entry(2);
+    let recoding = Some(Box::new(Recoding::of(thresholds(), &other.bytes, ME)));
+    let contents = other.leaf.contents;
+    vec![
+        LogEntry { bytes: Default::default(), ..with(None) },
+        with(entry.leaf.contents.map(|it| Contents { topics: Digest::ZERO, ..it })),
+        LogEntry { bytes: other.bytes.clone(), recoding: recoding.clone(), ..with(contents) },
+        LogEntry { bytes: other.bytes.clone(), recoding, ..history.entry(MENDED) },
+    ]
+}
+
+/// Honest machines in which the pack of one slot has been replaced by a lie, and that slot.
+fn victims(history: &History) -> Vec<(Machine, Slot)> {
+    let mut victims = Vec::new();
+    for retention in [Retention::Thin, Retention::Whole] {
+        let settings = Settings { retention, ..settings() };
+        let honest = archiving(&history.entries(0..SLOTS), settings);
+        for lie in lies(history) {
+            let (slot, mut entries) = (lie.leaf.slot, history.entries(0..SLOTS));
+            entries[slot.0 as usize] = lie;
+            for archive_key in [None, Some(ArchiveKey::derive(&[66; 32], settings.cluster))] {
+                let forger = archiving(&entries, Settings { archive_key, ..settings });
+                let victim = honest.snapshot();
+                let path = &forger.files_in("archive/log/")[slot.0 as usize];
+                let pack = forger.disk.read(path, 0, usize::MAX).unwrap();
+                victim.disk.remove(path).unwrap();
+                victim.disk.write(path, 0, &pack).unwrap();
+                victims.push((victim, slot));
+            }
+        }
+    }
+    victims
+}
+
+#[test]
+fn a_forged_verdict_is_not_adopted() {
+    let history = history();
+    for (victim, slot) in victims(&history) {
+        lose_all_but_the_archive(&victim);
+        let store = victim.open();
+        assert_eq!(retrieve(&store, &history), [slot.0]);
+        assert_eq!(store.log().root(Slot(SLOTS)).unwrap(), Some(history.tree(SLOTS).root()));
+    }
+}
+
+#[test]
+fn a_forged_slot_is_a_loss_and_is_never_read() {
+    let history = history();
+    for (victim, slot) in victims(&history) {
+        let store = victim.open();
+        assert_eq!(store.log().recoding(slot).unwrap(), None);
+        assert_eq!(store.log().read(slot).unwrap(), Some(Held::Damaged));
+        assert_eq!(retrieve(&store, &history), [slot.0]);
+        assert_eq!(store.log().recoding(slot).unwrap(), history.entry(slot.0).recoding);
+    }
+}
+
+#[test]
+fn a_forged_verdict_does_not_mend_a_lost_index_or_tree() {
+    let history = history();
+    for lost in [&["log/index"][..], &["log/index", "log/tree"]] {
+        for (victim, slot) in victims(&history) {
+            lost.iter().for_each(|path| victim.disk.remove(path).unwrap());
+            tidelog_store::rebuild(victim.disk.clone(), victim.archive.clone(), victim.settings)
+                .unwrap();
+            let store = victim.open();
+            let (log, len) = (store.log(), store.log().len());
+            assert_eq!(log.root(len).unwrap(), Some(history.tree(len.0).root()));
+            assert_eq!((log.leaf(slot).unwrap(), log.recoding(slot).unwrap()), (None, None));
+        }
+    }
+}
+
+#[test]
+fn packs_without_tags_are_read_while_the_disk_lasts_and_are_restored_after_it() {
+    let history = History::of(2, 300);
+    let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    let machine = Machine::with(
+        old.disk.snapshot(),
+        Settings { archive_key: settings().archive_key, ..old.settings },
+    );
+    assert_complete(&machine, &history);
+    lose_all_but_the_archive(&machine);
+    assert_eq!(retrieve(&machine.open(), &history), Vec::from_iter(0..SLOTS));
+    assert_complete(&machine, &history);
+}
+
+#[test]
+fn a_recoding_that_was_thinned_without_a_tag_is_still_served() {
+    let history = history();
+    let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    let machine = Machine::with(
+        old.disk.snapshot(),
+        Settings { archive_key: settings().archive_key, ..old.settings },
+    );
+    let recoding = machine.open().log().recoding(Slot(MENDED)).unwrap();
+    assert_eq!(recoding, history.entry(MENDED).recoding);
+}
+
+/// The cluster was founded anew with the same keys, so the old packs have good tags.
+#[test]
+fn a_pack_of_an_earlier_log_never_stands_for_the_slot_of_this_one() {
+    let (earlier, history) = (History::of(2, 200), History::of(2, 300));
+    let settings = Settings { retention: Retention::Whole, ..settings() };
+    let machine = archiving(&history.entries(0..SLOTS), settings);
+    let old = archiving(&earlier.entries(0..SLOTS), settings);
+    let path = &old.files_in("archive/log/")[1];
+    machine.disk.remove(path).unwrap();
+    machine.disk.write(path, 0, &old.disk.read(path, 0, usize::MAX).unwrap()).unwrap();
+    // The blocks would give the pack away, but they may be missing for a while.
+    assert_eq!(machine.open().log().read(Slot(1)).unwrap(), Some(Held::Damaged));
+}
