@@ -143,3 +143,30 @@ fn peers_that_are_all_slow_to_read_their_blocks_are_given_up_on_for_the_first_an
     let made = backfill_from_slow_disks(seconds(3));
     assert!(made <= needed + 6, "they made {made} answers for {needed}");
 }
+
+/// Each disk reads for one request at a time, also for those that the reader has given up on.
+#[test]
+fn peers_that_are_all_slow_to_read_their_batches_are_waited_for_in_the_end() {
+    let mut cluster = Cluster::new(4);
+    cluster[0].reads = false;
+    cluster.grow(50, 20_000).run_for(seconds(5));
+    (1..4).for_each(|peer| cluster[peer].held_parts = Some(Vec::new()));
+    cluster[0].reads = true;
+    let (began, mut held, mut busy_until) = (cluster.now, Vec::new(), [cluster.now; 4]);
+    while cluster[0].retrieved() < cluster.end() {
+        let now = cluster.run_for(Duration::from_millis(50)).now;
+        assert!(now - began < seconds(600), "it has {}", cluster[0].retrieved());
+        for peer in 1..4 {
+            for (to, envelope) in cluster[peer].held_parts.iter_mut().flat_map(mem::take) {
+                if matches!(&envelope.message, Message::Part(part) if part.offset == 0) {
+                    busy_until[peer] = busy_until[peer].max(now) + seconds(3);
+                }
+                held.push((busy_until[peer], peer, to.index(), envelope));
+            }
+        }
+        for (_, peer, to, envelope) in held.extract_if(.., |(at, ..)| *at <= now) {
+            cluster.network.send(now, peer, to, envelope);
+        }
+    }
+    cluster.assert_has_log(0);
+}
