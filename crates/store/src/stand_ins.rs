@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Slot, ValidatorId};
+use tidelog_core::{Chunk, Header, Slot, ValidatorId};
 
 use crate::{
     Held, Judged, LogEntry, Result, Store, archive::packs::Section, chunks::Stored, format::Draft,
@@ -43,8 +43,12 @@ pub(crate) struct Wanted(Mutex<Vec<Slot>>);
 impl Store {
     /// The k chunks that stand in for its own of the unclean batch at `slot`, or none.
     pub fn stand_in(&self, slot: Slot) -> Result<Vec<(ValidatorId, Chunk)>> {
-        let found = self.packs.find::<StandIn>(Section::Spilled, slot)?;
-        Ok(found.map(|it| it.chunks).unwrap_or_default())
+        // Before the block is back, the peer that asks is left to tell whether they are of its batch.
+        let ordered = self.ordered_header(slot).ok().flatten();
+        let found = self.packs.find_map(Section::Spilled, slot, |it: StandIn| {
+            ordered.is_none_or(|header| header == it.mark.header).then_some(it.chunks)
+        })?;
+        Ok(found.unwrap_or_default())
     }
 
     /// Some of the unclean slots for which it needs k chunks. It waits for no disk.
@@ -104,13 +108,13 @@ impl Store {
 
     /// Whether it keeps its own chunk of the batch at `slot`, or a stand-in, or needs neither.
     pub(crate) fn is_covered(&self, slot: Slot) -> Result<bool> {
-        if self.packs.rely_on_spilled(slot)? {
-            return Ok(true);
-        }
-        let block = self.blocks().containing(slot)?;
-        let Some(header) = block.and_then(|full| full.header(slot).copied()) else {
-            return Ok(false);
-        };
-        Ok(header.length == 0 || self.chunks.get(&header.digest())?.is_some())
+        let Some(header) = self.ordered_header(slot)? else { return Ok(false) };
+        Ok(self.packs.rely_on_spilled(slot, |it: &Stored| it.header == header)?
+            || header.length == 0
+            || self.chunks.get(&header.digest())?.is_some())
+    }
+
+    fn ordered_header(&self, slot: Slot) -> Result<Option<Header>> {
+        Ok(self.blocks().containing(slot)?.and_then(|full| full.header(slot).copied()))
     }
 }

@@ -185,12 +185,17 @@ impl Packs {
         Ok((pack.frames.keys().copied().collect(), pack.memory))
     }
 
-    /// Whether a spilled pack holds `slot`. That pack is then in the catalogue, even if it has
-    /// outlived the disk that put it there.
-    pub fn rely_on_spilled(&self, slot: Slot) -> Result<bool> {
+    /// Whether a spilled pack holds a value at `slot` that `fits`. That pack is then in the catalogue,
+    /// even if it has outlived the disk that put it there.
+    pub fn rely_on_spilled<T: DeserializeOwned>(
+        &self,
+        slot: Slot,
+        fits: impl Fn(&T) -> bool,
+    ) -> Result<bool> {
         let listing = self.listing(Section::Spilled.folder(slot))?;
         for (name, path) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
-            if self.pack(path)?.frames.contains_key(&slot) {
+            let value = self.pack(path)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
+            if value.is_some_and(|(_, value)| fits(&value)) {
                 return self.spills.add(&[*name]).map(|()| true);
             }
         }

@@ -26,7 +26,8 @@ impl Chunks {
     /// The spilled chunk of the batch at `slot`. If there is none and should be, that is a loss.
     pub fn spilled(&self, header: &Header, slot: Slot, store: &Store) -> Result<Option<Chunk>> {
         let packs = &store.packs;
-        let stored = packs.find::<Stored>(Section::Spilled, slot)?;
+        let of_this_batch = |stored: Stored| (stored.header == *header).then_some(stored);
+        let stored = packs.find_map(Section::Spilled, slot, of_this_batch)?;
         if stored.is_none() && slot >= self.released() {
             for name in packs.spills.covering(slot)? {
                 self.check_pack(name, store)?;

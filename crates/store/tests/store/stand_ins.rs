@@ -78,3 +78,23 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
     assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_none());
     assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
 }
+
+/// The cluster was founded anew with the same keys. Before its blocks are back, nothing shows that.
+#[test]
+fn a_spilled_chunk_of_an_earlier_log_neither_makes_up_for_a_lost_one_nor_hides_its_stand_in() {
+    let (machine, store, earlier) = spilled(None);
+    drop(store);
+    delete(&machine, machine.files_in("").into_iter().filter(|it| !it.starts_with("archive/")));
+    let (store, history) = (machine.open(), History::partly_unclean(3, 200));
+    let slot = Slot(INVALID as u64);
+    assert_eq!(store.archived_header(slot).unwrap(), Some(earlier.slots[INVALID].header));
+
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.owe_chunks_below(slot.next());
+    store.log().append(&history.entries(0..slot.next().0)).unwrap();
+    store.maintain(Maintenance::Chunks).unwrap();
+    assert!(store.wanted_stand_ins().contains(&slot));
+    let entry = history.entry_with_chunks(slot.0);
+    store.keep_stand_ins(std::slice::from_ref(&entry)).unwrap();
+    assert_eq!(store.stand_in(slot).unwrap(), entry.chunks);
+}
