@@ -200,3 +200,38 @@ fn a_power_cut_at_any_write_takes_back_no_adopted_slot() {
         }
     }
 }
+
+/// The cluster was founded anew with the same keys, so the old packs have good tags. They reach beyond its log.
+#[test]
+fn nothing_is_adopted_from_an_earlier_log_and_retrieval_goes_on() {
+    for retention in [Retention::Thin, Retention::Whole] {
+        let (machine, _) = thinned(retention);
+        lose_all_but_the_archive(&machine);
+        let (store, history) = (machine.open(), History::of(25, 1500));
+        // A peer's request brings packs into the cache before any block can show whose they are.
+        (0..50).for_each(|slot| assert!(store.archived_header(Slot(slot)).unwrap().is_some()));
+        assert_eq!(retrieve(&store, &history), Vec::from_iter(0..50));
+        for (slot, batch) in (0..).zip(&history.slots) {
+            assert_eq!(produce(&store, batch, slot).as_ref(), Some(&batch.chunk), "slot {slot}");
+        }
+        assert_complete(&machine, &history);
+    }
+}
+
+#[test]
+fn a_second_loss_and_other_settings_in_the_middle_of_adopting_lose_nothing() {
+    let (machine, history) = thinned(Retention::Thin);
+    lose_all_but_the_archive(&machine);
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..15]).unwrap();
+    store.log().append(&history.entries(0..3)).unwrap();
+    tidy(&store).unwrap();
+    assert!((Slot(20)..Slot(40)).contains(&store.log().len()));
+    lose_all_but_the_archive(&machine);
+
+    let (log_budget, retention) = (Some(BUDGET / 4), Retention::Whole);
+    let settings = Settings { log_budget, retention, ..machine.settings };
+    let machine = Machine { settings, ..machine };
+    assert!(retrieve(&machine.open(), &history)[0] > 50);
+    assert_complete(&machine, &history);
+}
