@@ -16,11 +16,11 @@ Only chunks and a few headers of a pack were checked. All else in it was believe
 Rule S10. Whole batches are checked when their pack is fetched. A copy counts only if it agrees with the slot's row or the tree. Each slot is archived with
 an HMAC of its leaf and its recoding's root, under a key derived from the validator's signing key, and what the disk cannot confirm needs that tag.
 A spilled chunk or stand-in counts only with the header that was ordered.
-Nothing can vouch for the recoding of a mended batch that an earlier release retrieved, other than its pack. It is served as before, since it may be all that is left of the batch.
+**Still open:** nothing can vouch for the recoding of a mended batch that an earlier release retrieved, other than its pack. It is served as before, since it may be all that is left of the batch.
 
 ## Test
 
-`forged_packs.rs` of the store. Five of its six tests failed before; the sixth is the control for old recodings. `a_spilled_chunk_of_an_earlier_log_…` failed too.
+`forged_packs.rs` of the store. Five of its tests failed before. One more is the control for old recodings, and one shows what is open. `a_spilled_chunk_of_an_earlier_log_…` failed too.
 
 ## Cost
 

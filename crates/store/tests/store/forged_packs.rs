@@ -31,6 +31,18 @@ fn archiving(entries: &[LogEntry], settings: Settings) -> Machine {
     machine
 }
 
+fn replace_pack(victim: &Machine, source: &Machine, slot: Slot) {
+    let path = &source.files_in("archive/log/")[slot.0 as usize];
+    victim.disk.remove(path).unwrap();
+    victim.disk.write(path, 0, &source.disk.read(path, 0, usize::MAX).unwrap()).unwrap();
+}
+
+/// A machine that had no key, and so wrote what earlier releases did, once it has one.
+fn upgraded(old: &Machine) -> Machine {
+    let settings = Settings { archive_key: settings().archive_key, ..old.settings };
+    Machine::with(old.disk.snapshot(), settings)
+}
+
 /// Lies about one slot each, with the true header and flawless chunks.
 fn lies(history: &History) -> Vec<LogEntry> {
     let entry = history.entry(1);
@@ -58,10 +70,7 @@ fn victims(history: &History) -> Vec<(Machine, Slot)> {
             for archive_key in [None, Some(ArchiveKey::derive(&[66; 32], settings.cluster))] {
                 let forger = archiving(&entries, Settings { archive_key, ..settings });
                 let victim = honest.snapshot();
-                let path = &forger.files_in("archive/log/")[slot.0 as usize];
-                let pack = forger.disk.read(path, 0, usize::MAX).unwrap();
-                victim.disk.remove(path).unwrap();
-                victim.disk.write(path, 0, &pack).unwrap();
+                replace_pack(&victim, &forger, slot);
                 victims.push((victim, slot));
             }
         }
@@ -112,10 +121,7 @@ fn a_forged_verdict_does_not_mend_a_lost_index_or_tree() {
 fn packs_without_tags_are_read_while_the_disk_lasts_and_are_restored_after_it() {
     let history = History::of(2, 300);
     let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
-    let machine = Machine::with(
-        old.disk.snapshot(),
-        Settings { archive_key: settings().archive_key, ..old.settings },
-    );
+    let machine = upgraded(&old);
     assert_complete(&machine, &history);
     lose_all_but_the_archive(&machine);
     assert_eq!(retrieve(&machine.open(), &history), Vec::from_iter(0..SLOTS));
@@ -126,10 +132,7 @@ fn packs_without_tags_are_read_while_the_disk_lasts_and_are_restored_after_it() 
 fn a_recoding_that_was_thinned_without_a_tag_is_still_served() {
     let history = history();
     let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
-    let machine = Machine::with(
-        old.disk.snapshot(),
-        Settings { archive_key: settings().archive_key, ..old.settings },
-    );
+    let machine = upgraded(&old);
     let recoding = machine.open().log().recoding(Slot(MENDED)).unwrap();
     assert_eq!(recoding, history.entry(MENDED).recoding);
 }
@@ -141,9 +144,19 @@ fn a_pack_of_an_earlier_log_never_stands_for_the_slot_of_this_one() {
     let settings = Settings { retention: Retention::Whole, ..settings() };
     let machine = archiving(&history.entries(0..SLOTS), settings);
     let old = archiving(&earlier.entries(0..SLOTS), settings);
-    let path = &old.files_in("archive/log/")[1];
-    machine.disk.remove(path).unwrap();
-    machine.disk.write(path, 0, &old.disk.read(path, 0, usize::MAX).unwrap()).unwrap();
+    replace_pack(&machine, &old, Slot(1));
     // The blocks would give the pack away, but they may be missing for a while.
     assert_eq!(machine.open().log().read(Slot(1)).unwrap(), Some(Held::Damaged));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_forged_recoding_is_not_served_in_the_place_of_one_that_never_had_a_tag() {
+    let (history, untagged) = (history(), Settings { archive_key: None, ..settings() });
+    let mut entries = history.entries(0..SLOTS);
+    let old = archiving(&entries, untagged);
+    entries[MENDED as usize] = lies(&history).pop().unwrap();
+    replace_pack(&old, &archiving(&entries, untagged), Slot(MENDED));
+    let recoding = upgraded(&old).open().log().recoding(Slot(MENDED)).unwrap();
+    assert!(recoding.is_none(), "known issue: it vouches for a root that a forger has chosen");
 }
