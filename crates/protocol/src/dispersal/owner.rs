@@ -15,6 +15,7 @@ use tidelog_core::{
 
 use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
+use super::voter::most_unordered;
 use crate::context::Context;
 use crate::env::Env;
 use crate::step::{Event, Storage, Unreadable, Write};
@@ -268,7 +269,7 @@ impl Owner {
         let room = (quota.unordered_bytes as usize).saturating_sub(used).min(quota.largest_batch());
         let least =
             void.map_or(self.pending.least_bytes(), |id| self.unordered[&id].batch.bytes().len());
-        if self.live().count() >= quota.unordered_batches() || least > room {
+        if self.live().count() >= most_unordered(quota, cx.thresholds()) || least > room {
             return None;
         }
         let limit = limit(&mut cx.env, self.pending.bytes())?;

@@ -12,11 +12,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{
-    BatchId, BlockNumber, FingerprintedChunk, Header, Height, Statement, Tip, Vote, chunk_size,
+    BatchId, BlockNumber, FingerprintedChunk, Header, Height, Quota, Statement, Thresholds, Tip,
+    Vote, chunk_size,
 };
 
 use crate::context::Context;
-use crate::rate_limiter::QuotaLimiter;
+use crate::rate_limiter::{QuotaLimiter, batches_per_s};
 use crate::step::Write;
 use crate::wire::{DispersalMessage, Key, Offer, Record, SignedHeader};
 
@@ -26,6 +27,13 @@ const MOST_WAITING: usize = 8;
 /// what they order gets the longer burst.
 const VOTED_BURST: Duration = Duration::from_secs(2);
 const ORDERED_BURST: Duration = Duration::from_secs(10);
+
+/// How many unordered batches an owner allows itself. After a stall they are all ordered at once, and
+/// voters would hold the lane up for as long as they exceed the burst.
+pub(super) fn most_unordered(quota: Quota, thresholds: Thresholds) -> usize {
+    let in_a_burst = batches_per_s(quota, thresholds) * ORDERED_BURST.as_secs();
+    quota.unordered_batches().min(in_a_burst as usize)
+}
 
 pub(super) struct Voter {
     /// The lane's tip after this validator's newest block.

@@ -6,6 +6,7 @@ use tidelog_core::{LaneRates, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
 
+use crate::listening::Listen;
 use crate::{MOMENT, SECOND};
 
 fn with_transactions_per_s(mut shape: Shape, lane: u16, rate: u64) -> Shape {
@@ -83,4 +84,22 @@ fn an_owner_whose_bytes_cover_few_batches_makes_larger_ones_and_still_uses_its_q
     }
     cluster.run_for(2 * SECOND);
     assert!(requests.iter().all(|request| cluster.is_saved(*request)));
+}
+
+/// Voters charge all that was sealed during the stall at once, when it is ordered.
+#[test]
+fn a_lane_with_one_batch_a_second_goes_on_at_once_after_a_long_stall() {
+    let mut shape = Shape::of(4);
+    let rates = LaneRates { bytes_per_s: Some(1000), ..LaneRates::default() };
+    shape.rules.lane_rates.insert(ValidatorId(0), rates);
+    let mut cluster = Cluster::of(shape);
+    cluster.hold(|packet| packet.agreement().is_some());
+    for _ in 0..200 {
+        cluster.submit_any(0, 20);
+        cluster.run_for(SECOND);
+    }
+    cluster.release().run_for(3 * SECOND);
+    let payment = cluster.submit_any(0, 20);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.is_saved(payment), "{:?}", cluster.outcome(payment));
 }
