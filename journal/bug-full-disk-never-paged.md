@@ -7,11 +7,15 @@ The check of the promises filled a validator's disk under Prometheus. In 180 s i
 The disk took the small writes of a reopening, and failed the next chunk. The validator called itself well in between, about once a second, and each such scrape reset the alert's 30 s.
 
 ## Fix
-A failure within 5 s of a resumption is a relapse, and the state then stays `halted` until the disk has worked for 5 s. A gateway's gauge can dip in the same way,
-for far shorter moments, so its alert goes on firing for two minutes.
+A failure within 5 s of a resumption is a relapse, and the state then stays `halted` until the disk has worked for 5 s. The log says so when that is over.
+
+An independent review found the same in a gateway, whose outbox opens on a full disk and fails only at the next write. With a payment every 7 s, all were refused, and
+its gauge was 1 at two looks of 14. So it counts its halts, and `GatewayHalted` also fires for two within five minutes.
 
 ## Test
-`a_validator_that_can_start_again_but_not_store_chunks_stays_halted` counted 25 halts in 20 s without the fix. `node/src/halts.rs` has the rule, and `gateway-alerts.test.yml` the dip.
+`a_validator_that_can_start_again_but_not_store_chunks_stays_halted` counted 25 halts in 20 s without the fix. `node/src/halts.rs` has the rule,
+`a_disk_that_seems_to_work_between_payments_…` the gateway's count, and `gateway-alerts.test.yml` its alert.
+With the fix, the check that showed the bug got its page.
 
 ## Cost
 After a relapse a validator is not ready, and takes no submissions, for 5 s longer. It votes meanwhile.

@@ -4,6 +4,7 @@ tests:
   - input_series:
       - { series: 'up{job="tidelog-gateway", instance="well"}', values: 1x30 }
       - { series: 'tidelog_gateway_halted{instance="well"}', values: 0x30 }
+      - { series: 'tidelog_gateway_halts_total{instance="well"}', values: 0x15 1x14 }
       - { series: 'tidelog_gateway_pending{instance="well"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="saved"}', values: 0+100x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="expired"}', values: 7x30 }
@@ -16,6 +17,9 @@ tests:
       - { series: 'up{job="tidelog-gateway", instance="down"}', values: 0x30 }
       - { series: 'tidelog_gateway_halted{instance="halted"}', values: 1x30 }
       - { series: 'tidelog_gateway_halted{instance="relapsing"}', values: 1x17 0 1x11 }
+      - { series: 'tidelog_gateway_halts_total{instance="relapsing"}', values: 0+20x30 }
+      - { series: 'tidelog_gateway_halted{instance="quiet"}', values: 0x30 }
+      - { series: 'tidelog_gateway_halts_total{instance="quiet"}', values: 0+1x30 }
       - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
       - { series: 'tidelog_gateway_searching{instance="searching"}', values: 1x30 }
       - { series: 'tidelog_gateway_outdated{instance="outdated"}', values: 1x30 }
@@ -39,6 +43,7 @@ tests:
           - { labels: '{alertname="GatewayDown", instance="down"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="halted"}', value: 1 }
           - { labels: '{alertname="GatewayHalted", instance="relapsing"}', value: 1 }
+          - { labels: '{alertname="GatewayHalted", instance="quiet"}', value: 1 }
           - { labels: '{alertname="GatewayOutdated", instance="outdated"}', value: 1 }
           - { labels: '{alertname="GatewayUnknownPayments", instance="upgraded"}', value: 1 }
           - { labels: '{alertname="GatewayNotCleared", instance="moved"}', value: 1 }

@@ -12,9 +12,9 @@ groups:
           description: Start it again on the same folder. Do not send its payments to another gateway.
 
       - alert: GatewayHalted
-        expr: tidelog_gateway_halted == 1
+        # A full disk seems to work from each reopening until the next write, which may be most of the time.
+        expr: tidelog_gateway_halted == 1 or changes(tidelog_gateway_halts_total[5m]) > 1
         for: 30s
-        keep_firing_for: 2m  # A disk that is all but full seems to work for a moment at each reopening.
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"

@@ -74,7 +74,8 @@ impl Gateway {
 
         let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
         let sealer = outbox.sealer();
-        let (outbox, thresholds) = (Handle::start(outbox, open)?, committee.thresholds());
+        let outbox = Handle::start(outbox, metrics.halts.clone(), open)?;
+        let thresholds = committee.thresholds();
         let read_access = ReadAccess::new(client.clone(), &metrics);
         let payments = Payments {
             outbox: outbox.clone(),

@@ -25,6 +25,7 @@ pub struct Metrics {
     pub searched: Counter,
     pub unknown: Counter,
     pub entries_read: Counter,
+    pub halts: Counter,
     pub answer_seconds: Histogram,
     pub searching: Gauge,
     pub cannot_read: Gauge,
@@ -60,6 +61,7 @@ impl Metrics {
         let help = "Payments in the name of a converted outbox that it does not know";
         let unknown = counter("unknown", help);
         let entries_read = counter("entries_read", "Verified entries sent to applications");
+        let halts = counter("halts", "How often the outbox's disk has begun to fail");
 
         let mut gauge = |name, help| {
             let gauge = Gauge::<i64>::default();
@@ -96,6 +98,7 @@ impl Metrics {
             searched,
             unknown,
             entries_read,
+            halts,
             answer_seconds,
             searching,
             cannot_read,

@@ -39,6 +39,12 @@ impl Halts {
         !halt.is_relapse
     }
 
+    /// Returns true once, when a relapse is over.
+    pub fn settle(&mut self, now: Instant) -> bool {
+        let is_over = self.why(now).is_none();
+        self.0.take_if(|halt| halt.is_relapse && is_over).is_some()
+    }
+
     pub fn why(&self, now: Instant) -> Option<&str> {
         let halt = self.0.as_ref()?;
         let lasts = halt.resumed.is_none_or(|resumed| halt.is_relapse && now - resumed < STEADY);
@@ -64,6 +70,7 @@ mod tests {
             assert_eq!(halts.why(at(4 * round + 3)), Some("full"));
         }
         assert_eq!(halts.why(at(77) + STEADY), None);
+        assert_eq!([81, 82, 83].map(|second| halts.settle(at(second))), [false, true, false]);
         assert!(halts.halt("full".into(), at(100)) && halts.resume(at(101)));
     }
 }

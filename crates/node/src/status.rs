@@ -162,6 +162,9 @@ impl StatusBoard {
             let rate = |bytes: u64| (8.0 * bytes as f64 / (now - before.1).as_secs_f64()) as u64;
             let reports = self.peers().filter(|peer| self.says_key_is_used_twice(*peer)).count();
             let mut notes = self.notes.lock();
+            if notes.halts.settle(now) {
+                tracing::warn!("its disk works again");
+            }
             notes.key_used_twice = reports > self.thresholds.f;
             notes.quorum_heard = heard[self.thresholds.f].0;
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);

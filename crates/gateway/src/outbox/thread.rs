@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::state::Outbox;
@@ -34,8 +35,10 @@ pub struct Handle {
 }
 
 impl Handle {
+    /// Adds to `halts` whenever an outbox that seemed to work fails.
     pub fn start(
         outbox: Outbox,
+        halts: Counter,
         reopen: impl Fn() -> Result<Outbox, Error> + Send + 'static,
     ) -> Result<Self, Error> {
         let (calls, mut waiting) = mpsc::channel(CALLS);
@@ -44,7 +47,9 @@ impl Handle {
             let mut opened = Ok(outbox);
             while let Err(error) = opened.and_then(|it| serve(it, &mut waiting, &report)) {
                 let reason = Err(error.to_string());
-                if report.send_replace(reason.clone()) != reason {
+                let before = report.send_replace(reason.clone());
+                halts.inc_by(before.is_ok().into());
+                if before != reason {
                     tracing::error!(%error, "the outbox is halted, and is opened again when it can be");
                 }
                 refuse_until(&mut waiting, Instant::now() + REOPEN_AFTER);

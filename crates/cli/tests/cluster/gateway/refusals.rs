@@ -83,6 +83,21 @@ async fn with_a_token_only_probes_are_answered_without_it() {
     assert_eq!(denied.code(), tonic::Code::Unauthenticated);
 }
 
+/// An alert needs that count, since the gauge is 0 for most of the time if payments are few.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_seems_to_work_between_payments_counts_as_halted_at_each() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    app.pay("before", "", "10").await;
+    let (process, usual) = (Some(Pid::from_child(&gateway.0)), getrlimit(Resource::Fsize));
+    prlimit(process, Resource::Fsize, Rlimit { current: Some(100_000), ..usual }).unwrap();
+    for halts in 0..2 {
+        app.pay(&format!("small {halts}"), "", "10").await;
+        assert_eq!(app.metric("halts_total").await, halts);
+        assert_eq!(send(app.post("large", "", "x".repeat(200_000))).await.0, 503);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn on_a_full_disk_nothing_is_sent_and_afterwards_it_goes_on_by_itself() {
     let cluster = Cluster::running(4);
