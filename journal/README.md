@@ -131,7 +131,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A lost disk was never restored after one unclean batch](bug-unclean-batch-never-restored.md)
 - [One liar could hold up a reader by giving the same chunk for ever](bug-repeated-stand-in-chunk.md)
 - [A lost request was waited for as long as the outage had lasted](bug-lost-request-waited-for.md)
-- [Late readers of a topic never caught up](bug-late-readers-of-a-topic.md)
+- [Late readers of a topic never caught up (partly open)](bug-late-readers-of-a-topic.md)
 
 **Disks and archives**
 

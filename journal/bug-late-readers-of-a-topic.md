@@ -1,4 +1,4 @@
-# Late readers of a topic never caught up
+# Late readers of a topic never caught up (partly open)
 
 ## How it showed
 Under 50,000 payments a second, sixteen readers that started late, each with a topic of its own, fell further and further behind, while one
@@ -17,6 +17,7 @@ is checked against the slot's leaf, so damage can only lead back to the whole ba
 `a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more_than_that` and `sixteen_late_readers_…` in the node's tests, and
 `store/tests/store/topics.rs`, which flips every bit of a frame. In one rerun of the first case on a busy machine, the sixteen had caught up when they were first
 looked at, after 10 s, and stayed within 5 slots. Without the fix they fell from 1,400 to 3,300 slots behind.
+`a_late_reader_of_slots_without_outlines_…` is expected to fail.
 
 ## Cost
 Up to a quarter more disk for a batch of payments, within the log's budget, and up to four threads for old slots in place of one. Earlier releases ignore outlines, so the

@@ -17,8 +17,8 @@ Only the last was built.
 | **a proof from an index that validators compute, under a checkpoint** | It waits until f + 1 validators have downloaded the slot, and every slot costs a proof. |
 
 The index has one leaf for each topic and not for each payment, so a slot costs one path however many of the reader's payments it has. A follower
-gets at most ten pages a second, which share their acks and their path to the checkpoint. Indexes are not stored: a validator makes one again when a reader
-first wants it, and keeps the newest 64 MB for all followers.
+gets at most ten pages a second, which share their acks and their path to the checkpoint. A validator makes an index again when a reader
+first wants it, and keeps the newest 64 MB for all followers. Older slots are read by their [outlines](bug-late-readers-of-a-topic.md).
 
 ## A reader on 5 Mbps
 

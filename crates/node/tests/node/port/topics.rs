@@ -97,6 +97,24 @@ async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more
     assert!(cost < 10e6, "it indexed {cost} bytes again for a late reader of 1 MB");
 }
 
+/// Slots in the archive and those of older releases have no outlines either, and are read in the same way.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_late_reader_of_slots_without_outlines_costs_little_more_than_its_payments() {
+    let cluster = Cluster::start();
+    let client = cluster.pinned(0);
+    let indexed = async || scrape(&cluster, 0).await["topic_indexed_bytes_total"];
+    // The indexes of 64 MiB are kept, so over 30 MB become old.
+    for _ in 0..2 {
+        pay_without_outlines(&client, 25_000).await;
+    }
+    counted(&client, Slot(0), Some("4")).await.unwrap();
+    let before = indexed().await;
+    counted(&client, Slot(0), Some("5")).await.unwrap();
+    let cost = indexed().await - before;
+    assert!(cost < 10e6, "known issue: it indexed {cost} bytes again for a late reader of 1 MB");
+}
+
 #[tokio::test]
 async fn sixteen_late_readers_get_all_their_payments_for_less_than_one_pass_over_the_old_slots() {
     let cluster = Cluster::start();
