@@ -166,6 +166,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A damaged index made paid keys unknown, or stopped the start](bug-index-forgets-keys.md)
 - [A gateway paid twice on an empty, old or copied folder](bug-old-and-copied-outboxes.md)
 - [A gateway on a backup could pay twice with no alarm](bug-backups-that-raised-no-alarm.md)
+- [A backup from before seals paid again what it had found](bug-backup-from-before-seals.md)
 - [A wrong clock forgot young keys, or kept the outbox full](bug-keys-aged-by-the-date.md)
 - [Damage to the outbox's last record passed for a torn tail](bug-outbox-torn-tail.md)
 - [Keys and topics that changed on the way](bug-keys-that-changed-on-the-way.md)

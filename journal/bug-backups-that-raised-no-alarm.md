@@ -16,13 +16,10 @@ A seal now has a hash of its sending, and its MAC covers the key that carries it
 and no list of seals. The seal also names the last segment of the history, so a key that is forgotten by now raises no false alarm. The background read has no time limit, and turns to a scan when it is silent and 5 s behind.
 
 A folder that is converted reads its own topic once, and raises an alert for what it does not know. It cannot stop for that, [since strangers could make it](../docs/guarantees.md#what-no-protocol-can-do).
-
-## What stays open
-Such a backup still pays again what it has found. An independent review showed that it need not: it could answer a retry with the log's payment if that has the same key, data and topics, and pay any other as it does now.
-A stranger who guesses all three has only made the payment. That takes an index of what was found, on the disk and apart from the keys, and no stamping after a conversion until the log is read to its head.
+But it [does not pay again what it has found](bug-backup-from-before-seals.md).
 
 ## Test
-`gateway::seals` and `gateway::folders` in the cluster tests, and `standing.rs`, `first_format.rs` and `second_format.rs` in `crates/gateway/tests/outbox`.
+`gateway::seals` and `gateway::folders` in the cluster tests, and `standing.rs`, `first_format.rs` and `second_format.rs` in `crates/gateway/tests/outbox`. The gateway on a thin link runs in simulated time.
 
 ## Cost
 Payments that are held wait for two saves in a row. Up to 1 MiB a second is downloaded again, beside one payment of each later sending, and a sealed payment is about 50 bytes longer than a salted one. While the proof of its topic is late,

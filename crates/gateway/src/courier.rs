@@ -118,7 +118,11 @@ impl Courier {
             until_unstamped(&mut condition).await;
             let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
-            dispatch.send(self.outbox.call(move |it, _| it.stamp(validity)).await?).await;
+            let stamped = self.outbox.call(move |it, _| it.stamp(validity)).await?;
+            if stamped.is_empty() {
+                self.adopt_repeated().await?;
+            }
+            dispatch.send(stamped).await;
         }
     }
 

@@ -25,6 +25,7 @@ mod port;
 mod read_access;
 mod reads;
 mod refusal;
+mod repeats;
 pub mod request;
 mod searches;
 mod unsealed;

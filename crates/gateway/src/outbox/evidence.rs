@@ -1,7 +1,5 @@
 //! What an outbox makes of the payments that the log holds in its name.
 
-use std::ops::Range;
-
 use tidelog_core::{Payment, Slot};
 
 use super::index::KeyHash;
@@ -55,18 +53,6 @@ impl Outbox {
     pub fn pass_check(&mut self, since: Standing) -> Result<(), Refusal> {
         let is_due = since == self.residence.standing();
         let written = if is_due { self.residence.pass_check() } else { Ok(()) };
-        self.or_halt(written)
-    }
-
-    /// If it was converted from an earlier format: the slots that are left to be read for payments
-    /// without a seal. Their end is `Slot(u64::MAX)` until a head is known.
-    pub fn unsealed_slots(&self) -> Option<Range<Slot>> {
-        self.residence.unsealed_slots()
-    }
-
-    /// Notes that only these of the [`unsealed_slots`](Self::unsealed_slots) are left.
-    pub fn leave_unsealed(&mut self, slots: Range<Slot>) -> Result<(), Refusal> {
-        let written = self.residence.leave_unsealed(slots);
         self.or_halt(written)
     }
 

@@ -189,11 +189,16 @@ impl History {
         let Some(newest) = self.recent.values().map(|place| place.record).max() else {
             return Ok(Slot(0));
         };
-        let settlement = self.read(newest)?;
-        Ok(match settlement.outcome(0) {
-            Outcome::Saved(position) => position.slot,
-            Outcome::Expired => settlement.validity().map_or(Slot(0), |it| it.expiry),
-        })
+        Ok(self.read(newest)?.slot())
+    }
+
+    /// A slot that the log had reached when the payments that are forgotten were settled, or the first.
+    pub fn oldest_slot(&mut self) -> Slot {
+        let oldest = match self.first_segment() {
+            0 => None,
+            first => self.log.scan::<Record>(first).ok().and_then(|it| it.into_iter().next()),
+        };
+        oldest.map_or(Slot(0), |(_, record)| record.settlement.slot())
     }
 
     /// A record from the future would keep itself and all later ones until then.

@@ -1,6 +1,5 @@
 //! The record that makes a folder an outbox, and says whose it is and where it is at home.
 
-use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Slot};
 use tidelog_store::{Disk, Location, RecordLog};
 
+use super::conversion::Conversion;
 use super::identity::Identity;
 use super::seal::Sealer;
 use super::{history, pending};
@@ -52,8 +52,8 @@ pub struct Label {
     pub home: Home,
     /// Where the log has shown that this folder is old, or that a copy of it pays.
     pub outdated_at: Option<Slot>,
-    /// If it was converted: the slots that are left to be read for payments without a seal.
-    pub unsealed: Option<Range<Slot>>,
+    /// If it was converted from an earlier format.
+    pub conversion: Option<Conversion>,
 }
 
 /// What a folder keeps through restarts and renames, and no copy of it has. The number of its device
@@ -106,7 +106,13 @@ impl Label {
             unknown => return Err(Error::Format(unknown)),
         };
         let owner = Owner { format: FORMAT, ..owner };
-        Ok((Self { owner, secret, home, outdated_at, unsealed: None }, origin))
+        Ok((Self { owner, secret, home, outdated_at, conversion: None }, origin))
+    }
+
+    /// Whether the outbox on `disk` was made in the first format.
+    pub fn began_in_first_format(disk: &Arc<dyn Disk>) -> Result<bool, Error> {
+        let owners = open(disk, FOLDER)?.scan::<Owner>(0)?;
+        Ok(owners.first().is_some_and(|(_, it)| it.format == FIRST_FORMAT))
     }
 
     pub fn write(&self, disk: &Arc<dyn Disk>) -> Result<(), Error> {

@@ -16,11 +16,13 @@
 //! cut its power at every write. Nothing that it returns may be acted on before the next
 //! [`Outbox::sync`]. The thread behind `Handle` sees to that.
 
+mod conversion;
 mod evidence;
 mod history;
 mod identity;
 mod index;
 mod label;
+mod notes;
 mod pending;
 mod progress;
 mod seal;
@@ -30,6 +32,7 @@ mod state;
 mod thread;
 mod usage;
 
+pub use self::conversion::Conversion;
 pub use self::identity::{Draft, Identity};
 pub use self::pending::Promise;
 pub(crate) use self::seal::NEVER_VALID;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_client::Saved;
-use tidelog_core::{Payment, Position, Proof, Receipt, Thresholds, Validity};
+use tidelog_core::{Payment, Position, Proof, Receipt, Slot, Thresholds, Validity};
 
 /// What has become of a payment, for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +59,14 @@ impl Settlement {
     /// That of its first payment.
     pub(crate) fn validity(&self) -> Option<Validity> {
         Some(Payment::parse(self.envelopes.first()?.clone())?.validity())
+    }
+
+    /// One that the log had reached when this was made.
+    pub(super) fn slot(&self) -> Slot {
+        match self.outcome(0) {
+            Outcome::Saved(position) => position.slot,
+            Outcome::Expired => self.validity().map_or(Slot(0), |it| it.expiry),
+        }
     }
 
     /// The outcome of the payment at `offset`.

@@ -4,13 +4,13 @@
 //! still runs. Only the log can tell which. It is asked twice: before the folder takes a new key, and
 //! again before it first stamps one, since a copy that was idle until then has left nothing in the log.
 
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::Slot;
 use tidelog_store::Disk;
 
+use super::conversion::Conversion;
 use super::label::{Home, Label};
 use crate::{Error, Refusal};
 
@@ -21,7 +21,7 @@ pub enum Standing {
     Moved,
     /// It is moved, and the log has shown nothing against it so far. It takes keys, and stamps none.
     Checked,
-    /// Everything.
+    /// Everything, once a [converted](super::Conversion) folder has read the log.
     AtHome,
     /// Nothing, for good: this slot holds a seal that it has not made.
     Outdated(Slot),
@@ -70,13 +70,18 @@ impl Residence {
         Ok(())
     }
 
-    pub fn unsealed_slots(&self) -> Option<Range<Slot>> {
-        self.label.unsealed.clone()
+    pub fn may_stamp(&self) -> bool {
+        self.standing() == Standing::AtHome && self.conversion().is_none_or(|it| it.end.is_some())
     }
 
-    pub fn leave_unsealed(&mut self, slots: Range<Slot>) -> Result<(), Error> {
-        self.label.unsealed = Some(slots);
-        self.label.write(&self.disk)
+    pub fn conversion(&self) -> Option<&Conversion> {
+        self.label.conversion.as_ref()
+    }
+
+    /// Unless it `is_due`, it is written only with the next label.
+    pub fn keep_conversion(&mut self, conversion: Conversion, is_due: bool) -> Result<(), Error> {
+        self.label.conversion = Some(conversion);
+        if is_due { self.label.write(&self.disk) } else { Ok(()) }
     }
 
     pub fn outdate(&mut self, slot: Slot) -> Result<(), Error> {

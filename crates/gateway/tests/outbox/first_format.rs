@@ -10,7 +10,7 @@ use tidelog_store::{Location, MemoryDisk, RecordLog};
 
 use crate::fixture::{Folder, HOUR, LIMITS, at, data_of, offer, outcome, pay, saved_at, validity};
 
-const NAME: u64 = 7;
+pub const NAME: u64 = 7;
 /// More than the budget holds.
 const SETTLED: u64 = 200;
 
@@ -20,17 +20,17 @@ enum PendingRecord {
     Stamped { through: Location, expiry: Slot, lifetime: u16 },
 }
 
-fn envelope(key: &str, validity: Validity) -> Payment {
+pub fn envelope(key: &str, validity: Validity) -> Payment {
     let own_topic = [&[0xff][..], &NAME.to_be_bytes()].concat();
     Payment::new(validity, key.as_bytes(), [own_topic], &data_of(key)).unwrap()
 }
 
-fn today() -> u64 {
+pub fn today() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
 }
 
 /// A full outbox in which "sent" is stamped, "waiting" is not, and each number was settled at its `date`.
-fn written(date: impl Fn(u64) -> u64) -> Folder {
+pub fn written(date: impl Fn(u64) -> u64) -> Folder {
     let folder = Folder::of(MemoryDisk::new(0));
     let open = |name| RecordLog::open(folder.disk.clone(), name, LIMITS.disk_bytes / 16).unwrap();
     let [mut identity, mut pending, mut settled] = ["identity", "pending", "settled"].map(open);
@@ -76,6 +76,7 @@ fn one_date_that_is_far_ahead_neither_makes_young_keys_old_nor_keeps_it_full() {
         let mut outbox = folder.open();
         let now = outbox.time();
         assert_eq!(offer(&mut outbox, "new", now).unwrap_err(), Refusal::Full);
+        outbox.advance_conversion(Slot(600), Some(Slot(600))).unwrap();
         outbox.stamp(validity(600)).unwrap();
         for key in 1000..1400 {
             pay(&mut outbox, key..key + 1, now + key * HOUR).unwrap();
@@ -88,21 +89,13 @@ fn it_is_to_read_the_log_from_its_last_payment_and_a_new_outbox_is_not() {
     let folder = written(|_| today());
     for _ in 0..2 {
         let mut outbox = folder.open();
-        assert_eq!(outbox.unsealed_slots(), Some(Slot(SETTLED - 1)..Slot(u64::MAX)));
+        assert_eq!(
+            outbox.conversion().map(|it| (it.next, it.end)),
+            Some((Slot(SETTLED - 1), None))
+        );
         for (key, head, is_unknown) in [("3", 3, false), ("sent", 500, false), ("3", 4, true)] {
             assert_eq!(outbox.is_stranger_to(&envelope(key, validity(head))), Ok(is_unknown));
         }
     }
-    assert_eq!(Folder::new(0).open().unsealed_slots(), None);
-}
-
-/// It has no secret, so it could not tell a true seal from a stranger's.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_backup_in_this_format_recognises_the_seals_of_its_original() {
-    let original = written(|_| today());
-    let backup = Folder::of(original.disk.snapshot());
-    let sealed = original.open().stamp(validity(600)).unwrap().remove(0);
-    let seals = backup.open().sealer().seals(&sealed);
-    assert!(!seals.is_empty(), "known issue: a backup from before seals warns, and does not stop");
+    assert_eq!(Folder::new(0).open().conversion(), None);
 }

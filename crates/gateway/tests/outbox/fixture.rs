@@ -62,13 +62,17 @@ pub fn at(slot: u64) -> Outcome {
 }
 
 pub fn saved_at(slot: u64, payment: &Payment) -> Settlement {
+    Settlement::of_receipt(receipt_at(slot, payment))
+}
+
+pub fn receipt_at(slot: u64, payment: &Payment) -> Receipt {
     static ANY: LazyLock<Receipt> = LazyLock::new(|| {
         let vectors = include_str!("../../../../docs/vectors.json");
         let mut vectors: serde_json::Value = serde_json::from_str(vectors).unwrap();
         serde_json::from_value(vectors["compact_receipt"].take()).unwrap()
     });
     let (slot, transaction) = (Slot(slot), payment.bytes().clone());
-    Settlement::of_receipt(Receipt { slot, index: 0, transaction, ..ANY.clone() })
+    Receipt { slot, index: 0, transaction, ..ANY.clone() }
 }
 
 /// Takes the payments `numbers` all the way. Each is saved at the slot of its number.

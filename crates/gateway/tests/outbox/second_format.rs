@@ -49,6 +49,6 @@ fn it_keeps_its_envelopes_and_knows_their_seals() {
         let [seal] = outbox.sealer().seals(&sent[0])[..] else { panic!("it has one seal") };
         outbox.inspect(&[(Slot(12), seal)], Slot(13)).unwrap();
         assert_eq!(outbox.usage().standing, tidelog_gateway::outbox::Standing::Moved);
-        assert!(outbox.unsealed_slots().is_some());
+        assert!(outbox.conversion().is_some());
     }
 }

@@ -221,7 +221,6 @@ async fn a_backup_from_before_seals_reports_what_was_paid_since_and_no_stranger_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found() {
     let cluster = Cluster::running(4);
     of_the_first_format(&cluster, "backup");
@@ -233,7 +232,80 @@ async fn a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found(
     let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
     app.until_metric("unknown_total", 1).await;
     let retried = position(&app.pay("since", "", "10").await);
-    assert_eq!(retried, paid, "known issue: it pays the key again");
+    assert_eq!(retried, paid, "it pays the key again");
+}
+
+fn in_the_first_format_s_name(
+    validity: Validity,
+    key: &str,
+    topics: &[&str],
+    data: &str,
+) -> Payment {
+    let topics = topics.iter().map(|it| it.as_bytes()).chain([&FIRST_FORMAT_TOPIC[..]]);
+    Payment::new(validity, key.as_bytes(), topics, data.as_bytes()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_one_that_is_retried_before_it_can_read_the_log_and_across_a_crash() {
+    let mut cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "backup");
+    let client = direct(&cluster, 1);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let original = in_the_first_format_s_name(validity, "since", &["0", "1"], "10");
+    let paid = client.pay(&original).await.unwrap().position();
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let (gateway, app) = start_in(&cluster, "backup", 0, &[]);
+    let retry = tokio::spawn(send(app.post("since", &with_topics(2), "10")));
+    assert_eq!(app.state("since").await["state"], "pending");
+    drop(gateway);
+    retry.await.unwrap();
+    cluster.start_all();
+    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
+    let answer = app.pay("since", &with_topics(2), "10").await;
+    assert_eq!((position(&answer), proven(&committee(&cluster), &answer)), (paid, original));
+    app.pay("new", "", "10").await;
+    assert_eq!(app.log(0, "").await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_converted_outbox_pays_a_key_whose_imitations_differ_or_do_not_count() {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "outbox");
+    pass(&cluster, Slot(2)).await;
+    let valid = Validity::after(Slot(0), Validity::LONGEST);
+    let imitations = [
+        in_the_first_format_s_name(valid, "key", &[], "11"),
+        in_the_first_format_s_name(valid, "key", &["other"], "10"),
+        in_the_first_format_s_name(Validity::after(Slot(0), 1), "key", &[], "10"),
+        Payment::new(valid, b"key", [b"\xffanother"], b"10").unwrap(),
+    ];
+    save_all(&direct(&cluster, 1), &imitations).await;
+    let (_gateway, app) = start(&cluster, &[]);
+    let paid = proven(&committee(&cluster), &app.pay("key", "", "10").await);
+    assert!(!imitations.contains(&paid));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_converted_outbox_answers_with_the_copy_that_counts_also_if_that_is_before_its_reading() {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "outbox");
+    let client = direct(&cluster, 1);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let [foreseen, own] =
+        ["key", "own"].map(|it| in_the_first_format_s_name(validity, it, &[], "10"));
+    let first = client.pay(&foreseen).await.unwrap().position();
+    pass(&cluster, first.slot).await;
+    let settlement = Settlement::of_receipt(client.pay(&own).await.unwrap());
+    let disk = Arc::new(FolderDisk::open(cluster.path("outbox")).unwrap());
+    let mut settled = RecordLog::open(disk, "settled", u64::MAX).unwrap();
+    settled.push(&(0u64, settlement)).unwrap();
+    settled.sync().unwrap();
+    drop(settled);
+    assert!(direct(&cluster, 2).pay(&foreseen).await.unwrap().position() > first);
+
+    let (_gateway, app) = start(&cluster, &[]);
+    assert_eq!(position(&app.pay("key", "", "10").await), first);
 }
 
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.

@@ -5,6 +5,7 @@
 
 use sha2::{Digest, Sha256};
 use tidelog_core::{Payment, Validity};
+use tidelog_store::Location;
 
 use super::record::{Carriers, Record, Stamp};
 use super::{Pending, Stage, weight};
@@ -18,9 +19,8 @@ const STAMPED_BYTES: usize = 1 << 20;
 const SEALED_BYTES_PER_SECOND: usize = 1 << 20;
 
 impl Pending {
-    /// Gives the oldest groups that have no validity this one, and returns what is to be sent.
-    /// The history ends in `segment`.
-    pub fn stamp(&mut self, validity: Validity, segment: u32) -> Result<Vec<Payment>, Error> {
+    /// The last group of the next stamping, if any waits, and all its drafts.
+    pub fn next_to_stamp(&self) -> (Option<Location>, Vec<&Payment>) {
         let (mut through, mut drafts, mut bytes) = (None, Vec::new(), 0);
         for (group, keys) in &self.unstamped {
             through = Some(*group);
@@ -32,12 +32,31 @@ impl Pending {
                 break;
             }
         }
-        let Some(through) = through else { return Ok(Vec::new()) };
-        if self.stamped_in.0 != self.progress.time {
-            self.stamped_in = (self.progress.time, 0);
+        (through, drafts)
+    }
+
+    /// Lets the draft with `key` be settled without a stamp. False if it does not wait for one.
+    pub fn withdraw(&mut self, key: KeyHash) -> bool {
+        let entry = self.entries.get_mut(&key).filter(|it| it.stage == Stage::Accepted);
+        let Some(entry) = entry else { return false };
+        entry.stage = Stage::Settling;
+        if let Ok(at) = self.unstamped.binary_search_by_key(&entry.group, |(group, _)| *group) {
+            self.unstamped[at].1.retain(|it| *it != key);
+            if self.unstamped[at].1.is_empty() {
+                self.unstamped.remove(at);
+            }
         }
-        self.stamped_in.1 += bytes;
-        let is_for_all = self.stamped_in.1 <= SEALED_BYTES_PER_SECOND;
+        true
+    }
+
+    /// Gives the oldest groups that have no validity this one, and returns what is to be sent.
+    /// The history ends in `segment`.
+    pub fn stamp(&mut self, validity: Validity, segment: u32) -> Result<Vec<Payment>, Error> {
+        let (Some(through), drafts) = self.next_to_stamp() else { return Ok(Vec::new()) };
+        let now = self.progress.time;
+        let before = if self.stamped_in.0 == now { self.stamped_in.1 } else { 0 };
+        let bytes = before + drafts.iter().map(|it| it.bytes().len()).sum::<usize>();
+        let is_for_all = bytes <= SEALED_BYTES_PER_SECOND;
 
         let (run, number) = self.next_serial;
         let serial = Serial { run, number, slot: validity.first() };
@@ -50,6 +69,7 @@ impl Pending {
         };
         let stamp = Stamp { through, expiry: validity.expiry, lifetime: validity.lifetime };
         let record = self.log.push(&Record::Sealed { stamp, serial, binding, carriers })?;
+        self.stamped_in = (now, bytes);
         self.next_serial.1 += 1;
         let mut stamped = self.give_seal(stamp, seal, carriers);
         if carriers == Carriers::None {
