@@ -14,8 +14,11 @@ Notes are records of the history, so they are synced, indexed, counted and forgo
 Notes are bounded by the disk budget, or a stranger could fill the outbox. A backup in whose name the log was flooded beyond that bound can still pay twice, which is a known issue.
 The other choices at the bound are to wait, or to search the log for each new payment, and both would let a stranger hold up every gateway that is upgraded.
 
+An independent review found two faults in this. A stranger's payment in two outboxes' names was noted by both, so two firms could be told "saved" for one payment. It now gets no note.
+And a receipt had 5 s to arrive, or 30 s without failover, so a large one on a thin link held up all payments for ever. Each try now gets twice as long as the last took, up to three minutes for a validator.
+
 ## Test
-`conversion.rs` in `crates/gateway/tests/outbox`, with a power cut at each write. In the cluster tests, `a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found` and the three after it.
+`conversion.rs` in `crates/gateway/tests/outbox`, with a power cut at each write. In the cluster tests, `a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found` and the four after it.
 
 ## Cost
 After an upgrade new payments wait for that reading, and so for one validator to download to the head. A folder that 710e52e had converted downloads all payments that it remembers.

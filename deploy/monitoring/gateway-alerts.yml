@@ -56,7 +56,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
-          description: No validator serves it, or the log has stopped. Its own log and `tidelog status` say which.
+          description: No validator serves it, the log has stopped, or it still reads the log after an upgrade. Its own log and `tidelog status` say which.
 
       - alert: GatewayCannotRead
         expr: tidelog_gateway_cannot_read == 1

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -172,6 +173,16 @@ impl Client {
         first: ValidatorId,
         position: Position,
     ) -> Result<Receipt, Error> {
+        self.receipt_patiently(first, position, Duration::ZERO).await
+    }
+
+    /// The same, but each validator has at least `patience` to answer, as a large receipt on a thin link needs.
+    pub async fn receipt_patiently(
+        &self,
+        first: ValidatorId,
+        position: Position,
+        patience: Duration,
+    ) -> Result<Receipt, Error> {
         let request = ReceiptRequest { slot: position.slot.0, index: position.index };
         let limit = if self.validators.options.failover {
             ATTEMPT_TIMEOUT
@@ -186,7 +197,7 @@ impl Client {
                 break;
             }
             let mut stub = self.validators.stub(validator);
-            let answer = answered(validator, limit, stub.get_receipt(request)).await;
+            let answer = answered(validator, limit.max(patience), stub.get_receipt(request)).await;
             let verify = |answer: tonic::Response<_>| {
                 audit::receipt(&self.validators.committee, position, answer.into_inner())
                     .map_err(|lie| lie.by(validator))

@@ -1,14 +1,19 @@
 //! Settles the drafts that [repeat a payment in the log](crate::outbox::Outbox::repeated), by that payment's receipt.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::Error;
 use tidelog_core::{Payment, Position, Receipt, Slot, ValidatorId};
+use tokio::time::Instant;
 
 use crate::Refusal;
 use crate::courier::{Courier, pause};
 
 /// Receipts that are fetched at once.
 const FETCHES: usize = 16;
+/// The longest that one validator gets for a receipt. That of the largest payment then needs 50 kbps.
+const MOST_PATIENCE: Duration = Duration::from_secs(180);
 
 impl Courier {
     /// Settles those that hold up the next stamping.
@@ -21,11 +26,15 @@ impl Courier {
 
     async fn adopt(&self, position: Position, read_from: Slot) -> Result<(), Refusal> {
         let (mut witness, mut has_failed) = (self.searcher.home(), false);
+        let mut patience = Duration::ZERO;
         let receipt = loop {
-            match self.first_receipt(witness, position, read_from).await {
+            let began = Instant::now();
+            match self.first_receipt(witness, position, read_from, patience).await {
                 Ok(receipt) => break receipt,
                 Err(error) => pause("get a receipt", &error, &mut has_failed).await,
             }
+            // All later payments wait for this receipt, and the own link may be what is slow.
+            patience = (2 * began.elapsed()).min(MOST_PATIENCE);
             witness = self.searcher.another(witness);
         };
         self.metrics.saved.inc();
@@ -38,14 +47,18 @@ impl Courier {
         witness: ValidatorId,
         position: Position,
         read_from: Slot,
+        patience: Duration,
     ) -> Result<Receipt, Error> {
-        let receipt = self.searcher.receipt_from(witness, position).await?;
+        let receipt = self.searcher.receipt_patiently(witness, position, patience).await?;
         let payment = Payment::parse(receipt.transaction.clone());
         if let Some(older) = payment.filter(|it| it.validity().first() < read_from) {
             let mut search = self.searcher.search(&[older], read_from, witness);
             while let Some(found) = search.next().await? {
                 if let Some((first, _)) = found.copies.first() {
-                    return self.searcher.receipt_from(found.validator, *first).await;
+                    return self
+                        .searcher
+                        .receipt_patiently(found.validator, *first, patience)
+                        .await;
                 }
             }
         }

@@ -122,9 +122,9 @@ impl Lookout {
 fn report_overflow(before: Slot) {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
-            tracing::error!(
-                "before slot {before} the log holds more unknown payments in this outbox's name than it \
-             has room to note. If it is a backup, it pays the others again when they are retried"
-            );
-        });
+        tracing::error!(
+            "before slot {before} the log holds more unknown payments in this outbox's name than \
+             it has room to note. If it is a backup, it pays the others again on a retry"
+        );
+    });
 }

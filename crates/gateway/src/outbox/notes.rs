@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, HashSet};
 use tidelog_core::{Digest, Payment, Position, Receipt, Slot, codec};
 
 use super::conversion::Conversion;
+use super::identity::OWN_TOPIC;
 use super::index::KeyHash;
 use super::seal::NEVER_VALID;
 use super::settlement::Settlement;
@@ -43,7 +44,7 @@ impl Outbox {
     pub fn note(&mut self, payments: &[(Position, Payment)], now: u64) -> Result<bool, Refusal> {
         let Some(mut conversion) = self.conversion() else { return Ok(true) };
         let (mut notes, mut names) = (Vec::new(), HashSet::new());
-        for (position, payment) in payments {
+        for (position, payment) in payments.iter().filter(|(_, it)| has_one_payer(it)) {
             let key = KeyHash::of(payment.key());
             if self.pending.is_stamped(key) || self.is_settled(key)? {
                 continue;
@@ -113,6 +114,11 @@ impl Outbox {
         let place = self.history.place(key);
         Ok(self.or_halt(place)?.is_some())
     }
+}
+
+/// No gateway pays in two outboxes' names. If both answered with such a payment, the payee would get one for two.
+fn has_one_payer(payment: &Payment) -> bool {
+    payment.topics().filter(|it| it.starts_with(&[OWN_TOPIC])).count() == 1
 }
 
 /// It leaves out the validity, and the topics that a gateway adds, none of which is text.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidelog_core::{Digest, Payment, Position, Slot};
+use tidelog_core::{Digest, Payment, Position, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox};
 use tidelog_store::{MemoryDisk, RecordLog};
 
@@ -110,11 +110,64 @@ fn a_stranger_s_payments_take_a_tenth_of_its_budget_at_most_and_are_forgotten_li
 #[test]
 #[should_panic(expected = "known issue")]
 fn it_repeats_no_payment_however_many_a_stranger_has_made_before_that() {
+    let payments = [imitations(0..MOST_NOTES), vec![paid("retried", 5)]].concat();
+    assert!(!pays_after(&payments), "known issue: it had no room for the note");
+}
+
+/// The other outbox would answer with it too, and the payee would get one payment for two.
+#[test]
+fn a_payment_that_is_also_in_the_name_of_another_outbox_answers_no_request() {
+    let (position, own) = paid("rent", 5);
+    let topics = own.topics().chain([&b"\xffanother!"[..]]);
+    let shared = Payment::new(own.validity(), own.key(), topics, &own.data()).unwrap();
     let folder = empty(0);
     let mut outbox = folder.open();
-    read(&mut outbox, &[imitations(0..MOST_NOTES), vec![paid("retried", 5)]].concat());
+    read(&mut outbox, &[(position, shared)]);
+    offer(&mut outbox, "rent", 0).unwrap();
+    assert_eq!(stamped_keys(&mut outbox), [b"rent"]);
+}
+
+/// Whether a backup that has found `payments` pays when it is asked for "retried", with no topic.
+fn pays_after(payments: &[(Position, Payment)]) -> bool {
+    let folder = empty(0);
+    let mut outbox = folder.open();
+    read(&mut outbox, payments);
     offer(&mut outbox, "retried", 0).unwrap();
-    assert!(stamped_keys(&mut outbox).is_empty(), "known issue: it had no room for the note");
+    !stamped_keys(&mut outbox).is_empty()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn it_repeats_no_payment_whose_retry_names_fewer_topics() {
+    let (position, plain) = paid("retried", 5);
+    let topics = plain.topics().chain([&b"bob"[..]]);
+    let original = Payment::new(plain.validity(), plain.key(), topics, &plain.data()).unwrap();
+    assert!(!pays_after(&[(position, original)]), "known issue: a note matches only exactly");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn it_repeats_no_payment_that_its_original_still_has_under_way() {
+    let (folder, end) = (empty(0), Slot(HEAD).plus(Validity::LONGEST.into()));
+    let mut outbox = folder.open();
+    outbox.advance_conversion(Slot(HEAD), Some(end)).unwrap();
+    offer(&mut outbox, "retried", 0).unwrap();
+    let stamped = stamped_keys(&mut outbox);
+    outbox.note(&[paid("retried", HEAD + 1)], 0).unwrap();
+    assert!(stamped.is_empty(), "known issue: it stamps at the head, before that is saved");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_note_that_is_damaged_while_its_retry_waits_holds_up_no_other_payment() {
+    let folder = empty(0);
+    let mut outbox = folder.open();
+    offer(&mut outbox, "imitation 0", 0).unwrap();
+    offer(&mut outbox, "new", 0).unwrap();
+    read(&mut outbox, &imitations(0..MOST_NOTES));
+    folder.disk.flip_bit("settled/0000000000", 8 * 500);
+    let stamped = outbox.stamp(validity(HEAD)).map(|it| it.len());
+    assert!(stamped == Ok(1), "known issue: nothing is stamped: {stamped:?}");
 }
 
 #[test]

@@ -308,6 +308,31 @@ async fn a_converted_outbox_answers_with_the_copy_that_counts_also_if_that_is_be
     assert_eq!(position(&app.pay("key", "", "10").await), first);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_converted_outbox_gets_a_receipt_that_takes_over_a_minute_on_its_link() {
+    const BYTES_PER_SECOND: u32 = 14_000;
+    let (cluster, data) = (Cluster::running(4), "1".repeat(900_000));
+    of_the_first_format(&cluster, "outbox");
+    let client = direct(&cluster, 1);
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let original = in_the_first_format_s_name(validity, "large", &[], &data);
+    let paid = client.pay(&original).await.unwrap().position();
+
+    let folder = cluster.path("outbox");
+    let disk = Arc::new(FolderDisk::open(&folder).unwrap());
+    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX };
+    let mut outbox = Outbox::open(disk, &folder, committee(&cluster).id(), limits).unwrap();
+    let retry = outbox.identity().draft("large", &[], data.as_bytes()).unwrap();
+    outbox.accept(&[retry], 0).unwrap();
+    outbox.sync().unwrap();
+    drop(outbox);
+
+    let (gateway, app) = thin_link::start(&cluster, BYTES_PER_SECOND);
+    app.until_metric("pending", 0).await;
+    assert_eq!(position(&app.state("large").await), paid);
+    gateway.stop();
+}
+
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.
 fn fill(cluster: &Cluster) {
     let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
