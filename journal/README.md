@@ -157,6 +157,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
 - [A bucket that was kept did not serve at once, and was restored all the same](bug-kept-bucket-restored.md)
 - [Whoever could write to a bucket could make its validator lie](bug-forged-packs.md)
+- [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)

@@ -26,3 +26,4 @@ A spilled chunk or stand-in counts only with the header that was ordered.
 
 33 bytes for each archived slot, behind what older releases read, and a spare byte of each row. With `keep = "whole"`, each fetched pack is coded again (not measured).
 Slots that an earlier release archived have no tag. They are served as before, but after the loss of the disk, or of both `log/index` and `log/tree`, they are read in vain and downloaded again.
+A thinned mended batch among them is downloaded again after the loss of `log/index` alone.

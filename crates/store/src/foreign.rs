@@ -12,6 +12,7 @@ use crate::{
     chunks::Stored,
     format::Frame,
     log::Archived,
+    stand_ins::StandIn,
 };
 
 /// How many headers of a pack are held against the blocks. A pack is written whole, so a few tell whose
@@ -39,7 +40,8 @@ fn header(section: Section, frame: &Frame) -> Option<(Slot, Header)> {
     }
 }
 
-fn is_of_another_log(blocks: &Blocks, slot: Slot, header: &Header) -> bool {
+/// Whether the block of `slot` is there, and names another header.
+pub(crate) fn is_of_another_log(blocks: &Blocks, slot: Slot, header: &Header) -> bool {
     matches!(blocks.containing(slot), Ok(Some(full)) if full.header(slot) != Some(header))
 }
 
@@ -47,8 +49,11 @@ fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> 
     let Settings { thresholds, me, .. } = *settings;
     match section {
         Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
-            stored.is_chunk_of(&stored.header)
-                && stored.chunk.verify(thresholds, &stored.header, me).is_none()
+            if stored.is_chunk_of(&stored.header) {
+                stored.chunk.verify(thresholds, &stored.header, me).is_none()
+            } else {
+                !frame.value().is_some_and(|(_, it): (Slot, StandIn)| it.is_sound(thresholds))
+            }
         }),
         Section::Log => frame
             .value::<(Slot, Archived)>()

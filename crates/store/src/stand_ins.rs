@@ -4,11 +4,11 @@
 //! are enough to judge it. So the validator keeps k as a **stand-in** for its own. That goes among the
 //! spilled chunks, and like them is catalogued, scrubbed, and deleted once its slot is released.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Chunk, Header, Slot, ValidatorId};
+use tidelog_core::{Chunk, Header, Slot, Thresholds, ValidatorId};
 
 use crate::{
     Held, Judged, LogEntry, Result, Store, archive::packs::Section, chunks::Stored, format::Draft,
@@ -23,7 +23,7 @@ const BYTES_AT_ONCE: u64 = 16_000_000;
 
 /// A frame among the spilled chunks. It begins like the others, so that it can be told from them.
 #[derive(Serialize, Deserialize)]
-struct StandIn {
+pub(crate) struct StandIn {
     mark: Stored,
     chunks: Vec<(ValidatorId, Chunk)>,
 }
@@ -33,6 +33,14 @@ impl StandIn {
     fn of(entry: &LogEntry) -> Option<Self> {
         let mark = Stored::stand_in(entry.header);
         (!entry.chunks.is_empty()).then(|| Self { mark, chunks: entry.chunks.clone() })
+    }
+
+    /// Whether it has the true chunks of k holders, and no others.
+    pub fn is_sound(&self, thresholds: Thresholds) -> bool {
+        let holders = self.chunks.iter().cloned().map(|(holder, chunk)| {
+            chunk.verify(thresholds, &self.mark.header, holder).map(|_| holder)
+        });
+        holders.collect::<Option<BTreeSet<_>>>().is_some_and(|it| it.len() >= thresholds.k)
     }
 }
 

@@ -175,14 +175,22 @@ impl Packs {
         Ok(None)
     }
 
-    /// The slots that a pack still holds, which are none if it is gone, and about its size.
-    pub fn slots_in(&self, section: Section, name: PackName) -> Result<(Vec<Slot>, u64)> {
+    /// The slots at which a pack still holds a value that `fits`, and about its size. They are none if
+    /// it is gone.
+    pub fn slots_in<T: DeserializeOwned>(
+        &self,
+        section: Section,
+        name: PackName,
+        fits: impl Fn(Slot, &T) -> bool,
+    ) -> Result<(Vec<Slot>, u64)> {
         // Readers go by the listing, so a pack that only the cache still has is gone.
         if !self.listing(section.folder(name.first))?.iter().any(|(listed, _)| *listed == name) {
             return Ok((Vec::new(), 0));
         }
         let pack = self.pack(&section.path(name))?;
-        Ok((pack.frames.keys().copied().collect(), pack.memory))
+        let values = pack.frames.values().filter_map(Frame::value::<(Slot, T)>);
+        let slots = values.filter(|(slot, value)| fits(*slot, value)).map(|(slot, _)| slot);
+        Ok((slots.collect(), pack.memory))
     }
 
     /// Whether a spilled pack holds a value at `slot` that `fits`. That pack is then in the catalogue,

@@ -16,6 +16,7 @@ use crate::{
         name::{FOLDER_SLOTS, PackName},
         packs::{Packs, Section},
     },
+    foreign::is_of_another_log,
     losses::Loss,
 };
 
@@ -62,7 +63,8 @@ impl Chunks {
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
     /// slots, but not which, so each that it lacks between the first and the last counts.
     fn check_pack(&self, name: PackName, store: &Store) -> Result<u64> {
-        let (held, bytes) = store.packs.slots_in(Section::Spilled, name)?;
+        let fits = |slot, it: &Stored| !is_of_another_log(store.blocks(), slot, &it.header);
+        let (held, bytes) = store.packs.slots_in(Section::Spilled, name, fits)?;
         // A pack that was swept meanwhile is released by now.
         let released = self.released();
         if PackName::of(&held) == Some(name) || name.last < released {

@@ -137,6 +137,21 @@ fn a_recoding_that_was_thinned_without_a_tag_is_still_served() {
     assert_eq!(recoding, history.entry(MENDED).recoding);
 }
 
+#[test]
+fn packs_without_tags_mend_a_lost_tree_and_all_of_a_lost_index_but_the_rows_of_recodings() {
+    let history = history();
+    let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    for (lost, downloaded) in [("log/tree", &[][..]), ("log/index", &[MENDED])] {
+        let machine = upgraded(&old);
+        machine.disk.remove(lost).unwrap();
+        tidelog_store::rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings)
+            .unwrap();
+        let store = machine.open();
+        assert_eq!(retrieve(&store, &history), downloaded);
+        assert_eq!(store.log().recoding(Slot(MENDED)).unwrap(), history.entry(MENDED).recoding);
+    }
+}
+
 /// The cluster was founded anew with the same keys, so the old packs have good tags.
 #[test]
 fn a_pack_of_an_earlier_log_never_stands_for_the_slot_of_this_one() {

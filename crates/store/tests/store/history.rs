@@ -84,16 +84,9 @@ impl History {
     /// A batch whose padding is not zero, so that no bytes code to its root.
     pub fn disperse_mended(&mut self, lane: usize, size: usize) -> Dispersed {
         let Dispersed { header, bytes, .. } = self.disperse(lane, size);
-        let layout = Layout::new(thresholds(), header.length);
-        let mut padded = bytes.to_vec();
-        padded.resize(thresholds().k * layout.chunk_bytes, 1);
-        let encoding = Encoding::of(thresholds(), &padded);
-        let chunks =
-            Vec::from_iter(thresholds().validators().map(|id| encoding.chunk_without_row_path(id)));
-        let tree = chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it.data[..])));
-        let header = Header { root: tree.root(), ..header };
+        let (root, chunks) = badly_padded(&header, &bytes);
+        let (header, chunk) = (Header { root, ..header }, chunks[ME.index()].clone());
         self.proposed[lane] = header.tip();
-        let chunk = Chunk { path: tree.path(ME.index()), ..chunks[ME.index()].clone() };
         Dispersed { header, bytes, chunk, judged: Judged::Mended }
     }
 
@@ -133,10 +126,11 @@ impl History {
         }
     }
 
-    /// An entry with as many chunks as a stand-in takes. They prove nothing.
+    /// An entry with as many chunks as a stand-in takes. They have good paths, but no rows.
     pub fn entry_with_chunks(&self, slot: u64) -> LogEntry {
-        let chunks = vec![(ME, self.slots[slot as usize].chunk.clone()); thresholds().k];
-        LogEntry { chunks, ..self.entry(slot) }
+        let Dispersed { header, bytes, .. } = &self.slots[slot as usize];
+        let chunks = thresholds().validators().zip(badly_padded(header, bytes).1);
+        LogEntry { chunks: chunks.take(thresholds().k).collect(), ..self.entry(slot) }
     }
 
     pub fn entries(&self, slots: std::ops::Range<u64>) -> Vec<LogEntry> {
@@ -146,6 +140,19 @@ impl History {
     pub fn tree(&self, size: u64) -> Tree {
         Tree::new((0..size).map(|slot| self.entry(slot).leaf.hash()).collect())
     }
+}
+
+/// The root and all chunks of `bytes` with a padding that is not zero.
+fn badly_padded(header: &Header, bytes: &[u8]) -> (Digest, Vec<Chunk>) {
+    let layout = Layout::new(thresholds(), header.length);
+    let mut padded = bytes.to_vec();
+    padded.resize(thresholds().k * layout.chunk_bytes, 1);
+    let encoding = Encoding::of(thresholds(), &padded);
+    let mut chunks =
+        Vec::from_iter(thresholds().validators().map(|id| encoding.chunk_without_row_path(id)));
+    let tree = chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it.data[..])));
+    chunks.iter_mut().enumerate().for_each(|(index, chunk)| chunk.path = tree.path(index));
+    (tree.root(), chunks)
 }
 
 pub fn vote(batches: &[Dispersed]) -> Commit {

@@ -1,10 +1,10 @@
 //! The chunks of unclean batches, which no download gives back, beside damaged disks and archives.
 
-use tidelog_core::Slot;
-use tidelog_store::{Disk, Maintenance, Settings, Store};
+use tidelog_core::{Encoding, Slot};
+use tidelog_store::{Disk, LogEntry, Maintenance, Settings, Store};
 
 use crate::{
-    history::{History, decide, settings, vote},
+    history::{History, ME, decide, settings, thresholds, vote},
     machine::{Machine, tidy},
 };
 
@@ -97,4 +97,81 @@ fn a_spilled_chunk_of_an_earlier_log_neither_makes_up_for_a_lost_one_nor_hides_i
     let entry = history.entry_with_chunks(slot.0);
     store.keep_stand_ins(std::slice::from_ref(&entry)).unwrap();
     assert_eq!(store.stand_in(slot).unwrap(), entry.chunks);
+}
+
+/// A history whose first slot is of `lane`. All other slots are the same for any `lane`.
+fn beginning_with(lane: usize) -> History {
+    let mut history = History::new();
+    for lane in std::iter::once(lane).chain([0; 10 * BLOCKS]) {
+        let batch = history.disperse(lane, 300);
+        history.order(&[batch]);
+    }
+    history
+}
+
+/// A validator that has voted for `history`, with the first pack of one that has voted for `forged`.
+fn with_forged_pack(history: &History, forged: &History) -> Machine {
+    let [victim, forger] = [history, forged].map(|history| {
+        let settings = Settings { chunk_budget: 200_000, segment_bytes: 16_000, ..settings() };
+        let machine = Machine::new(settings);
+        let store = machine.open();
+        for (full, batch) in history.blocks[1..].iter().zip(history.slots.chunks(1)) {
+            store.commit(&vote(batch)).unwrap();
+            store.commit(&decide(full)).unwrap();
+            tidy(&store).unwrap();
+        }
+        machine
+    });
+    assert!(victim.fsck().is_clean());
+    let path = &victim.files_in("archive/spilled/")[0];
+    assert_eq!(*path, forger.files_in("archive/spilled/")[0]);
+    victim.disk.remove(path).unwrap();
+    victim.disk.write(path, 0, &forger.disk.read(path, 0, usize::MAX).unwrap()).unwrap();
+    victim
+}
+
+/// Only the last few headers of a pack are looked at when it is fetched.
+#[test]
+fn a_spilled_chunk_of_another_batch_among_true_ones_is_a_loss() {
+    let history = beginning_with(2);
+    let machine = with_forged_pack(&history, &beginning_with(3));
+    assert_eq!(machine.fsck().lost_spilled, [Slot(0)..Slot(1)]);
+    let store = machine.open();
+    assert_eq!(store.chunk(&history.slots[0].header, Slot(0)).unwrap(), None);
+    assert_eq!(store.health().lost_slots(store.log().len()), 1);
+    restore(&store, &history);
+    assert!(is_restored(&store), "{:?}", store.health());
+}
+
+#[test]
+fn a_stand_in_counts_only_with_k_true_chunks() {
+    let (machine, store, history) = spilled(None);
+    drop(store);
+    delete(&machine, machine.files_in("archive/spilled/"));
+    let (slot, entry) = (Slot(INVALID as u64), history.entry_with_chunks(INVALID as u64));
+    let of_another_batch = history.entry_with_chunks(slot.0 - 2).chunks;
+    for chunks in [of_another_batch, vec![entry.chunks[0].clone(); thresholds().k]] {
+        let store = machine.snapshot().open();
+        store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
+        assert_eq!(store.chunk(&entry.header, slot).unwrap(), None);
+        tidy(&store).unwrap();
+        assert!(store.wanted_stand_ins().contains(&slot));
+        store.keep_stand_ins(&[LogEntry { chunks, ..entry.clone() }]).unwrap();
+        tidy(&store).unwrap();
+        assert!(store.wanted_stand_ins().contains(&slot), "the forgery has made up for the loss");
+        restore(&store, &history);
+        assert!(is_restored(&store) && store.stand_in(slot).unwrap() == entry.chunks);
+    }
+}
+
+/// A reader needs that path if the batch turns out to be unclean.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_spilled_chunk_whose_row_path_was_taken_away_is_a_loss() {
+    let (mut history, forged) = (beginning_with(2), beginning_with(2));
+    let first = &mut history.slots[0];
+    first.chunk = Encoding::of(thresholds(), &first.bytes).chunk(ME);
+    assert_ne!(first.chunk, forged.slots[0].chunk);
+    let lost = with_forged_pack(&history, &forged).fsck().lost_spilled;
+    assert!(!lost.is_empty(), "known issue: it counts a chunk that cannot help to mend its batch");
 }
