@@ -211,6 +211,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A long round trip kept validators from connecting](bug-long-round-trips.md)
 - [A short pause of the machine collapsed its uplink](bug-paused-machine.md)
 - [A low estimate of a downlink held itself down, and reading stood still](bug-estimate-holds-itself-down.md)
+- [A slowed socket slept for a minute, and reading stood still](bug-socket-that-slept.md)
 - [A rush of reports held an estimate above its link](bug-estimate-above-the-link.md)
 - [Liars and their victims made an idle link look full](bug-idle-link-looks-full.md)
 - [Liars could fill a link with bytes that nobody asked for](bug-unasked-bytes.md)

@@ -17,7 +17,7 @@ Chunks are timed only from when the socket's limit has let them all go (B2). Tha
 so far behind it. A first fix allowed only for the bytes that were left, and so called a long backlog held up halfway through (2 MB at 0.15 MB/s after 6.9 s). Dividing
 the whole by the newest estimate would do the same as soon as that rose.
 
-The estimate still collapses at such a pause. In two runs with the first fix, the validator then needed 15 and 17 s to read again.
+The estimate still collapses at such a pause. In two runs with the first fix, the validator then needed 15 and 17 s to read again. [Another cause](bug-socket-that-slept.md) was found later.
 
 ## Test
 

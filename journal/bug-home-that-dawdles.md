@@ -15,6 +15,9 @@ receipts are compared. A liar that is quick only with those single transactions 
 A home can still take up to 1.5 s, or up to twice as long as the others. Honest validators differ by as much. A client that sends little gains little, since those single
 transactions are much of its load: in the tests' model a home of 1.7 s kept half of one transaction a second, and a ninth of five.
 
+In the first case, at n = 16 with five such homes, three runs each: the median fell from 2,191 ms to between 515 and 603. The p99 fell from 7.2 to 7.5 s to between 2.8 and 3.5 s,
+so two of the runs still missed that scenario's 3 s.
+
 ## Test
 `a_home_that_was_slow_from_the_start_is_found_out` is back, and passes. Four more in `client/tests/routing` have f such liars, one that is quick with trials, a home
 that recovers, and one whose spares die. The test in which a home of 2.4 s kept its load beside others of 0.8 s now has the others at 1.25 s.

@@ -13,7 +13,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::pacing::SLOWEST_NEAR_SOCKET;
+
 const PACKET_BYTES: u64 = 1400;
+/// Only loopback has larger segments.
+const LARGEST_ON_A_WIRE: u32 = 16 << 10;
 
 /// Its connection reads and writes it, while pacing sets its rate through a [`Throttle`].
 pub(crate) struct Tcp(Arc<Mutex<TcpStream>>);
@@ -23,6 +27,8 @@ pub(crate) struct Tcp(Arc<Mutex<TcpStream>>);
 pub(crate) struct Throttle {
     socket: Weak<Mutex<TcpStream>>,
     bytes_per_s: f64,
+    /// Pacing goes by the whole path, and cannot know that a proxy on this machine makes the socket's own short.
+    is_loopback: bool,
     packets: (u32, u32),
 }
 
@@ -58,6 +64,7 @@ impl Tcp {
         Throttle {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,
+            is_loopback: SockRef::from(&*stream).tcp_mss().is_ok_and(|it| it > LARGEST_ON_A_WIRE),
             packets: ((written / PACKET_BYTES) as u32, 0),
         }
     }
@@ -79,6 +86,7 @@ impl Throttle {
 
     /// This also holds back what the kernel has taken already, and what it sends again after a loss.
     pub fn set(&mut self, bytes_per_s: f64) {
+        let bytes_per_s = bytes_per_s.max(if self.is_loopback { SLOWEST_NEAR_SOCKET } else { 0.0 });
         let is_worth_a_call = !(0.8..1.25).contains(&(bytes_per_s / self.bytes_per_s));
         if let Some(_socket) = self.socket.upgrade().filter(|_| is_worth_a_call) {
             self.bytes_per_s = bytes_per_s;
@@ -169,5 +177,35 @@ impl AsyncWrite for Tcp {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_socket_on_loopback_sends_again_soon_after_a_very_low_limit_is_raised() {
+        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        let (mut near, (mut far, _)) = (Tcp::new(near).unwrap(), port.accept().await.unwrap());
+        let mut throttle = near.adopt(0);
+        let mut transfer = async |length| {
+            let (sent, mut received) = (vec![0; length], vec![0; length]);
+            tokio::try_join!(near.write_all(&sent), far.read_exact(&mut received)).unwrap();
+        };
+        transfer(3_000_000).await;
+
+        throttle.set(1000.0);
+        let raise = async {
+            sleep(Duration::from_millis(300)).await;
+            throttle.set(25e6);
+        };
+        let both = async { tokio::join!(transfer(300_000), raise) };
+        timeout(Duration::from_secs(30), both).await.expect("the kernel still waits");
     }
 }

@@ -346,7 +346,9 @@ impl Pacing {
                 path.is_backlogged =
                     under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
                 let bulk = if path.is_backlogged { pace / 4.0 } else { pace.min(chunks) };
-                actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(SLOWEST_SOCKET) });
+                let is_near = path.out.round_trip(&path.back).is_some_and(|it| it < NEAR);
+                let least = if is_near { SLOWEST_NEAR_SOCKET } else { SLOWEST_SOCKET };
+                actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(least) });
             }
         }
     }

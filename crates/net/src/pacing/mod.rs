@@ -28,5 +28,6 @@ mod unreported;
 mod uploads;
 
 pub use machine::{Action, Bandwidth, Pacing};
+pub(crate) use parameters::SLOWEST_NEAR_SOCKET;
 pub use stamp::Stamp;
 pub use uploads::Upload;

@@ -52,6 +52,11 @@ pub const LEAST_SHARE: f64 = 0.02;
 /// In seconds. A socket that holds more than this of its pace is slowed down, but not below the rate.
 pub const BACKLOG: f64 = 0.6;
 pub const SLOWEST_SOCKET: f64 = 1000.0;
+/// On a path with a round trip under this, the kernel sends up to 64 KB as one packet. It then waits
+/// for as long as that takes at the socket's limit, even if the limit is raised meanwhile.
+pub const NEAR: Duration = Duration::from_millis(10);
+/// The least limit there, which keeps that wait to a second.
+pub const SLOWEST_NEAR_SOCKET: f64 = 65_536.0;
 /// One peer's turn on the link lasts this long.
 pub const TURN: Duration = Duration::from_millis(2);
 /// A turn has at least this many bytes, since each costs a packet.

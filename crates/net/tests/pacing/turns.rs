@@ -154,6 +154,23 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
 }
 
 #[test]
+fn the_socket_of_a_near_reader_is_never_so_slow_that_one_packet_stops_it_for_long() {
+    let (mut source, mut reader, mut least) = (Pacing::new(2), Pacing::new(2), f64::INFINITY);
+    for now in (1..2000).map(ms) {
+        let mut actions = Vec::new();
+        reader.on_stamp(now, id(SOURCE), source.stamp(now, id(READER)));
+        source.on_stamp(now, id(READER), Stamp { pace_kb: 1, ..reader.stamp(now, id(SOURCE)) });
+        source.poll(now, |_| true, &mut actions);
+        for action in actions.into_iter().filter(|_| now > ms(500)) {
+            if let Action::Limit { bulk, .. } = action {
+                least = least.min(bulk);
+            }
+        }
+    }
+    assert_eq!(least, 65_536.0);
+}
+
+#[test]
 fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_not() {
     let uplink = |channel| {
         let mut pacing = Pacing::new(4);
