@@ -108,7 +108,10 @@ impl Retriever {
                 self.buffer.appended(now, ticket, durable, &mut self.step);
                 self.backlog.forget_before(self.buffer.retrieved());
             }
-            Outcome::Repaired(slots) => self.buffer.repaired(ticket, &slots),
+            Outcome::Repaired(slots) => {
+                self.buffer.repaired(ticket, &slots);
+                self.is_repair_due = true;
+            }
             Outcome::Backfilled(stored) => self.backfill.stored(now, ticket, stored),
         }
     }

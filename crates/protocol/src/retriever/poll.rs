@@ -1,7 +1,6 @@
 //! One poll: check the answers that have come, ask for what is missing, and answer peers.
 
 use std::mem;
-use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_core::{Slot, ValidatorId};
@@ -104,19 +103,30 @@ impl Retriever {
             self.inspect_at = now + INSPECTION;
             self.announce_progress();
             self.backfill.look();
-            if let Some(damaged) = storage.first_damaged() {
-                self.recall(now, damaged, storage);
-            }
+            (self.is_repair_due, self.repair_from) = (true, Slot(0));
             self.ask_for_stand_ins(storage);
             self.releases.answer(storage, &mut self.step);
         }
+        if mem::take(&mut self.is_repair_due) {
+            self.recall_damaged(now, storage);
+        }
         for slot in mem::take(&mut self.recalls) {
-            self.recall(now, slot..self.buffer.retrieved(), storage);
+            let batches = self.buffer.recall(slot..self.buffer.retrieved(), storage);
+            self.policy.want(now, &batches);
         }
         for slot in mem::take(&mut self.evidence_recalls) {
             if let Some(header) = self.buffer.recall_evidence(slot, self.thresholds, storage) {
                 self.policy.want_unclean(now, slot, header);
             }
+        }
+    }
+
+    /// Between inspections it only moves forward, so a repair that fails or is undone cannot spin.
+    fn recall_damaged(&mut self, now: Duration, storage: &dyn Storage) {
+        if let Some(damaged) = storage.first_damaged().filter(|run| run.start >= self.repair_from) {
+            let batches = self.buffer.recall(damaged, storage);
+            self.repair_from = batches.last().map_or(self.repair_from, |(slot, _)| slot.next());
+            self.policy.want(now, &batches);
         }
     }
 
@@ -135,11 +145,6 @@ impl Retriever {
             let peers = self.thresholds.validators().filter(|id| *id != self.me);
             peers.for_each(|peer| self.step.send(peer, Message::Progress));
         }
-    }
-
-    fn recall(&mut self, now: Duration, slots: Range<Slot>, storage: &dyn Storage) {
-        let batches = self.buffer.recall(slots, storage);
-        self.policy.want(now, &batches);
     }
 
     fn poll_backfill(&mut self, storage: &dyn Storage, timer: &mut Timer) {

@@ -33,6 +33,10 @@ pub struct Retriever {
     pub(super) recalls: Vec<Slot>,
     /// The unclean slots whose chunks are wanted, until the next poll.
     pub(super) evidence_recalls: Vec<Slot>,
+    /// Whether the next poll looks for damage: at an inspection, and when a repair has ended.
+    pub(super) is_repair_due: bool,
+    /// Damage before this slot has had its turn, and waits for the next inspection.
+    pub(super) repair_from: Slot,
     pub(super) inspect_at: Duration,
     /// How far all peers have been told that it has retrieved.
     pub(super) announced: Slot,
@@ -72,6 +76,8 @@ impl Retriever {
             releases: Releases::new(me, verifier),
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
+            is_repair_due: false,
+            repair_from: Slot(0),
             inspect_at: Duration::ZERO,
             announced: Slot(0),
             step: Step::default(),

@@ -21,6 +21,7 @@ mod own_lane;
 mod own_slots;
 mod proposing;
 mod recovery;
+mod repairs;
 mod shapes;
 mod signature_checks;
 mod unclean;
