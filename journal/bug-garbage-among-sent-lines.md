@@ -14,6 +14,8 @@ known hashes again, so a cut could spoil those too.
 
 A second file says by its length how many hashes count, and grows only once they are synced. A hash that counts is not written again.
 If that file is missing, as in a folder of an earlier release, all hashes count.
+**Still open:** hashes that an earlier release adds once that file exists look like garbage, so their lines can be paid again if they move. A fix left to try is to
+mark durably that a write is under way, and to doubt hashes only then.
 
 ## Test
 

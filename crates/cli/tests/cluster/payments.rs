@@ -163,3 +163,16 @@ fn lines_that_an_earlier_release_has_sent_and_not_counted_are_still_known() {
     assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line"));
     assert_eq!(read(&cluster, &[]).len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_are_lines_that_an_earlier_release_has_added_after_this_one_began_to_count() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
+    // This release has sent the first line, and an earlier one the others.
+    let count = File::options().write(true).open(hashes_of_lines(&cluster).with_extension("count"));
+    count.unwrap().set_len(1).unwrap();
+    let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\n");
+    assert!(!edited.status.success(), "known issue: a line that has moved is paid again");
+}
