@@ -213,7 +213,13 @@ impl Client {
 
     /// All that is saved in the slot of `position`, which must hold a transaction. That takes one receipt and
     /// the batch, so it is the way to prove many of them. With failover it asks validator `first` before home.
-    pub async fn saved_slot(&self, first: ValidatorId, position: Position) -> Result<Saved, Error> {
+    /// The receipt is fetched [with `patience`](Self::receipt_patiently).
+    pub async fn saved_slot(
+        &self,
+        first: ValidatorId,
+        position: Position,
+        patience: Duration,
+    ) -> Result<Saved, Error> {
         let read = Read { from: Position { index: 0, ..position }, ..Read::default() };
         let scope =
             Scope { until: Some(position.slot.next()), first: Some(first), ..Scope::default() };
@@ -227,7 +233,7 @@ impl Client {
             }
         };
         let (receipt, (content, validator)) =
-            tokio::try_join!(self.receipt_from(first, position), content)?;
+            tokio::try_join!(self.receipt_patiently(first, position, patience), content)?;
         Saved::of_slot(self.validators.committee.thresholds(), receipt.proof, content, validator)
             .ok_or_else(|| Error::unavailable(first, "its receipt proves only part of the batch"))
     }

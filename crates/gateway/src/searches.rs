@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -13,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::{Error, FirstCopies};
 use tidelog_core::{Payment, Position, ValidatorId, Validity};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::Instant;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing, settlements_at};
@@ -24,10 +26,16 @@ const SEARCHES: usize = 8;
 const FETCHES: usize = 8;
 /// For up to this many payments of a slot, their receipts are likely to be less to download than its batch.
 const FEW: usize = 4;
+/// A validator gets no longer for receipts than their payments take at this rate, so that one that hangs holds up no small ones.
+const SLOWEST_BYTES_PER_SECOND: u64 = 5000;
 
 /// First copies in one slot, for which there is no proof yet.
 struct Unproven {
     positions: Vec<Position>,
+    /// Of their payments.
+    bytes: u64,
+    /// It grows after a failure, since the own link may be what is slow.
+    patience: Duration,
     /// Whom to ask first.
     witness: ValidatorId,
     has_failed: bool,
@@ -115,10 +123,13 @@ impl Courier {
         mut slot: Unproven,
         unproven: &UnboundedSender<Unproven>,
     ) -> Result<(), Refusal> {
-        match self.fetch(slot.witness, &slot.positions).await {
+        let began = Instant::now();
+        match self.fetch(&slot).await {
             Ok(settlements) => self.settle_searched(settlements).await?,
             Err(error) => {
                 pause("get a receipt", &error, &mut slot.has_failed).await;
+                let most = Duration::from_secs(slot.bytes / SLOWEST_BYTES_PER_SECOND);
+                slot.patience = (2 * began.elapsed()).min(most);
                 slot.witness = self.searcher.another(slot.witness);
                 drop(unproven.send(slot));
             }
@@ -133,14 +144,14 @@ impl Courier {
 
     async fn fetch(
         &self,
-        witness: ValidatorId,
-        positions: &[Position],
+        &Unproven { ref positions, patience, witness, .. }: &Unproven,
     ) -> Result<Vec<Settlement>, Error> {
         if positions.len() > FEW {
-            let saved = self.searcher.saved_slot(witness, positions[0]).await?;
+            let saved = self.searcher.saved_slot(witness, positions[0], patience).await?;
             return Ok(settlements_at(&saved, positions));
         }
-        let receipts = positions.iter().map(|at| self.searcher.receipt_from(witness, *at));
+        let receipts =
+            positions.iter().map(|at| self.searcher.receipt_patiently(witness, *at, patience));
         Ok(try_join_all(receipts).await?.into_iter().map(Settlement::of_receipt).collect())
     }
 }
@@ -156,14 +167,20 @@ fn sort(
         after.checked_sub(1).filter(|at| receipts[*at].holds(position))
     };
     let (mut proven, mut slots) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    for (position, _) in found.copies {
+    for (position, envelope) in found.copies {
         match receipt_of(position) {
             Some(at) => proven.entry(at).or_default().push(position),
-            None => slots.entry(position.slot).or_default().push(position),
+            None => slots.entry(position.slot).or_default().push((position, envelope)),
         }
     }
-    for positions in slots.into_values() {
-        drop(unproven.send(Unproven { positions, witness: found.validator, has_failed: false }));
+    for copies in slots.into_values() {
+        drop(unproven.send(Unproven {
+            positions: copies.iter().map(|(position, _)| *position).collect(),
+            bytes: copies.iter().map(|(_, envelope)| envelope.len() as u64).sum(),
+            patience: Duration::ZERO,
+            witness: found.validator,
+            has_failed: false,
+        }));
     }
     proven.into_iter().flat_map(|(at, positions)| receipts[at].settlements_at(&positions)).collect()
 }

@@ -190,7 +190,10 @@ async fn a_receipt_that_is_asked_for_must_be_of_that_position() {
         assert_false(receipt("1.1").await, "another position");
 
         // With the batch, that one receipt proves all of its slot.
-        let saved = client.saved_slot(ValidatorId(0), "3.1".parse().unwrap()).await.unwrap();
+        let saved = client
+            .saved_slot(ValidatorId(0), "3.1".parse().unwrap(), Duration::ZERO)
+            .await
+            .unwrap();
         assert_eq!(saved.transactions(), bytes(SLOTS[3]));
         for offset in 0..SLOTS[3].len() {
             assert_eq!(saved.receipt(offset).position().to_string(), format!("3.{offset}"));

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::{Payment, Position, Slot, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
 use tidelog_store::{Disk, FolderDisk, RecordLog};
 
@@ -310,7 +310,6 @@ async fn a_converted_outbox_answers_with_the_copy_that_counts_also_if_that_is_be
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_converted_outbox_gets_a_receipt_that_takes_over_a_minute_on_its_link() {
-    const BYTES_PER_SECOND: u32 = 14_000;
     let (cluster, data) = (Cluster::running(4), "1".repeat(900_000));
     of_the_first_format(&cluster, "outbox");
     let client = direct(&cluster, 1);
@@ -318,16 +317,38 @@ async fn a_converted_outbox_gets_a_receipt_that_takes_over_a_minute_on_its_link(
     let original = in_the_first_format_s_name(validity, "large", &[], &data);
     let paid = client.pay(&original).await.unwrap().position();
 
-    let folder = cluster.path("outbox");
-    let disk = Arc::new(FolderDisk::open(&folder).unwrap());
-    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let mut outbox = Outbox::open(disk, &folder, committee(&cluster).id(), limits).unwrap();
-    let retry = outbox.identity().draft("large", &[], data.as_bytes()).unwrap();
-    outbox.accept(&[retry], 0).unwrap();
+    drop(with_a_large_draft(&cluster, &data));
+    settles_on_a_thin_link(&cluster, paid).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_any_outbox_for_the_first_copy_of_a_payment_that_it_sends_again() {
+    let cluster = Cluster::running(4);
+    let client = direct(&cluster, 1);
+    let mut outbox = with_a_large_draft(&cluster, &"1".repeat(900_000));
+    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
+    let sent = outbox.stamp(validity).unwrap().remove(0);
     outbox.sync().unwrap();
     drop(outbox);
+    settles_on_a_thin_link(&cluster, client.pay(&sent).await.unwrap().position()).await;
+}
 
-    let (gateway, app) = thin_link::start(&cluster, BYTES_PER_SECOND);
+/// Opens or makes "outbox", and has it take `data` under the key "large".
+fn with_a_large_draft(cluster: &Cluster, data: &str) -> Outbox {
+    let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
+    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
+    Outbox::create(&disk, id).unwrap();
+    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX };
+    let mut outbox = Outbox::open(disk, &folder, id, limits).unwrap();
+    let draft = outbox.identity().draft("large", &[], data.as_bytes()).unwrap();
+    outbox.accept(&[draft], 0).unwrap();
+    outbox.sync().unwrap();
+    outbox
+}
+
+async fn settles_on_a_thin_link(cluster: &Cluster, paid: Position) {
+    const BYTES_PER_SECOND: u32 = 14_000;
+    let (gateway, app) = thin_link::start(cluster, BYTES_PER_SECOND);
     app.until_metric("pending", 0).await;
     assert_eq!(position(&app.state("large").await), paid);
     gateway.stop();
