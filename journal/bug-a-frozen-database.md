@@ -18,7 +18,7 @@ Afterwards the follower went on after 41 s beside the frozen primary, 31 s after
 after 5 s. A write that a trigger held for 80 s still ended well.
 
 Another review found that a pooler with no connection to spare looks frozen too, so a write of 100 s through one was given up again and again.
-A follower now waits twice as long after each time that no server has answered. A run without `--follow` still ends there.
+An exporter now waits twice as long after each time that no server has answered. For that a run without `--follow` tries again too, if it can connect.
 
 ## Test
 `export/hangs.rs` among the cluster's tests, and the test in `watch.rs`.

@@ -73,6 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut has_connected, mut reported) = (false, String::new());
     let patience = &Patience::new();
     let next = loop {
+        let waited = patience.length();
         let (passing, error) = match database.connect().await {
             Ok(mut session) => {
                 has_connected = true;
@@ -91,7 +92,8 @@ pub async fn run(args: Args) -> Result<()> {
             // Settings that have worked are not to blame: a password may be being changed, say.
             Err(error) => (has_connected || is_passing(&error), error),
         };
-        if !(follow && passing) {
+        // A call that it has given up itself may only have needed longer, which it now gets.
+        if !(passing && (follow || patience.length() > waited)) {
             return Err(database::with_remedy(error));
         }
         if reported != format!("{error:#}") {

@@ -28,6 +28,10 @@ impl Patience {
         Self(Cell::new(SILENCE))
     }
 
+    pub fn length(&self) -> Duration {
+        self.0.get()
+    }
+
     /// Rows have got through.
     pub fn reset(&self) {
         self.0.set(SILENCE);
@@ -56,7 +60,7 @@ impl Watch<'_> {
     async fn until_lost(&self) {
         let mut copiers = Copiers::default();
         loop {
-            sleep(self.patience.0.get()).await;
+            sleep(self.patience.length()).await;
             let is_lost = match self.database.connect().await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)

@@ -16,6 +16,8 @@ use crate::harness::{Cluster, until};
 struct Proxy {
     word: &'static [u8],
     has_lost_one: AtomicBool,
+    /// Like a pooler with nothing to spare, it answers a client only once the one before has hung up.
+    has_one_place: bool,
 }
 
 impl Proxy {
@@ -26,6 +28,10 @@ impl Proxy {
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
                 let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+                if self.has_one_place {
+                    self.serve(&client, &server);
+                    continue;
+                }
                 let proxy = self.clone();
                 thread::spawn(move || proxy.serve(&client, &server));
             }
@@ -46,7 +52,7 @@ impl Proxy {
                     to.write_all(&buffer[..count]).ok();
                 }
             }
-            if !is_lost.load(SeqCst) {
+            if self.has_one_place || !is_lost.load(SeqCst) {
                 to.shutdown(Shutdown::Both).ok();
             }
         };
@@ -62,7 +68,7 @@ fn a_follower_outlasts_a_connection_that_hangs_at(word: &'static [u8]) {
     let postgres = Postgres::running(cluster.spare_port());
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
-    let proxy = Arc::new(Proxy { word, has_lost_one: false.into() });
+    let proxy = Arc::new(Proxy { word, has_lost_one: false.into(), has_one_place: false });
     let port = proxy.clone().start(cluster.spare_port());
     let address = format!("host=127.0.0.1 port={port} user=postgres");
     let mut exporter = Exporter::at(&cluster, &address, &[]);
@@ -82,6 +88,20 @@ fn a_follower_outlasts_a_connection_that_hangs_before_a_transaction() {
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_follower_outlasts_a_connection_that_hangs_in_a_copy() {
     a_follower_outlasts_a_connection_that_hangs_at(b"PGCOPY");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_single_run_tries_again_after_a_write_that_a_full_pooler_let_it_not_ask_after() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    let proxy =
+        Arc::new(Proxy { word: b"PGCOPY", has_lost_one: false.into(), has_one_place: true });
+    let port = proxy.clone().start(cluster.spare_port());
+    cluster.ok(&["export", "--database", &format!("host=127.0.0.1 port={port} user=postgres")]);
+    assert!(proxy.has_lost_one.load(SeqCst));
+    assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
 }
 
 #[test]
