@@ -10,7 +10,8 @@ A chunk has at least 64 bytes and a path of 224, and an unclean batch takes k of
 The quota now covers it: a lane gets no more batches a second than its rate of bytes would pay for if all were unclean, and at least one (L7). That holds for every lane, since
 a voter cannot tell, and liars can keep most validators from ever holding a proof against them. Verdicts are untouched. A lane with one batch a second also refused submissions
 that came just after a batch, since they waited too long (D5). They may now wait for the next.
-An independent review found that such a lane then saved nothing for 43 s after a stall of 200 s, since voters charged its whole backlog at once. An owner now has at most 10 s of batches unordered (D4).
+An independent review found that such a lane then saved nothing for 43 s after a stall of 200 s, since voters charged its whole backlog at once. So did, for 45 s after a stall of 60 s, a lane that used its 25 KB/s.
+An owner now stops sealing when 10 s of any of its rates are unordered (D4).
 
 **The cost of one such batch stays.** Its verdict depends on all k data chunks with their padding, which the liar chooses: 2,816 bytes at n = 128 that nothing compresses.
 So whoever judges it from k chunks, as F6 has it, cannot stay within ten times the cost of a clean one. That is no proof about other protocols. Calling such a batch invalid would make page receipts false. Sending every voter the whole batch would

@@ -15,7 +15,7 @@ use tidelog_core::{
 
 use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
-use super::voter::most_unordered;
+use super::voter::is_backlog_full;
 use crate::context::Context;
 use crate::env::Env;
 use crate::step::{Event, Storage, Unreadable, Write};
@@ -269,7 +269,8 @@ impl Owner {
         let room = (quota.unordered_bytes as usize).saturating_sub(used).min(quota.largest_batch());
         let least =
             void.map_or(self.pending.least_bytes(), |id| self.unordered[&id].batch.bytes().len());
-        if self.live().count() >= most_unordered(quota, cx.thresholds()) || least > room {
+        let unordered = self.live().map(|sealed| sealed.signed.header);
+        if is_backlog_full(unordered, quota, cx.thresholds()) || least > room {
             return None;
         }
         let limit = limit(&mut cx.env, self.pending.bytes())?;

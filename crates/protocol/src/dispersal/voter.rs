@@ -28,11 +28,24 @@ const MOST_WAITING: usize = 8;
 const VOTED_BURST: Duration = Duration::from_secs(2);
 const ORDERED_BURST: Duration = Duration::from_secs(10);
 
-/// How many unordered batches an owner allows itself. After a stall they are all ordered at once, and
-/// voters would hold the lane up for as long as they exceed the burst.
-pub(super) fn most_unordered(quota: Quota, thresholds: Thresholds) -> usize {
-    let in_a_burst = batches_per_s(quota, thresholds) * ORDERED_BURST.as_secs();
-    quota.unordered_batches().min(in_a_burst as usize)
+/// Whether an owner with these `unordered` batches waits before it seals another. After a stall they are
+/// all ordered at once, and voters would hold the lane up for as long as they exceed the burst of any rate.
+pub(super) fn is_backlog_full(
+    unordered: impl Iterator<Item = Header>,
+    quota: Quota,
+    thresholds: Thresholds,
+) -> bool {
+    let (mut batches, mut transactions, mut bytes) = (0, 0, 0);
+    for header in unordered {
+        batches += 1;
+        transactions += u64::from(header.count);
+        bytes += u64::from(header.length);
+    }
+    let seconds = ORDERED_BURST.as_secs();
+    batches >= quota.unordered_batches() as u64
+        || batches >= seconds * batches_per_s(quota, thresholds)
+        || transactions >= seconds * quota.transactions_per_s
+        || bytes >= seconds * quota.bytes_per_s
 }
 
 pub(super) struct Voter {

@@ -103,3 +103,23 @@ fn a_lane_with_one_batch_a_second_goes_on_at_once_after_a_long_stall() {
     cluster.run_for(2 * SECOND);
     assert!(cluster.is_saved(payment), "{:?}", cluster.outcome(payment));
 }
+
+#[test]
+fn so_does_one_that_uses_all_its_bytes_or_all_its_transactions() {
+    let few_bytes = LaneRates { bytes_per_s: Some(25_000), ..LaneRates::default() };
+    let few_transactions = LaneRates { transactions_per_s: Some(1), ..LaneRates::default() };
+    for (rates, bytes) in [(few_bytes, 25_000), (few_transactions, 20)] {
+        let mut shape = Shape::of(4);
+        shape.rules.lane_rates.insert(ValidatorId(0), rates);
+        let mut cluster = Cluster::of(shape);
+        cluster.hold(|packet| packet.agreement().is_some());
+        for _ in 0..200 {
+            cluster.submit_any(0, bytes);
+            cluster.run_for(SECOND);
+        }
+        cluster.release().run_for(5 * SECOND);
+        let payment = cluster.submit_any(0, 20);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.is_saved(payment), "{rates:?}: {:?}", cluster.outcome(payment));
+    }
+}
