@@ -12,6 +12,9 @@ at the limit, which is 65 s. Raising the limit does not move its timer. Requests
 No socket is slowed below 64 KB/s if its path has a round trip of under 10 ms, or if it has loopback's large segments, as towards a proxy on the same machine.
 In six runs of the first case, no validator was more than 6 slots behind from second 15 on.
 
+An independent review found that a path stopped counting as short once a queue had stood on it for 1.7 to 3.4 s, since least delays are slowly forgotten. That is just when sockets
+are slowed. So a path now stays short until it is connected anew.
+
 ## Test
 `a_socket_on_loopback_sends_again_soon_after_a_very_low_limit_is_raised` in `net/src/tcp.rs` has the real kernel, and `the_socket_of_a_near_reader_…` in `net/tests/pacing/turns.rs` the rule.
 

@@ -50,6 +50,9 @@ struct Path {
     pace: f64,
     /// Whether its bulk socket holds far more than the pace explains.
     is_backlogged: bool,
+    /// Whether its round trip has ever been under [`NEAR`]. A queue that stands makes the least delays
+    /// grow within seconds, while the kernel remembers its own for minutes.
+    is_near: bool,
     busy_until: Duration,
 }
 
@@ -346,8 +349,8 @@ impl Pacing {
                 path.is_backlogged =
                     under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
                 let bulk = if path.is_backlogged { pace / 4.0 } else { pace.min(chunks) };
-                let is_near = path.out.round_trip(&path.back).is_some_and(|it| it < NEAR);
-                let least = if is_near { SLOWEST_NEAR_SOCKET } else { SLOWEST_SOCKET };
+                path.is_near |= path.out.round_trip(&path.back).is_some_and(|it| it < NEAR);
+                let least = if path.is_near { SLOWEST_NEAR_SOCKET } else { SLOWEST_SOCKET };
                 actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(least) });
             }
         }

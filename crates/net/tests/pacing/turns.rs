@@ -1,5 +1,6 @@
 //! Credit and uploads between two machines that hear each other at once (rule B5).
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_net::Channel;
@@ -156,9 +157,15 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
 #[test]
 fn the_socket_of_a_near_reader_is_never_so_slow_that_one_packet_stops_it_for_long() {
     let (mut source, mut reader, mut least) = (Pacing::new(2), Pacing::new(2), f64::INFINITY);
-    for now in (1..2000).map(ms) {
+    let mut under_way = VecDeque::new();
+    for now in (1..10_000).map(ms) {
         let mut actions = Vec::new();
-        reader.on_stamp(now, id(SOURCE), source.stamp(now, id(READER)));
+        // From the third second on a queue stands, which must not make the reader seem far.
+        let queue = if now > ms(2000) { ms(200) } else { ms(0) };
+        under_way.push_back((now + queue, source.stamp(now, id(READER))));
+        if under_way[0].0 <= now {
+            reader.on_stamp(now, id(SOURCE), under_way.pop_front().unwrap().1);
+        }
         source.on_stamp(now, id(READER), Stamp { pace_kb: 1, ..reader.stamp(now, id(SOURCE)) });
         source.poll(now, |_| true, &mut actions);
         for action in actions.into_iter().filter(|_| now > ms(500)) {
