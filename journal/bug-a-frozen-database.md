@@ -19,6 +19,7 @@ after 5 s. A write that a trigger held for 80 s still ended well.
 
 Another review found that a pooler with no connection to spare looks frozen too, so a write of 100 s through one was given up again and again.
 An exporter now waits twice as long after each time that no server has answered. For that a run without `--follow` tries again too, if it can connect.
+At first it did so only if its patience was longer than when it had connected, and so ended at a second long write.
 
 ## Test
 `export/hangs.rs` among the cluster's tests, and the test in `watch.rs`.

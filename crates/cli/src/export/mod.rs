@@ -73,7 +73,6 @@ pub async fn run(args: Args) -> Result<()> {
     let (mut has_connected, mut reported) = (false, String::new());
     let patience = &Patience::new();
     let next = loop {
-        let waited = patience.length();
         let (passing, error) = match database.connect().await {
             Ok(mut session) => {
                 has_connected = true;
@@ -93,7 +92,7 @@ pub async fn run(args: Args) -> Result<()> {
             Err(error) => (has_connected || is_passing(&error), error),
         };
         // A call that it has given up itself may only have needed longer, which it now gets.
-        if !(passing && (follow || patience.length() > waited)) {
+        if !(passing && (follow || patience.take_growth())) {
             return Err(database::with_remedy(error));
         }
         if reported != format!("{error:#}") {

@@ -21,20 +21,29 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 ///
 /// A pooler with no connection to spare looks just like a frozen server. So this doubles whenever no server
 /// has answered, or a long write through such a pooler would be given up for ever.
-pub struct Patience(Cell<Duration>);
+pub struct Patience {
+    length: Cell<Duration>,
+    has_grown: Cell<bool>,
+}
 
 impl Patience {
     pub fn new() -> Self {
-        Self(Cell::new(SILENCE))
+        Self { length: Cell::new(SILENCE), has_grown: Cell::new(false) }
     }
 
-    pub fn length(&self) -> Duration {
-        self.0.get()
+    fn double(&self) {
+        let before = self.length.replace(LONGEST_PATIENCE.min(2 * self.length.get()));
+        self.has_grown.set(self.length.get() > before);
+    }
+
+    /// Returns true once after a call was given up, if the next gets more time.
+    pub fn take_growth(&self) -> bool {
+        self.has_grown.take()
     }
 
     /// Rows have got through.
     pub fn reset(&self) {
-        self.0.set(SILENCE);
+        self.length.set(SILENCE);
     }
 }
 
@@ -60,13 +69,13 @@ impl Watch<'_> {
     async fn until_lost(&self) {
         let mut copiers = Copiers::default();
         loop {
-            sleep(self.patience.length()).await;
+            sleep(self.patience.length.get()).await;
             let is_lost = match self.database.connect().await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)
                 }
                 Err(error) if is_passing(&error) && state_of(&error).is_none() => {
-                    self.patience.0.update(|it| LONGEST_PATIENCE.min(2 * it));
+                    self.patience.double();
                     true
                 }
                 // A server that refuses, say for want of connections, may be at work on the call.
@@ -116,5 +125,20 @@ mod tests {
         watch.over(write()).await.unwrap();
         watch.patience.reset();
         assert!(watch.over(write()).await.is_err());
+    }
+
+    #[test]
+    fn a_single_run_has_more_tries_after_each_write_that_gets_through_but_not_for_ever() {
+        let patience = Patience::new();
+        for _ in 0..2 {
+            let tries = (0..10).filter(|_| {
+                patience.double();
+                patience.take_growth()
+            });
+            assert_eq!(tries.count(), 7);
+            patience.reset();
+        }
+        patience.double();
+        assert!(patience.take_growth() && !patience.take_growth());
     }
 }
