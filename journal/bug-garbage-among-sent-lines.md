@@ -12,10 +12,10 @@ known hashes again, so a cut could spoil those too.
 
 ## Fix
 
-A second file says by its length how many hashes count, and grows only once they are synced. A hash that counts is not written again.
-If that file is missing, as in a folder of an earlier release, all hashes count.
-**Still open:** hashes that an earlier release adds once that file exists look like garbage, so their lines can be paid again if they move. A fix left to try is to
-mark durably that a write is under way, and to doubt hashes only then.
+A second file marks, by its length, from which hash on a write is under way. A run that finds that mark drops those hashes, since their lines were not sent. A sound hash is not written again.
+
+A first fix had that file count the sound hashes. An independent review showed that hashes which an earlier release added then looked like garbage, so that their lines were paid again if they moved.
+**Still open:** so they do if the earlier release adds them right after a run that died in its write, since it knows nothing of the mark.
 
 ## Test
 
@@ -23,4 +23,4 @@ mark durably that a write is under way, and to doubt hashes only then.
 
 ## Cost
 
-One more file for each key, and a second sync for each group of lines. Its time was not measured.
+One more file for each key, and two more syncs for each group of lines. Its time was not measured.

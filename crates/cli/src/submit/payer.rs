@@ -147,7 +147,7 @@ impl Payer {
 }
 
 /// Writes the file whole or not at all. If another run has just made it, that one's stays.
-pub(super) fn create(path: &Path, text: &str) -> std::io::Result<()> {
+fn create(path: &Path, text: &str) -> std::io::Result<()> {
     let folder = path.parent().unwrap_or(Path::new("."));
     fs::create_dir_all(folder)?;
     let mut file = NamedTempFile::new_in(folder)?;

@@ -1,9 +1,10 @@
 //! What was sent under one key with `--lines`. A line that has moved has another key, and would be paid again.
 //!
 //! One file has a hash of each line. A power cut can leave anything in place of hashes that were not yet
-//! synced, so a second file says how many count. It does that by its length, which is either the old or the new.
+//! synced, so a second file marks where a write is under way. It does that by its length, which is either the old or
+//! the new: 0 for nowhere, or else one more than the number of hashes that are sound.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -11,29 +12,25 @@ use std::path::Path;
 use bytes::Bytes;
 use tidelog_core::Digest;
 
-use super::payer::create;
-
 /// It guards against mistakes only, so it can be short.
 type LineHash = [u8; HASH_BYTES as usize];
 const HASH_BYTES: u64 = 8;
 
 pub(super) struct SentLines {
     hashes: File,
-    count: File,
+    mark: File,
 }
 
 impl SentLines {
     /// Opens or makes the two files beside the one at `key`.
     pub fn open(key: &Path) -> io::Result<Self> {
-        let (hashes, count) = (key.with_extension("lines"), key.with_extension("count"));
-        let hashes =
-            File::options().read(true).write(true).create(true).truncate(false).open(hashes)?;
-        if !fs::exists(&count)? {
-            // Earlier releases kept no count, and may have sent every line that has a hash.
-            create(&count, &"\0".repeat((hashes.metadata()?.len() / HASH_BYTES) as usize))?;
-        }
+        let open = |extension| {
+            let path = key.with_extension(extension);
+            File::options().read(true).write(true).create(true).truncate(false).open(path)
+        };
+        let (hashes, mark) = (open("lines")?, open("mark")?);
         key.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
-        Ok(Self { hashes, count: File::options().write(true).open(count)? })
+        Ok(Self { hashes, mark })
     }
 
     /// Makes it durable that `payments` are the lines from `first` on, or else returns the first line
@@ -44,7 +41,12 @@ impl SentLines {
         let end = first + new.len() as u64;
         // After a failure the run ends, and that gives up the lock.
         self.hashes.lock()?;
-        let count = self.count.metadata()?.len();
+        if let Some(sound) = self.mark.metadata()?.len().checked_sub(1) {
+            self.hashes.set_len(sound * HASH_BYTES)?;
+            self.hashes.sync_all()?;
+            self.set_mark(0)?;
+        }
+        let count = self.hashes.metadata()?.len() / HASH_BYTES;
         let known = self.read(first, end.min(count))?;
         // Zeros are what a power cut has left of hashes that an earlier release had not synced.
         let differs =
@@ -54,13 +56,18 @@ impl SentLines {
             // What is there already is not written again, since a power cut could then spoil it.
             let same = known.iter().zip(&new).take_while(|(known, new)| known == new).count();
             let offset = (first + same as u64) * HASH_BYTES;
+            self.set_mark(count + 1)?;
             self.hashes.write_all_at(new[same..].as_flattened(), offset)?;
             self.hashes.sync_data()?;
-            self.count.set_len(count.max(end))?;
-            self.count.sync_all()?;
+            self.set_mark(0)?;
         }
         self.hashes.unlock()?;
         Ok(other.map(|at| first + at as u64))
+    }
+
+    fn set_mark(&self, length: u64) -> io::Result<()> {
+        self.mark.set_len(length)?;
+        self.mark.sync_all()
     }
 
     fn read(&self, first: u64, end: u64) -> io::Result<Vec<LineHash>> {

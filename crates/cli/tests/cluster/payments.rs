@@ -139,12 +139,18 @@ fn hashes_of_lines(cluster: &Cluster) -> PathBuf {
     files.find(|path| path.extension().is_some_and(|it| it == "lines")).unwrap()
 }
 
+/// Leaves the mark of a run that ended while it wrote the hashes after the first.
+fn interrupt_after_one_line(cluster: &Cluster) {
+    fs::write(hashes_of_lines(cluster).with_extension("mark"), [0; 2]).unwrap();
+}
+
 #[test]
 fn garbage_that_a_power_cut_leaves_for_lines_that_were_not_sent_does_not_stop_the_next_run() {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
     cluster.piped(&submit, b"pay alice 10\n");
     let mut hashes = File::options().append(true).open(hashes_of_lines(&cluster)).unwrap();
+    interrupt_after_one_line(&cluster);
     hashes.write_all(b"rubbish for two.").unwrap();
 
     cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
@@ -158,21 +164,32 @@ fn lines_that_an_earlier_release_has_sent_and_not_counted_are_still_known() {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
     cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
-    fs::remove_file(hashes_of_lines(&cluster).with_extension("count")).unwrap();
+    fs::remove_file(hashes_of_lines(&cluster).with_extension("mark")).unwrap();
     let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\npay bob 20\n");
     assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line"));
     assert_eq!(read(&cluster, &[]).len(), 2);
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn so_are_lines_that_an_earlier_release_has_added_after_this_one_began_to_count() {
+/// This release sends one line. An earlier one, which keeps only hashes, adds two. Is a line that has moved then refused?
+fn knows_what_an_earlier_release_adds(in_between: impl Fn(&Cluster)) -> bool {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
-    cluster.piped(&submit, b"pay alice 10\npay bob 20\npay carol 5\n");
-    // This release has sent the first line, and an earlier one the others.
-    let count = File::options().write(true).open(hashes_of_lines(&cluster).with_extension("count"));
-    count.unwrap().set_len(1).unwrap();
+    cluster.piped(&submit, b"pay alice 10\n");
+    in_between(&cluster);
+    let mut hashes = File::options().append(true).open(hashes_of_lines(&cluster)).unwrap();
+    hashes.write_all(b"bob's...carol's.").unwrap();
     let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\n");
-    assert!(!edited.status.success(), "known issue: a line that has moved is paid again");
+    String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line")
+}
+
+#[test]
+fn so_are_lines_that_an_earlier_release_has_added_since() {
+    assert!(knows_what_an_earlier_release_adds(|_| {}));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn and_those_that_it_has_added_after_an_interrupted_write() {
+    let is_known = knows_what_an_earlier_release_adds(interrupt_after_one_line);
+    assert!(is_known, "known issue: a line that has moved is paid again");
 }
