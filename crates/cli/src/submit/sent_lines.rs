@@ -77,3 +77,28 @@ impl SentLines {
         Ok(bytes.as_chunks().0.to_vec())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_write_that_does_not_end_puts_in_doubt_its_own_hashes_and_no_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key");
+        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension("lines"));
+        let [alice, bob, carol] = ["alice", "bob", "carol"].map(Bytes::from);
+        assert_eq!(open().claim(0, std::slice::from_ref(&alice)).unwrap(), None);
+
+        let cannot_write = SentLines { hashes: File::open(&path).unwrap(), ..open() };
+        cannot_write.claim(0, &[alice.clone(), bob.clone()]).unwrap_err();
+        drop(cannot_write);
+        File::options().append(true).open(&path).unwrap().write_all(b"rubbish.").unwrap();
+
+        assert_eq!(open().claim(0, std::slice::from_ref(&carol)).unwrap(), Some(0));
+        assert_eq!(open().claim(0, &[alice.clone(), bob]).unwrap(), None);
+        assert_eq!(open().claim(0, &[alice, carol]).unwrap(), Some(1));
+    }
+}
