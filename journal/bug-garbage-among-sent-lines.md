@@ -12,7 +12,8 @@ known hashes again, so a cut could spoil those too.
 
 ## Fix
 
-A second file marks, by its length, from which hash on a write is under way. A run that finds that mark drops those hashes, since their lines were not sent. A sound hash is not written again.
+A second file marks, by its length, from which hash on a write is under way. A run that finds that mark drops those hashes, since their lines were not sent. A sound hash is not written again, unless it lies beyond zeros
+that a power cut under an earlier release has left. A second cut there still ends in a refusal.
 
 A first fix had that file count the sound hashes. An independent review showed that hashes which an earlier release added then looked like garbage, so that their lines were paid again if they moved.
 **Still open:** so they do if the earlier release adds them right after a run that died in its write, since it knows nothing of the mark.

@@ -101,4 +101,21 @@ mod tests {
         assert_eq!(open().claim(0, &[alice.clone(), bob]).unwrap(), None);
         assert_eq!(open().claim(0, &[alice, carol]).unwrap(), Some(1));
     }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn so_it_does_where_a_power_cut_under_an_earlier_release_has_left_zeros() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key");
+        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension("lines"));
+        let line = [Bytes::from("alice")];
+        std::fs::write(&path, LineHash::default()).unwrap();
+
+        let cannot_write = SentLines { hashes: File::open(&path).unwrap(), ..open() };
+        cannot_write.claim(0, &line).unwrap_err();
+        drop(cannot_write);
+        std::fs::write(&path, b"rubbish.").unwrap();
+        let other = open().claim(0, &line).unwrap();
+        assert!(other.is_none(), "known issue: a line that was never sent is refused");
+    }
 }

@@ -177,6 +177,37 @@ fn the_socket_of_a_near_reader_is_never_so_slow_that_one_packet_stops_it_for_lon
     assert_eq!(least, 65_536.0);
 }
 
+/// The last limit of the socket of a reader that asks for next to nothing. Stamps take `one_way`, and the
+/// reader's `clock` shows what it makes of the true time.
+fn limit_for_a_slow_reader(one_way: Duration, clock: fn(Duration) -> Duration) -> f64 {
+    let (mut source, mut reader, mut limit) = (Pacing::new(2), Pacing::new(2), f64::NAN);
+    let mut under_way = VecDeque::new();
+    for now in (1..10_000).map(ms) {
+        let asking = Stamp { pace_kb: 1, ..reader.stamp(clock(now), id(SOURCE)) };
+        under_way.push_back((now + one_way, source.stamp(now, id(READER)), asking));
+        if let Some((_, answering, asking)) = under_way.pop_front_if(|it| it.0 <= now) {
+            reader.on_stamp(clock(now), id(SOURCE), answering);
+            source.on_stamp(now, id(READER), asking);
+        }
+        let mut actions = Vec::new();
+        source.poll(now, |_| true, &mut actions);
+        for action in actions {
+            if let Action::Limit { bulk, .. } = action {
+                limit = bulk;
+            }
+        }
+    }
+    limit
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_clock_that_jumps_does_not_make_a_far_reader_near() {
+    assert_eq!(limit_for_a_slow_reader(ms(30), |now| now), 1000.0);
+    let limit = limit_for_a_slow_reader(ms(30), |now| now + ms(60) * u32::from(now > ms(2000)));
+    assert!(limit == 1000.0, "known issue: its socket is not slowed below {limit} bytes a second");
+}
+
 #[test]
 fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_not() {
     let uplink = |channel| {
