@@ -14,6 +14,10 @@ from port import Port
 # A validator does not listen to a liar that it has caught for so long.
 IGNORED_S = 20
 
+# The lies that a liar tells by its own clock. The others need an occasion, and beside these may
+# never get one: its clients are refused and its peers ignore it, so it has nothing to fork.
+UNPROMPTED_LIES = ["flood", "miscode", "bad-encoding"]
+
 
 class Ordeal(Expectations):
     def run(self, faults: list[str]):
@@ -336,20 +340,27 @@ class Ordeal(Expectations):
         self.it.kill(*liars)
 
     def _tell(self, liars: list[int], lies: list):
-        """The log must go on. A lie that has met no occasion in that time is waited for."""
+        """The log must go on. A lie that is told alone is waited for, until it meets an occasion.
+        Of all lies at once, so is each that needs none."""
 
-        def told(_) -> int:
+        def told(name: str) -> int:
             return sum(self.it.told(node)[name] for node in liars)
 
-        [name] = [lies[0]] if isinstance(lies[0], str) else lies[0]
-        name = re.sub(r"\B([A-Z])", r"-\1", name).lower()
-        before = told(None)
+        awaited = [_name_of(lies[0])] if len(lies) == 1 else UNPROMPTED_LIES
+        before = {name: told(name) for name in awaited}
         for node in liars:
             self.it.lie(node, lies)
         self.goes_on_without(liars, seconds=3)
         if "CheatClients" in lies:
             self.gateways_go_on()
-        self.until(0, f"nobody has told the lie {name}", lambda port: told(port) > before)
+        for name in awaited:
+            self.until(0, f"nobody has told the lie {name}", lambda _: told(name) > before[name])
+
+
+def _name_of(lie: str | dict) -> str:
+    """What a liar calls it in its counts."""
+    [name] = [lie] if isinstance(lie, str) else lie
+    return re.sub(r"\B([A-Z])", r"-\1", name).lower()
 
 
 def faults() -> list[str]:
