@@ -109,6 +109,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
 - [Liars could fill the ordering thread with signature checks](bug-signature-checks-without-a-budget.md)
 - [The survivors of a halted log could not export it](bug-survivors-could-not-export.md)
+- [The last resort after more than f lost disks stopped at the first thinned slot](bug-lone-survivor-runbook.md)
 - [A validator 1.1 s away fell behind without end](bug-distant-validator.md)
 - [A validator that was often cut off got nothing into the log](bug-offers-after-a-reconnect.md)
 - [A link that was up for a second at a time was seldom used](bug-dialing-a-flapping-link.md)
@@ -141,6 +142,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Losses were forgotten, and `status` gave the cue too early](bug-forgotten-losses.md)
 - [Segments of the chunk store vanished without a trace](bug-chunk-segments-that-vanish.md)
 - [A rebuild hid one loss and caused another](bug-a-rebuild-that-hid-losses.md)
+- [After `fsck --rebuild` as root, the validator could not start](bug-rebuild-by-root.md)
 - [A chunk that was stored after its block was taken for void](bug-chunk-stored-after-its-block.md)
 - [Old copies of several files hid a loss from each other](bug-old-copies-that-agree.md)
 - [Unclean batches beside a lost pack: no cue for ever, or a false one](bug-unclean-chunks-beside-lost-packs.md)
@@ -226,5 +228,6 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)
 - [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)
 - [The simulator's audit missed a slot](bug-simulator-missed-a-slot.md)
+- [The outside check waited for a lie that had no occasion](bug-lie-without-an-occasion.md)
 - [A fault of the simulator outlasted its own end by an hour](bug-simulator-s-endless-queue.md)
 - [No seed could find a late result or a forgotten loss](bug-simulator-spared-running-validators.md)

@@ -2,7 +2,8 @@
 //! told to rebuild what is derived.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -32,6 +33,9 @@ pub fn run(args: Args) -> Result<()> {
         config.data().display(),
         args.config.display()
     );
+    if args.rebuild {
+        require_its_user(config.data())?;
+    }
     let disk = Arc::new(FolderDisk::open(config.data())?);
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let style =
@@ -71,6 +75,18 @@ pub fn run(args: Args) -> Result<()> {
          remedy: see to the cause and run this again; if a file stays unreadable, move it out of \
          the data folder and run this with --rebuild, and what it held is fetched from peers",
         config.id()
+    );
+    Ok(())
+}
+
+/// Root may write to any folder, and the validator could then not write to the files that it leaves.
+fn require_its_user(data: &Path) -> Result<()> {
+    let Ok(user) = data.metadata().map(|folder| folder.uid()) else { return Ok(()) };
+    ensure!(
+        user == 0 || !rustix::process::geteuid().is_root(),
+        "{} belongs to user {user}, who could not write to files that root has rebuilt\n\
+         remedy: run this as the validator's user, as with `runuser -u tidelog -- tidelog fsck …`",
+        data.display()
     );
     Ok(())
 }

@@ -3,9 +3,12 @@
 use std::fs;
 use std::process::Command;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde_json::Value;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, TIMEOUT, until};
+use crate::storage::{caught_up_log, cramped, load};
 
 const PAYMENTS: [&str; 3] = ["pay alice 10", "pay bob 20", "pay carol 30"];
 
@@ -43,7 +46,7 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
     assert!(ending.contains("cannot tell how far the log goes"), "{ending}");
     assert_eq!(export.lines().count(), PAYMENTS.len());
 
-    // 3. Hold that against the clients' receipts.
+    // 4. Hold that against the clients' receipts.
     for (nth, line) in export.lines().enumerate() {
         let file = format!("{nth}.json");
         cluster.ok(&["verify", &file]);
@@ -53,4 +56,54 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
         assert_eq!((&entry["slot"], &entry["index"]), (&receipt["slot"], &receipt["index"]));
         assert_eq!(entry["data"], receipt["transaction"]);
     }
+}
+
+/// Stops all validators, and starts only validator 1, which has taken no transaction itself.
+fn leave_one(cluster: &mut Cluster) {
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.start(1);
+    until("it serves", || cluster.status(1)["retrieved"].as_u64() > Some(0));
+}
+
+/// Step 3 at validator 1: the texts that it has from `slot` on.
+async fn on_its_own_word(cluster: &Cluster, mut slot: u64) -> Vec<String> {
+    let http = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
+    let mut texts = Vec::new();
+    loop {
+        let url = format!("http://127.0.0.1:{}/v1/log?limit=1&from={slot}", cluster.client_port(1));
+        let answer = http.get(url).send().await.unwrap();
+        let (status, body) = (answer.status(), answer.text().await.unwrap());
+        if status != 200 {
+            assert!(status == 503 && body.contains("cannot tell how far the log goes"), "{body}");
+            return texts;
+        }
+        let page: Value = serde_json::from_str(&body).unwrap();
+        for entry in page["entries"].as_array().unwrap() {
+            let data = STANDARD.decode(entry["data"].as_str().unwrap()).unwrap();
+            texts.push(String::from_utf8(data).unwrap());
+        }
+        slot = page["next"].as_u64().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_lone_survivor_gives_the_log_on_its_own_word() {
+    let mut cluster = Cluster::running(4);
+    PAYMENTS.into_iter().for_each(|payment| _ = cluster.submit(0, payment));
+    assert_eq!(caught_up_log(&cluster, 1).len(), PAYMENTS.len());
+    leave_one(&mut cluster);
+    assert_eq!(on_its_own_word(&cluster, 0).await, PAYMENTS);
+}
+
+#[tokio::test]
+async fn and_all_after_the_slots_that_it_has_thinned() {
+    let mut cluster = cramped();
+    cluster.start_all();
+    load(&cluster, 20);
+    let saved = PAYMENTS.map(|payment| cluster.submit(0, payment));
+    caught_up_log(&cluster, 1);
+    until("it has thinned", || !cluster.data(1).join("log/0000000000").exists());
+    leave_one(&mut cluster);
+    let slot = saved[0].split_once('.').unwrap().0.parse().unwrap();
+    assert_eq!(on_its_own_word(&cluster, slot).await, PAYMENTS);
 }

@@ -114,10 +114,29 @@ fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaire
 }
 
 #[test]
+#[ignore = "needs root, to give a folder to another user"]
+fn a_rebuild_by_root_leaves_nothing_that_the_validator_s_user_cannot_write() {
+    let cluster = Cluster::created(4);
+    let data = cluster.data(3);
+    assert!(Command::new("chown").args(["-R", "7400"]).arg(&data).status().unwrap().success());
+
+    says(OPERATIONS, "Run that as the validator's user");
+    let fsck = ["fsck", "--config", &config(3)];
+    cluster.ok(&fsck);
+    let rebuilt = cluster.run(&[&fsck[..], &["--rebuild"]].concat(), b"");
+    let of_root = Command::new("find").arg(&data).args(["-user", "0"]).output().unwrap().stdout;
+    assert_eq!(String::from_utf8_lossy(&of_root), "");
+    says(&String::from_utf8_lossy(&rebuilt.stderr), "remedy: run this as the validator's user");
+}
+
+#[test]
 fn a_file_that_stays_unreadable_is_given_up_whichever_it_is() {
     let (mut cluster, mut log) = with_a_log();
     says(STORAGE, "Stop the validator, and **move the file out of the data folder**.");
-    says(STORAGE, "Run `tidelog fsck --rebuild`, and start the validator.");
+    says(
+        STORAGE,
+        "Run `tidelog fsck --rebuild --config FILE` as that user, and start the validator.",
+    );
     let segments = ["own", "chunks", "blocks", "log"].map(|it| format!("{it}/0000000000"));
     let others = ["log/tree", "losses/list", "owner", "safety/journal"].map(String::from);
     for name in segments.into_iter().chain(others) {

@@ -20,6 +20,16 @@ for path in filter(pathlib.Path.is_file, pathlib.Path(folder).rglob("*")):
     s3.put_object(Bucket="tidelog", Key=f"{prefix}/{path.relative_to(folder)}", Body=path.read_bytes())
 "#;
 
+/// The same for `aws s3 sync s3://tidelog/3 s3://another/3`. It then empties the first bucket.
+const MOVE: &str = r#"
+import boto3, sys
+s3 = boto3.resource("s3", "us-east-1", endpoint_url=sys.argv[1], aws_access_key_id="test", aws_secret_access_key="test")
+new = s3.create_bucket(Bucket="another")
+for old in list(s3.Bucket("tidelog").objects.all()):
+    new.copy({"Bucket": "tidelog", "Key": old.key}, old.key)
+    old.delete()
+"#;
+
 /// A mounted disk of 200 MB. A shell unmounts it once its input ends, and so also if the test is killed.
 struct SmallDisk(Child);
 
@@ -81,7 +91,7 @@ fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
 
 #[test]
 #[ignore = "needs the Python package moto: run checks/all"]
-fn an_archive_is_moved_to_a_bucket_and_nothing_has_to_be_restored() {
+fn an_archive_is_moved_to_a_bucket_and_on_to_another_and_nothing_has_to_be_restored() {
     let mut cluster = cramped();
     let port = cluster.spare_port().to_string();
     let mut server = Command::new("python3");
@@ -113,8 +123,18 @@ fn an_archive_is_moved_to_a_bucket_and_nothing_has_to_be_restored() {
     assert!(!cluster.ok(&fsck).contains("DAMAGED"));
     says(OPERATIONS, "delete `data/archive`, and start the validator.");
     fs::remove_dir_all(archive).unwrap();
+    assert_nothing_is_restored(&mut cluster, &log);
 
-    // With no peer to restore anything from.
+    says(OPERATIONS, "take the same steps with `aws s3 sync s3://OLD/PREFIX s3://NEW/PREFIX`.");
+    assert!(cluster.terminate(3).success());
+    assert!(Command::new("python3").args(["-c", MOVE, &endpoint]).status().unwrap().success());
+    cluster.edit(&config(3), "s3://tidelog/", "s3://another/");
+    assert!(!cluster.ok(&fsck).contains("DAMAGED"));
+    assert_nothing_is_restored(&mut cluster, &log);
+}
+
+/// Starts validator 3, at first with no peer to restore anything from.
+fn assert_nothing_is_restored(cluster: &mut Cluster, log: &[String]) {
     (0..3).for_each(|node| cluster.kill(node));
     cluster.start(3);
     until("it has found all in the bucket", || {
@@ -122,7 +142,7 @@ fn an_archive_is_moved_to_a_bucket_and_nothing_has_to_be_restored() {
         status["retrieved"].as_u64() > Some(0) && status["unrestored_slots"] == 0
     });
     (0..2).for_each(|node| cluster.start(node));
-    until_the_cue(&cluster, 3);
-    assert!(caught_up_log(&cluster, 3) == log, "the logs differ");
+    until_the_cue(cluster, 3);
+    assert!(caught_up_log(cluster, 3) == log, "the logs differ");
     assert!(!cluster.logged(3).contains("damage"));
 }
