@@ -164,6 +164,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)
+- [The size of the archive begins at 0 after each start (open)](bug-archive-size-after-a-restart.md)
 
 **The gateway**
 
@@ -222,8 +223,11 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)
 - [The ceremony missed forged addresses and a hidden quota](bug-ceremony-unsigned-terms.md)
 
-**Tests**
+**Tests and documents**
 
+- [Tests had been loosened until they passed](bug-loosened-tests.md)
+- [The README had figures that were in no report](bug-figures-in-no-report.md)
+- [Four limits that were reported as bugs, and are unchanged](bug-reported-and-left.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)
 - [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)

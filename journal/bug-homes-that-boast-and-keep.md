@@ -18,6 +18,4 @@ What a lost validator withholds while it goes on talking is sent elsewhere witho
 ## Cost
 Twice as many probes while the cluster is stalled, and more repeats beside a validator that talks and saves nothing.
 
-## Still open
-A home that is slow from the start, by less than 2 s, keeps its load. `a_home_that_was_slow_from_the_start_is_found_out` asks that one of 1.7 s
-be left, and `a_home_that_is_only_slower_than_the_others_keeps_its_load` that one of 2.4 s be kept. No sensible rule does both, so the first is expected to fail.
+A home that is only slow kept its load until [a later fix](bug-home-that-dawdles.md).

@@ -176,6 +176,14 @@ fn a_thinned_slot_keeps_its_leaf_its_path_and_the_own_chunk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn the_size_of_the_archive_outlasts_a_restart() {
+    let store = thinned(Retention::Thin).0.open();
+    tidy(&store).unwrap();
+    assert!(store.health().archived_bytes > 0, "known issue: it counts only from the start");
+}
+
+#[test]
 fn a_slot_that_is_archived_whole_reads_as_before() {
     let (machine, history) = thinned(Retention::Whole);
     let store = machine.open();
