@@ -9,14 +9,16 @@ Pacing slows a backlogged socket to as little as 1,000 bytes a second. On a shor
 at the limit, which is 65 s. Raising the limit does not move its timer. Requests share that socket, so both ends stopped reading.
 
 ## Fix
-No socket is slowed below 64 KB/s if its path has a round trip of under 10 ms, or if it has loopback's large segments, as towards a proxy on the same machine.
-In six runs of the first case, no validator was more than 6 slots behind from second 15 on.
+No socket is slowed below 64 KB/s if its path's first round trip was under 10 ms. In six runs of the first case, no validator was then more than 6 slots behind from second 15 on.
+Later round trips do not count: a queue that stood for 1.7 to 3.4 s had made a near path seem far, and a clock that jumped by a round trip a far one near.
 
-An independent review found that a path stopped counting as short once a queue had stood on it for 1.7 to 3.4 s, since least delays are slowly forgotten. That is just when sockets
-are slowed. So a path now stays short until it is connected anew.
+That rule cannot see a proxy on a near machine, the lab's modelled links, or a path whose round trip is not yet known. So before it sets a low limit, a validator asks the kernel for the socket's
+own segment size and least round trip. From those the kernel sizes its bursts, and no limit is so low that one burst takes over 1.5 s. This assumes the default `net.ipv4.tcp_tso_rtt_log`.
 
 ## Test
-`a_socket_on_loopback_sends_again_soon_after_a_very_low_limit_is_raised` in `net/src/tcp.rs` has the real kernel, and `the_socket_of_a_near_reader_…` in `net/tests/pacing/turns.rs` the rule.
+`net/src/tcp/tests.rs` has the real kernel, with the segments of loopback, of a wire and of the lab. With the first rule and a floor for loopback's large segments alone, the last two still waited after 30 s.
+`the_socket_of_a_near_reader_…` and `a_clock_that_jumps_…` in `net/tests/pacing/turns.rs` have the first rule.
 
 ## Cost
-After a link has collapsed, what the sockets of near peers have already taken drains at 64 KB/s each, and can queue there for longer. That was not measured.
+After a link has collapsed, what the sockets of near peers have already taken drains at 64 KB/s each, and can queue there for longer. Behind a near proxy, and on the lab's modelled links, that
+holds for all peers, at 44 KB/s. Neither was measured. A socket below that rate costs two system calls every 50 ms.

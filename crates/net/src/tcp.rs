@@ -13,11 +13,15 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::pacing::SLOWEST_NEAR_SOCKET;
-
 const PACKET_BYTES: u64 = 1400;
-/// Only loopback has larger segments.
-const LARGEST_ON_A_WIRE: u32 = 16 << 10;
+/// After a burst, the kernel waits for as long as that takes at the socket's limit, even if the limit
+/// is raised meanwhile. No limit is so low that the wait is longer than this many seconds, in which
+/// the slowest socket that pacing asks for sends one ordinary packet.
+const LONGEST_WAIT: f64 = 1.5;
+/// The most that the kernel sends as one burst.
+const LARGEST_BURST: u32 = 64 << 10;
+/// Its bursts halve with each so many microseconds of the least round trip that it has measured.
+const HALVING_US: u32 = 512;
 
 /// Its connection reads and writes it, while pacing sets its rate through a [`Throttle`].
 pub(crate) struct Tcp(Arc<Mutex<TcpStream>>);
@@ -27,8 +31,6 @@ pub(crate) struct Tcp(Arc<Mutex<TcpStream>>);
 pub(crate) struct Throttle {
     socket: Weak<Mutex<TcpStream>>,
     bytes_per_s: f64,
-    /// Pacing goes by the whole path, and cannot know that a proxy on this machine makes the socket's own short.
-    is_loopback: bool,
     packets: (u32, u32),
 }
 
@@ -64,7 +66,6 @@ impl Tcp {
         Throttle {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,
-            is_loopback: SockRef::from(&*stream).tcp_mss().is_ok_and(|it| it > LARGEST_ON_A_WIRE),
             packets: ((written / PACKET_BYTES) as u32, 0),
         }
     }
@@ -86,14 +87,35 @@ impl Throttle {
 
     /// This also holds back what the kernel has taken already, and what it sends again after a loss.
     pub fn set(&mut self, bytes_per_s: f64) {
-        let bytes_per_s = bytes_per_s.max(if self.is_loopback { SLOWEST_NEAR_SOCKET } else { 0.0 });
+        let Some(socket) = self.socket.upgrade() else { return };
+        let stream = socket.lock();
+        // The kernel is asked each time, since its bursts grow when it measures a shorter round trip.
+        let bytes_per_s = match bytes_per_s * LONGEST_WAIT < f64::from(LARGEST_BURST) {
+            true => bytes_per_s.max(f64::from(burst_of(&stream)) / LONGEST_WAIT),
+            false => bytes_per_s,
+        };
         let is_worth_a_call = !(0.8..1.25).contains(&(bytes_per_s / self.bytes_per_s));
-        if let Some(_socket) = self.socket.upgrade().filter(|_| is_worth_a_call) {
+        if is_worth_a_call {
             self.bytes_per_s = bytes_per_s;
             #[cfg(target_os = "linux")]
-            linux::limit_rate(&_socket.lock(), bytes_per_s);
+            linux::limit_rate(&stream, bytes_per_s);
         }
     }
+}
+
+/// The most that the kernel sends at once on a slowed socket. That goes by the socket's own round
+/// trip, which ends at the first proxy and is known from the handshake on.
+fn burst_of(_stream: &TcpStream) -> u32 {
+    #[cfg(target_os = "linux")]
+    if let Some((segment_bytes, round_trip_us)) = linux::segment_and_least_round_trip(_stream) {
+        return burst(segment_bytes, round_trip_us);
+    }
+    LARGEST_BURST
+}
+
+/// The rule of Linux's `tcp_tso_autosize`, with its default settings.
+fn burst(segment_bytes: u32, round_trip_us: u32) -> u32 {
+    LARGEST_BURST.checked_shr(round_trip_us / HALVING_US).unwrap_or(0).max(segment_bytes)
 }
 
 #[cfg(target_os = "linux")]
@@ -115,6 +137,21 @@ mod linux {
     type InfoWords = [u32; 26];
 
     sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
+
+    /// More of it, up to `tcpi_min_rtt`.
+    type LongerInfoWords = [u32; 38];
+
+    sockopt_impl!(LongerInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, LongerInfoWords);
+
+    /// In bytes and in microseconds.
+    pub fn segment_and_least_round_trip(stream: &TcpStream) -> Option<(u32, u32)> {
+        // nix panics on the shorter answer of a kernel before 4.6. Those have no cookies either.
+        SockRef::from(stream).cookie().ok()?;
+        let [_, _, _, _, segment_bytes, .., round_trip_us] =
+            nix::sys::socket::getsockopt(stream, LongerInfo).ok()?;
+        // All ones stand for a round trip that has not been measured.
+        (round_trip_us != u32::MAX).then_some((segment_bytes, round_trip_us))
+    }
 
     pub fn retransmissions(stream: &TcpStream) -> Option<u32> {
         nix::sys::socket::getsockopt(stream, Info).ok()?.last().copied()
@@ -181,31 +218,4 @@ impl AsyncWrite for Tcp {
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpListener;
-    use tokio::time::{sleep, timeout};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_socket_on_loopback_sends_again_soon_after_a_very_low_limit_is_raised() {
-        let port = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let near = TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
-        let (mut near, (mut far, _)) = (Tcp::new(near).unwrap(), port.accept().await.unwrap());
-        let mut throttle = near.adopt(0);
-        let mut transfer = async |length| {
-            let (sent, mut received) = (vec![0; length], vec![0; length]);
-            tokio::try_join!(near.write_all(&sent), far.read_exact(&mut received)).unwrap();
-        };
-        transfer(3_000_000).await;
-
-        throttle.set(1000.0);
-        let raise = async {
-            sleep(Duration::from_millis(300)).await;
-            throttle.set(25e6);
-        };
-        let both = async { tokio::join!(transfer(300_000), raise) };
-        timeout(Duration::from_secs(30), both).await.expect("the kernel still waits");
-    }
-}
+mod tests;

@@ -50,9 +50,9 @@ struct Path {
     pace: f64,
     /// Whether its bulk socket holds far more than the pace explains.
     is_backlogged: bool,
-    /// Whether its round trip has ever been under [`NEAR`]. A queue that stands makes the least delays
-    /// grow within seconds, while the kernel remembers its own for minutes.
-    is_near: bool,
+    /// Whether its first round trip was under [`NEAR`]. Later ones would mislead: a queue that stands
+    /// makes the least delays grow, and a clock that jumps makes their sum shrink.
+    is_near: Option<bool>,
     busy_until: Duration,
 }
 
@@ -217,6 +217,7 @@ impl Pacing {
         if path.out.has_jumped(&path.back) {
             (path.out, path.back) = Default::default();
         }
+        path.is_near = path.is_near.or(path.out.round_trip(&path.back).map(|it| it < NEAR));
         let delivered = path.unreported.on_report(stamp.received as usize);
         self.up.delivered.add(delivered + self.uploads.set_arrived(from, stamp.downloaded));
         path.downlink = Some(f64::from(stamp.downlink_kb) * 1e3);
@@ -349,8 +350,8 @@ impl Pacing {
                 path.is_backlogged =
                     under_way > 2 * self.up.turn_bytes() + (pace * BACKLOG) as usize;
                 let bulk = if path.is_backlogged { pace / 4.0 } else { pace.min(chunks) };
-                path.is_near |= path.out.round_trip(&path.back).is_some_and(|it| it < NEAR);
-                let least = if path.is_near { SLOWEST_NEAR_SOCKET } else { SLOWEST_SOCKET };
+                let least =
+                    if path.is_near == Some(true) { SLOWEST_NEAR_SOCKET } else { SLOWEST_SOCKET };
                 actions.push(Action::Limit { to: id, chunks, bulk: bulk.max(least) });
             }
         }

@@ -28,6 +28,5 @@ mod unreported;
 mod uploads;
 
 pub use machine::{Action, Bandwidth, Pacing};
-pub(crate) use parameters::SLOWEST_NEAR_SOCKET;
 pub use stamp::Stamp;
 pub use uploads::Upload;

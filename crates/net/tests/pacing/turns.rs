@@ -201,11 +201,10 @@ fn limit_for_a_slow_reader(one_way: Duration, clock: fn(Duration) -> Duration) -
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_clock_that_jumps_does_not_make_a_far_reader_near() {
     assert_eq!(limit_for_a_slow_reader(ms(30), |now| now), 1000.0);
     let limit = limit_for_a_slow_reader(ms(30), |now| now + ms(60) * u32::from(now > ms(2000)));
-    assert!(limit == 1000.0, "known issue: its socket is not slowed below {limit} bytes a second");
+    assert!(limit == 1000.0, "its socket is not slowed below {limit} bytes a second");
 }
 
 #[test]
