@@ -12,16 +12,16 @@ known hashes again, so a cut could spoil those too.
 
 ## Fix
 
-A second file marks, by its length, from which hash on a write is under way. A run that finds that mark drops those hashes, since their lines were not sent. A sound hash is not written again, unless it lies beyond zeros
-that a power cut under an earlier release has left. A second cut there still ends in a refusal.
+A second file marks the lines whose hashes are being written. A run that finds that mark makes those lines unknown again, since they were not sent. A known hash is never written again.
 
-A first fix had that file count the sound hashes. An independent review showed that hashes which an earlier release added then looked like garbage, so that their lines were paid again if they moved.
-**Still open:** so they do if the earlier release adds them right after a run that died in its write, since it knows nothing of the mark.
+Independent reviews broke two earlier fixes. Hashes that an older release added past the mark looked like garbage, so their lines were paid again if they moved. Nothing can tell the two apart.
+So the key's file now begins with a word that all older releases refuse, and the mark of 9fda282 is ignored. That mark also covered only the end of the file, and not zeros that an older release had left in its middle.
 
 ## Test
 
-`garbage_that_a_power_cut_leaves_…` and `lines_that_an_earlier_release_has_sent_…` in `cli/tests/cluster/payments.rs`, and `checks/promises/run 4712 --only power-submit-key`.
+The last five in `cli/tests/cluster/payments.rs`, the two in `sent_lines.rs`, and `checks/promises/run 4712 --only power-submit-key`.
 
 ## Cost
 
-One more file for each key, and two more syncs for each group of lines. Its time was not measured.
+One more file for each key, and five more syncs for each group of new lines. Its time was not measured. An older `submit` calls a key damaged once this one has used it with `--lines`. One that is running
+already is not kept out, so let it end first. Garbage from a power cut under an older release still gets that line refused.

@@ -19,6 +19,10 @@ use super::sent_lines::SentLines;
 use crate::access::with_remedy;
 use crate::state;
 
+/// The file of a key for lines begins with this. Earlier releases cannot read it then, and so send nothing.
+/// They would add lines where a crash has left a mark, and those would be forgotten.
+const FOR_LINES: &str = "lines ";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Payments, which count once however often they are sent")]
 pub struct Terms {
@@ -67,7 +71,8 @@ impl Terms {
         if payer.terms.key.is_some() {
             let name = Hasher::new(&cluster.committee.id().0).bytes(payer.key.as_bytes()).finish();
             let path = payer.terms.folder()?.join(name.to_string());
-            let expiry = payer.expiry(&path, Digest::of(draft.bytes())).await?;
+            let prefix = if data.is_none() { FOR_LINES } else { "" };
+            let expiry = payer.expiry(&path, prefix, Digest::of(draft.bytes())).await?;
             payer.validity = Some(Validity { expiry, ..timeless });
             if data.is_none() {
                 payer.sent_lines =
@@ -123,17 +128,17 @@ impl Payer {
     }
 
     /// The expiry in the file at `path`, which is written first if this is the key's first use.
-    async fn expiry(&self, path: &Path, draft: Digest) -> Result<Slot> {
+    /// Afterwards that file begins with `prefix`.
+    async fn expiry(&self, path: &Path, prefix: &str, draft: Digest) -> Result<Slot> {
         let trouble = || cannot_keep(path);
         if !path.try_exists().with_context(trouble)? {
             check_key(&self.key).context("nothing was sent")?;
             let expiry = self.validity().await?.expiry;
-            create(path, &format!("{expiry} {draft}\n")).with_context(trouble)?;
+            create(path, &format!("{prefix}{expiry} {draft}\n")).with_context(trouble)?;
         }
         let text = fs::read_to_string(path).with_context(trouble)?;
-        // Every run syncs the folders, since the one that made them may have been stopped before this.
-        path.parent().map_or(Ok(()), durable::create_folders).with_context(trouble)?;
-        let fields = text.split_once(' ').and_then(|(slot, rest)| Some((slot.parse().ok()?, rest)));
+        let fields = text.strip_prefix(FOR_LINES).unwrap_or(&text).split_once(' ');
+        let fields = fields.and_then(|(slot, rest)| Some((slot.parse().ok()?, rest)));
         let (expiry, known) =
             fields.ok_or_else(|| anyhow!("it is damaged")).with_context(trouble)?;
         ensure!(
@@ -142,21 +147,35 @@ impl Payer {
              remedy: give a new payment a new --key",
             self.key
         );
+        if !text.starts_with(prefix) {
+            replace(path, &format!("{prefix}{text}")).with_context(trouble)?;
+        }
+        // Every run syncs the folders, since the one that made them may have been stopped before this.
+        path.parent().map_or(Ok(()), durable::create_folders).with_context(trouble)?;
         Ok(Slot(expiry))
     }
 }
 
 /// Writes the file whole or not at all. If another run has just made it, that one's stays.
 fn create(path: &Path, text: &str) -> std::io::Result<()> {
+    match synced_beside(path, text)?.persist_noclobber(path) {
+        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
+        _ => Ok(()),
+    }
+}
+
+fn replace(path: &Path, text: &str) -> std::io::Result<()> {
+    synced_beside(path, text)?.persist(path)?;
+    Ok(())
+}
+
+fn synced_beside(path: &Path, text: &str) -> std::io::Result<NamedTempFile> {
     let folder = path.parent().unwrap_or(Path::new("."));
     fs::create_dir_all(folder)?;
     let mut file = NamedTempFile::new_in(folder)?;
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;
-    match file.persist_noclobber(path) {
-        Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error),
-        _ => Ok(()),
-    }
+    Ok(file)
 }
 
 fn cannot_keep(path: &Path) -> String {

@@ -1,11 +1,12 @@
 //! What was sent under one key with `--lines`. A line that has moved has another key, and would be paid again.
 //!
-//! One file has a hash of each line. A power cut can leave anything in place of hashes that were not yet
-//! synced, so a second file marks where a write is under way. It does that by its length, which is either the old or
-//! the new: 0 for nowhere, or else one more than the number of hashes that are sound.
+//! One file has a hash of each line, or zeros for a line that is not known. A power cut can leave anything in place
+//! of hashes that were not yet synced. So a second file marks the lines that are being written, and whoever finds
+//! that mark makes them unknown again. Earlier releases would write past it, so the key's own file keeps them out.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -15,6 +16,9 @@ use tidelog_core::Digest;
 /// It guards against mistakes only, so it can be short.
 type LineHash = [u8; HASH_BYTES as usize];
 const HASH_BYTES: u64 = 8;
+const UNKNOWN: LineHash = [0; _];
+/// A mark holds two line numbers. It counts once it is one byte longer, since a power cut leaves either the old length or the new.
+const MARK_BYTES: u64 = 2 * size_of::<u64>() as u64 + 1;
 
 pub(super) struct SentLines {
     hashes: File,
@@ -28,7 +32,7 @@ impl SentLines {
             let path = key.with_extension(extension);
             File::options().read(true).write(true).create(true).truncate(false).open(path)
         };
-        let (hashes, mark) = (open("lines")?, open("mark")?);
+        let (hashes, mark) = (open("lines")?, open("writing")?);
         key.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
         Ok(Self { hashes, mark })
     }
@@ -38,42 +42,70 @@ impl SentLines {
     pub fn claim(&self, first: u64, payments: &[Bytes]) -> io::Result<Option<u64>> {
         let hash = |it: &Bytes| *Digest::of(it).0.first_chunk().expect("a digest is longer");
         let new: Vec<LineHash> = payments.iter().map(hash).collect();
-        let end = first + new.len() as u64;
         // After a failure the run ends, and that gives up the lock.
         self.hashes.lock()?;
-        if let Some(sound) = self.mark.metadata()?.len().checked_sub(1) {
-            self.hashes.set_len(sound * HASH_BYTES)?;
-            self.hashes.sync_all()?;
-            self.set_mark(0)?;
+        // The run before may have been killed between a write and its sync.
+        self.hashes.sync_data()?;
+        self.mark.sync_all()?;
+        if let Some(lines) = self.marked()? {
+            let length = self.read(lines.clone())?.len();
+            self.write(lines.start, &vec![UNKNOWN; length])?;
         }
-        let count = self.hashes.metadata()?.len() / HASH_BYTES;
-        let known = self.read(first, end.min(count))?;
-        // Zeros are what a power cut has left of hashes that an earlier release had not synced.
-        let differs =
-            |(known, new): (&LineHash, &LineHash)| known != new && *known != LineHash::default();
-        let other = known.iter().zip(&new).position(differs);
+        let mut known = self.read(first..first + new.len() as u64)?;
+        known.resize(new.len(), UNKNOWN);
+        let other = known.iter().zip(&new).position(|(old, new)| old != new && *old != UNKNOWN);
         if other.is_none() {
-            // What is there already is not written again, since a power cut could then spoil it.
-            let same = known.iter().zip(&new).take_while(|(known, new)| known == new).count();
-            let offset = (first + same as u64) * HASH_BYTES;
-            self.set_mark(count + 1)?;
-            self.hashes.write_all_at(new[same..].as_flattened(), offset)?;
-            self.hashes.sync_data()?;
-            self.set_mark(0)?;
+            self.fill_in(first, &known, &new)?;
         }
         self.hashes.unlock()?;
         Ok(other.map(|at| first + at as u64))
     }
 
-    fn set_mark(&self, length: u64) -> io::Result<()> {
-        self.mark.set_len(length)?;
+    /// Writes no hash that is `known` already, since a power cut could then spoil it.
+    fn fill_in(&self, first: u64, known: &[LineHash], new: &[LineHash]) -> io::Result<()> {
+        let mut at = 0;
+        for alike in known.chunk_by(|a, b| (*a == UNKNOWN) == (*b == UNKNOWN)) {
+            let (line, hashes) = (first + at as u64, &new[at..at + alike.len()]);
+            if alike[0] == UNKNOWN {
+                self.set_mark(line..line + hashes.len() as u64)?;
+                self.write(line, hashes)?;
+            }
+            at += alike.len();
+        }
+        Ok(())
+    }
+
+    /// Writes the lines that are marked, and takes the mark away.
+    fn write(&self, first: u64, hashes: &[LineHash]) -> io::Result<()> {
+        self.hashes.write_all_at(hashes.as_flattened(), first * HASH_BYTES)?;
+        self.hashes.sync_data()?;
+        self.mark.set_len(0)?;
         self.mark.sync_all()
     }
 
-    fn read(&self, first: u64, end: u64) -> io::Result<Vec<LineHash>> {
+    fn set_mark(&self, lines: Range<u64>) -> io::Result<()> {
+        self.mark.write_all_at([lines.start, lines.end].map(u64::to_le_bytes).as_flattened(), 0)?;
+        self.mark.sync_all()?;
+        self.mark.set_len(MARK_BYTES)?;
+        self.mark.sync_all()
+    }
+
+    fn marked(&self) -> io::Result<Option<Range<u64>>> {
+        if self.mark.metadata()?.len() != MARK_BYTES {
+            return Ok(None);
+        }
+        let mut numbers = [[0; _]; 2];
+        self.mark.read_exact_at(numbers.as_flattened_mut(), 0)?;
+        let [start, end] = numbers.map(u64::from_le_bytes);
+        Ok(Some(start..end))
+    }
+
+    /// As many of `lines` as the file has.
+    fn read(&self, lines: Range<u64>) -> io::Result<Vec<LineHash>> {
+        let [start, end] = [lines.start, lines.end].map(|line| line.saturating_mul(HASH_BYTES));
         let (mut file, mut bytes) = (&self.hashes, Vec::new());
-        file.seek(SeekFrom::Start(first * HASH_BYTES))?;
-        file.take(end.saturating_sub(first) * HASH_BYTES).read_to_end(&mut bytes)?;
+        file.seek(SeekFrom::Start(start))?;
+        file.take(end.saturating_sub(start)).read_to_end(&mut bytes)?;
         Ok(bytes.as_chunks().0.to_vec())
     }
 }
@@ -103,19 +135,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn so_it_does_where_a_power_cut_under_an_earlier_release_has_left_zeros() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("key");
         let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension("lines"));
-        let line = [Bytes::from("alice")];
-        std::fs::write(&path, LineHash::default()).unwrap();
+        let [alice, bob, carol] = ["alice", "bob", "carol"].map(Bytes::from);
+        let lines = [alice.clone(), bob];
+        open().claim(0, &lines).unwrap();
+        open().hashes.write_all_at(&UNKNOWN, 0).unwrap();
 
         let cannot_write = SentLines { hashes: File::open(&path).unwrap(), ..open() };
-        cannot_write.claim(0, &line).unwrap_err();
+        cannot_write.claim(0, &lines).unwrap_err();
         drop(cannot_write);
-        std::fs::write(&path, b"rubbish.").unwrap();
-        let other = open().claim(0, &line).unwrap();
-        assert!(other.is_none(), "known issue: a line that was never sent is refused");
+        open().hashes.write_all_at(b"rubbish.", 0).unwrap();
+
+        assert_eq!(open().claim(0, &[alice, carol.clone()]).unwrap(), Some(1));
+        assert_eq!(open().claim(0, &lines).unwrap(), None);
+        assert_eq!(open().claim(0, &[carol]).unwrap(), Some(0));
     }
 }

@@ -139,9 +139,17 @@ fn hashes_of_lines(cluster: &Cluster) -> PathBuf {
     files.find(|path| path.extension().is_some_and(|it| it == "lines")).unwrap()
 }
 
-/// Leaves the mark of a run that ended while it wrote the hashes after the first.
+/// Leaves the mark of a run that ended while it wrote the hashes of the two lines after the first.
 fn interrupt_after_one_line(cluster: &Cluster) {
-    fs::write(hashes_of_lines(cluster).with_extension("mark"), [0; 2]).unwrap();
+    let mark = [&1_u64.to_le_bytes()[..], &3_u64.to_le_bytes(), &[0]].concat();
+    fs::write(hashes_of_lines(cluster).with_extension("writing"), mark).unwrap();
+}
+
+/// Leaves the key's files as an earlier release has them.
+fn as_of_an_earlier_release(cluster: &Cluster) {
+    let key = hashes_of_lines(cluster).with_extension("");
+    fs::write(&key, fs::read_to_string(&key).unwrap().trim_start_matches("lines ")).unwrap();
+    fs::remove_file(key.with_extension("writing")).unwrap();
 }
 
 #[test]
@@ -164,17 +172,18 @@ fn lines_that_an_earlier_release_has_sent_and_not_counted_are_still_known() {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
     cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
-    fs::remove_file(hashes_of_lines(&cluster).with_extension("mark")).unwrap();
+    as_of_an_earlier_release(&cluster);
     let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\npay bob 20\n");
     assert!(String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line"));
     assert_eq!(read(&cluster, &[]).len(), 2);
 }
 
-/// This release sends one line. An earlier one, which keeps only hashes, adds two. Is a line that has moved then refused?
+/// One line is sent. An earlier release, which keeps only hashes, adds two. Is a line that has moved then refused?
 fn knows_what_an_earlier_release_adds(in_between: impl Fn(&Cluster)) -> bool {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
     cluster.piped(&submit, b"pay alice 10\n");
+    as_of_an_earlier_release(&cluster);
     in_between(&cluster);
     let mut hashes = File::options().append(true).open(hashes_of_lines(&cluster)).unwrap();
     hashes.write_all(b"bob's...carol's.").unwrap();
@@ -188,8 +197,27 @@ fn so_are_lines_that_an_earlier_release_has_added_since() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn and_those_that_it_has_added_after_an_interrupted_write() {
-    let is_known = knows_what_an_earlier_release_adds(interrupt_after_one_line);
-    assert!(is_known, "known issue: a line that has moved is paid again");
+    // One release marked a write by the length of this file.
+    let mark = |it: &Cluster| fs::write(hashes_of_lines(it).with_extension("mark"), [0; 2]);
+    assert!(knows_what_an_earlier_release_adds(|cluster| mark(cluster).unwrap()));
+}
+
+#[test]
+fn no_earlier_release_adds_lines_once_this_one_has_used_the_key() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    // Each of them refuses a key whose file does not begin with a number.
+    let keeps_them_out = || {
+        let key = fs::read_to_string(hashes_of_lines(&cluster).with_extension("")).unwrap();
+        key.split(' ').next().unwrap().parse::<u64>().is_err()
+    };
+    cluster.piped(&submit, b"pay alice 10\n");
+    assert!(keeps_them_out());
+
+    as_of_an_earlier_release(&cluster);
+    assert!(!keeps_them_out());
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
+    assert!(keeps_them_out());
+    assert_eq!(read(&cluster, &[]).len(), 2);
 }
