@@ -129,6 +129,19 @@ def test_a_page_that_is_still_arriving_gets_more_time(monkeypatch):
         )
 
 
+def test_so_does_a_receipt(monkeypatch):
+    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
+    answer = [OK + b" " * 1_000_000, *[b" "] * 15, json.dumps(RECEIPT).encode()]
+    with port(lambda _: slowly(answer, 0.1)) as one, port(lambda _: slowly(answer, 0.1)) as other:
+        assert receipt_from(one, other).receipt == RECEIPT
+
+
+def test_and_a_gateway_s_page_that_takes_longer_than_the_timeout():
+    page = [OK + b" " * 1_000_000, *[b" "] * 25, b'{"entries":[],"next":0,"retrieved":0}']
+    with port(lambda _: slowly(page, 0.1)) as gateway:
+        assert list(Gateway(gateway, timeout=2).read()) == []
+
+
 @pytest.mark.parametrize("until", [1000, None])
 def test_a_validator_that_trickles_loses_its_turn(until, monkeypatch):
     monkeypatch.setattr(log, "TURN_SECONDS", 0.5)

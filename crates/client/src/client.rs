@@ -14,7 +14,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
 use crate::head::Head;
+use crate::page_timer::{Interruption, PageTimer};
 use crate::read::Scope;
+use crate::rotation::Rotation;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
     EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Scan, Search, Select, Sender,
@@ -163,6 +165,7 @@ impl Client {
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
+    /// One that keeps arriving is waited for, however long it takes.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
         self.receipt_from(self.validators.options.home, position).await
     }
@@ -176,7 +179,7 @@ impl Client {
         self.receipt_patiently(first, position, Duration::ZERO).await
     }
 
-    /// The same, but each validator has at least `patience` to answer, as a large receipt on a thin link needs.
+    /// The same, but a validator may be silent for at least `patience`, as on a thin link that many calls share.
     pub async fn receipt_patiently(
         &self,
         first: ValidatorId,
@@ -189,26 +192,37 @@ impl Client {
         } else {
             self.validators.options.timeout
         };
-        let (mut errors, mut vote_only) = (Vec::new(), None);
         let mut candidates = self.validators.candidates();
         candidates.sort_by_key(|validator| *validator != first);
-        for validator in candidates {
-            if errors.len() >= self.validators.tries() {
-                break;
-            }
+        let mut rotation = Rotation::new(candidates, Some(self.validators.tries()));
+        let (mut timer, mut first_failure) =
+            (PageTimer::new(self.validators.options.failover), None);
+        loop {
+            let validator = rotation.present();
             let mut stub = self.validators.stub(validator);
-            let answer = answered(validator, limit.max(patience), stub.get_receipt(request)).await;
-            let verify = |answer: tonic::Response<_>| {
-                audit::receipt(&self.validators.committee, position, answer.into_inner())
-                    .map_err(|lie| lie.by(validator))
+            // A single answer shows nothing of itself until it is whole.
+            let arrived = self.validators.connections[validator.index()].arrived();
+            let answer = stub.get_receipt(request);
+            let error = match timer.wait(validator, limit.max(patience), &arrived, answer).await {
+                Ok(it) => {
+                    match audit::receipt(&self.validators.committee, position, it.into_inner()) {
+                        Ok(receipt) => return Ok(receipt),
+                        Err(lie) => lie.by(validator),
+                    }
+                }
+                Err(Interruption::Failed(error)) => error,
+                Err(Interruption::CutOff) => {
+                    rotation.cut_off(self.home());
+                    continue;
+                }
             };
-            match answer.and_then(verify) {
-                Ok(receipt) => return Ok(receipt),
-                Err(error @ Error::VoteOnly { .. }) => vote_only = Some(error),
-                Err(error) => errors.push(error),
+            if !rotation.fail(&error, false) {
+                return Err(first_failure.unwrap_or(error));
+            }
+            if !matches!(error, Error::VoteOnly { .. }) {
+                first_failure.get_or_insert(error);
             }
         }
-        Err(errors.into_iter().next().or(vote_only).unwrap_or(Error::Stopped))
     }
 
     /// All that is saved in the slot of `position`, which must hold a transaction. That takes one receipt and

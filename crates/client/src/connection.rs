@@ -62,7 +62,7 @@ pub struct Traffic {
 pub(crate) type Stub = TidelogClient<InterceptedService<MapResponse<Channel, Meter>, Bearer>>;
 type Meter = fn(Response<Body>) -> Response<Body>;
 
-/// How much of one answer has come so far. Every response has this among its extensions.
+/// How much has come so far. Every response has one for itself among its extensions.
 #[derive(Clone, Default)]
 pub(crate) struct Arrived(Arc<AtomicU64>);
 
@@ -175,6 +175,11 @@ impl Connection {
             sent_bytes: self.sent_bytes.load(Relaxed),
             received_bytes: self.received_bytes.load(Relaxed),
         }
+    }
+
+    /// How much has come over all its connections, as that goes on.
+    pub fn arrived(&self) -> Arrived {
+        Arrived(self.received_bytes.clone())
     }
 
     /// A stub on a connection that lasts as long as the client.

@@ -1,4 +1,4 @@
-//! How long a reader waits for one page.
+//! How long a reader waits for one page. A receipt is waited for in the same way.
 //!
 //! A page can hold a whole batch, which takes minutes on a thin link. So it is silence that fails a
 //! validator. But a liar could send a page just fast enough not to be silent. So with failover a page

@@ -22,6 +22,10 @@ pub struct Rotation {
     hopeless: BTreeSet<ValidatorId>,
     /// Whether an attempt at home was cut off since then.
     was_cut_off: bool,
+    /// Whose failure has counted since then, and those of them who failed before an attempt was cut off. A page
+    /// that needs longer takes several rounds, and one that is down must not count anew in each.
+    counted: BTreeSet<ValidatorId>,
+    excused: BTreeSet<ValidatorId>,
     /// Those that were given a turn while another was still serving.
     stand_ins: BTreeSet<ValidatorId>,
 }
@@ -35,6 +39,8 @@ impl Rotation {
             failures: 0,
             hopeless: BTreeSet::new(),
             was_cut_off: false,
+            counted: BTreeSet::new(),
+            excused: BTreeSet::new(),
             stand_ins: BTreeSet::new(),
         }
     }
@@ -46,6 +52,8 @@ impl Rotation {
     pub fn forget_failures(&mut self) {
         (self.failures, self.was_cut_off) = (0, false);
         self.hopeless.clear();
+        self.counted.clear();
+        self.excused.clear();
     }
 
     /// Moves on from the present validator, and says whether there is a point in going on. If it had
@@ -62,11 +70,13 @@ impl Rotation {
             Error::Denied { .. } if self.was_cut_off => _ = self.hopeless.insert(failed),
             Error::Denied { .. } | Error::FalseAnswer { .. } => {
                 self.hopeless.insert(failed);
-                self.failures += 1;
+                self.count(failed);
             }
             _ => {
                 self.hopeless.remove(&failed);
-                self.failures += usize::from(!advanced);
+                if !advanced {
+                    self.count(failed);
+                }
             }
         }
         self.candidates.rotate_left(1);
@@ -74,10 +84,16 @@ impl Rotation {
             && !self.candidates.iter().all(|it| self.hopeless.contains(it))
     }
 
+    fn count(&mut self, failed: ValidatorId) {
+        self.failures += usize::from(!self.excused.remove(&failed));
+        self.counted.insert(failed);
+    }
+
     /// Moves on, with no blame.
     pub fn cut_off(&mut self, home: ValidatorId) {
         self.was_cut_off |= self.present() == home;
         self.hopeless.remove(&self.present());
+        self.excused.clone_from(&self.counted);
         self.candidates.rotate_left(1);
     }
 

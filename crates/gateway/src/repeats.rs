@@ -8,12 +8,10 @@ use tidelog_core::{Payment, Position, Receipt, Slot, ValidatorId};
 use tokio::time::Instant;
 
 use crate::Refusal;
-use crate::courier::{Courier, pause};
+use crate::courier::{Courier, patience_after_failure, pause};
 
 /// Receipts that are fetched at once.
 const FETCHES: usize = 16;
-/// The longest that one validator gets for a receipt. That of the largest payment then needs 50 kbps.
-const MOST_PATIENCE: Duration = Duration::from_secs(180);
 
 impl Courier {
     /// Settles those that hold up the next stamping.
@@ -33,8 +31,7 @@ impl Courier {
                 Ok(receipt) => break receipt,
                 Err(error) => pause("get a receipt", &error, &mut has_failed).await,
             }
-            // All later payments wait for this receipt, and the own link may be what is slow.
-            patience = (2 * began.elapsed()).min(MOST_PATIENCE);
+            patience = patience_after_failure(began);
             witness = self.searcher.another(witness);
         };
         self.metrics.saved.inc();

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing, settlements_at};
-use crate::courier::{Courier, pause};
+use crate::courier::{Courier, patience_after_failure, pause};
 use crate::outbox::Settlement;
 
 /// Searches that run at once, and slots whose proofs are fetched at once. Each can hold a batch.
@@ -26,15 +26,10 @@ const SEARCHES: usize = 8;
 const FETCHES: usize = 8;
 /// For up to this many payments of a slot, their receipts are likely to be less to download than its batch.
 const FEW: usize = 4;
-/// A validator gets no longer for receipts than their payments take at this rate, so that one that hangs holds up no small ones.
-const SLOWEST_BYTES_PER_SECOND: u64 = 5000;
 
 /// First copies in one slot, for which there is no proof yet.
 struct Unproven {
     positions: Vec<Position>,
-    /// Of their payments.
-    bytes: u64,
-    /// It grows after a failure, since the own link may be what is slow.
     patience: Duration,
     /// Whom to ask first.
     witness: ValidatorId,
@@ -128,8 +123,7 @@ impl Courier {
             Ok(settlements) => self.settle_searched(settlements).await?,
             Err(error) => {
                 pause("get a receipt", &error, &mut slot.has_failed).await;
-                let most = Duration::from_secs(slot.bytes / SLOWEST_BYTES_PER_SECOND);
-                slot.patience = (2 * began.elapsed()).min(most);
+                slot.patience = patience_after_failure(began);
                 slot.witness = self.searcher.another(slot.witness);
                 drop(unproven.send(slot));
             }
@@ -167,16 +161,15 @@ fn sort(
         after.checked_sub(1).filter(|at| receipts[*at].holds(position))
     };
     let (mut proven, mut slots) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-    for (position, envelope) in found.copies {
+    for (position, _) in found.copies {
         match receipt_of(position) {
             Some(at) => proven.entry(at).or_default().push(position),
-            None => slots.entry(position.slot).or_default().push((position, envelope)),
+            None => slots.entry(position.slot).or_default().push(position),
         }
     }
-    for copies in slots.into_values() {
+    for positions in slots.into_values() {
         drop(unproven.send(Unproven {
-            positions: copies.iter().map(|(position, _)| *position).collect(),
-            bytes: copies.iter().map(|(_, envelope)| envelope.len() as u64).sum(),
+            positions,
             patience: Duration::ZERO,
             witness: found.validator,
             has_failed: false,

@@ -101,7 +101,7 @@ class Client:
             )
             return saved
 
-        return self._servers.ask(f"/v1/receipts/{slot}/{index}", check)
+        return self._servers.ask(f"/v1/receipts/{slot}/{index}", check, large=True)
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
         """Yields every transaction from `slot` on, copies of payments too, and waits for more at the end.

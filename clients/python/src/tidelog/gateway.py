@@ -81,7 +81,7 @@ class Gateway:
             return Status(answer["state"], *map(answer.get, ["slot", "index", "receipt"]))
 
         try:
-            return self._server.ask(f"/v1/transactions/{quote(key, safe='')}", status)
+            return self._server.ask(f"/v1/transactions/{quote(key, safe='')}", status, large=True)
         except Refused as refusal:
             if refusal.status == 404:
                 return None
@@ -142,4 +142,4 @@ class Gateway:
             return entries, answer["next"], answer["retrieved"]
 
         path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
-        return self._server.ask(path, page, most_bytes=MOST_PAGE_BYTES)
+        return self._server.ask(path, page, large=True, most_bytes=MOST_PAGE_BYTES)

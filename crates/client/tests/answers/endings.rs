@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use tidelog_api::{Page, ReadRequest, SlotContent};
 use tidelog_client::{Client, Error, Options, Read, Select};
-use tidelog_core::{Payment, Slot, ValidatorId, Validity};
+use tidelog_core::{Payment, Position, Slot, ValidatorId, Validity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
-use crate::log::{COMMITTEE, LONG, Log, end_of_long_log};
+use crate::log::{COMMITTEE, LONG, Log, end_of_long_log, receipt_of_only};
 use crate::validator::Script;
 
 /// It only turns a hang into a failure.
@@ -212,4 +212,32 @@ async fn a_search_waits_for_a_page_that_is_arriving() {
         assert!(search.next().await.unwrap().is_some());
     };
     timeout(DEADLINE, async { tokio::join!(search(false), search(true)) }).await.unwrap();
+}
+
+/// The address of a port behind a thin link, whose receipt takes at least `seconds`.
+async fn port_with_a_slow_receipt(seconds: usize) -> String {
+    let receipt = receipt_of_only(&vec![1; 100_000 * seconds]);
+    thin_link(Script::Receipt(receipt.into()).serve()).await
+}
+
+#[tokio::test]
+async fn a_receipt_that_takes_longer_than_any_silence_may_last_arrives() {
+    let fetch = async |failover| {
+        let addresses = vec![port_with_a_slow_receipt(8).await; 4];
+        let options = Options { failover, timeout: Duration::from_secs(5), ..Options::default() };
+        let client = Client::new(COMMITTEE.clone(), addresses, options).unwrap();
+        client.receipt(Position::default()).await.unwrap();
+    };
+    timeout(DEADLINE, async { tokio::join!(fetch(false), fetch(true)) }).await.unwrap();
+}
+
+/// The one that is down is asked before home's answer is cut off, and again before home's next turn.
+#[tokio::test]
+async fn one_validator_that_is_down_does_not_count_as_two_while_an_answer_needs_longer() {
+    let mut addresses = vec![Script::NoReceipt(Code::FailedPrecondition).serve(); 4];
+    addresses[0] = port_with_a_slow_receipt(8).await;
+    addresses[1] = Script::NoReceipt(Code::Unavailable).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let receipt = client.receipt_from(ValidatorId(1), Position::default());
+    timeout(DEADLINE, receipt).await.unwrap().unwrap();
 }

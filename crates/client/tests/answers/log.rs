@@ -58,6 +58,23 @@ pub fn end_of_long_log() -> api::TopicPage {
     TopicPage { slots, path, checkpoint, acks }.into()
 }
 
+/// The receipt of `transaction` in a log that has nothing else.
+pub fn receipt_of_only(transaction: &[u8]) -> api::Receipt {
+    let batch = Batch::of([transaction]).unwrap();
+    let (leaf, path) = (leaf_of(Slot(0), &batch), batch.tree().path(0));
+    let checkpoint = Checkpoint { slots: Slot(1), root: Tree::new(vec![leaf.hash()]).root() };
+    let acks = acks(checkpoint.statement());
+    let log = CheckpointProof { checkpoint, acks, leaf, path: Vec::new() };
+    let (transaction, proof) = (Bytes::copy_from_slice(transaction), Proof::Compact { log, path });
+    Receipt { slot: Slot(0), index: 0, transaction, proof }.into()
+}
+
+fn leaf_of(slot: Slot, batch: &Batch) -> Leaf {
+    let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
+    let header = Header::after(&Tip::none(ValidatorId(0)), batch, commitment, Digest::ZERO);
+    Leaf::new(slot, &header, &Ok(batch.clone()))
+}
+
 pub struct Log {
     pub headers: Vec<Header>,
 }

@@ -29,6 +29,8 @@ pub enum Script {
     Headless(Box<Script>, AtomicI32),
     /// Gives this for any position, and reads truly.
     Receipt(Box<Receipt>),
+    /// Refuses any receipt in this way.
+    NoReceipt(tonic::Code),
 }
 
 impl Script {
@@ -97,8 +99,11 @@ impl Tidelog for Script {
     }
 
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {
-        let Self::Receipt(receipt) = self else { return Err(unscripted()) };
-        Ok(Response::new(Receipt::clone(receipt)))
+        match self {
+            Self::Receipt(receipt) => Ok(Response::new(Receipt::clone(receipt))),
+            Self::NoReceipt(code) => Err(tonic::Status::new(*code, "not here")),
+            _ => Err(unscripted()),
+        }
     }
 
     async fn get_head(&self, request: Request<HeadRequest>) -> Result<Response<BarrierProof>> {
