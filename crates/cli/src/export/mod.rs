@@ -71,12 +71,15 @@ pub async fn run(args: Args) -> Result<()> {
         Export { client: access.client(&cluster, options).await?, table, follow, rows: 0 };
 
     let (mut has_connected, mut reported) = (false, String::new());
-    let patience = &Patience::new();
+    let (patience, mut given_up) = (&Patience::new(), Vec::new());
     let next = loop {
         let (passing, error) = match database.connect().await {
             Ok(mut session) => {
                 has_connected = true;
                 reported.clear();
+                if !given_up.is_empty() {
+                    patience.require_signs_of_work(&session, &given_up).await?;
+                }
                 let watch = Watch {
                     database: &database,
                     session: &session.name,
@@ -85,7 +88,10 @@ pub async fn run(args: Args) -> Result<()> {
                 };
                 match export.over(&mut session.client, watch).await {
                     Ok(next) => break next,
-                    Err(error) => (is_passing(&error), error),
+                    Err(error) => {
+                        given_up.extend((!follow).then_some(session.name));
+                        (is_passing(&error), error)
+                    }
                 }
             }
             // Settings that have worked are not to blame: a password may be being changed, say.

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
 use super::database::{Database, SESSION_NAME, SILENCE, Session, is_passing, state_of};
@@ -24,11 +24,17 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 pub struct Patience {
     length: Cell<Duration>,
     has_grown: Cell<bool>,
+    /// Whether the last call that was given up showed no sign of having needed longer.
+    was_in_vain: Cell<bool>,
 }
 
 impl Patience {
     pub fn new() -> Self {
-        Self { length: Cell::new(SILENCE), has_grown: Cell::new(false) }
+        Self {
+            length: Cell::new(SILENCE),
+            has_grown: Cell::new(false),
+            was_in_vain: Cell::new(false),
+        }
     }
 
     fn double(&self) {
@@ -41,9 +47,31 @@ impl Patience {
         self.has_grown.take()
     }
 
+    /// Fails if, for the second time in a row, none of the sessions that were `given_up` is still at work.
+    /// More time would not help then. The pooler has taken the new `session`, so that can ask.
+    pub async fn require_signs_of_work(
+        &self,
+        session: &Session,
+        given_up: &[String],
+    ) -> Result<()> {
+        let at_work = format!(
+            "SELECT FROM pg_stat_activity WHERE {SESSION_NAME} = ANY($1) AND pid <> pg_backend_pid()
+             AND state = 'active' AND wait_event IS DISTINCT FROM 'ClientRead'"
+        );
+        let found = timeout(SILENCE, session.client.query(&at_work, &[&given_up])).await;
+        let is_in_vain = !matches!(found, Ok(Ok(rows)) if !rows.is_empty());
+        ensure!(
+            !(self.was_in_vain.replace(is_in_vain) && is_in_vain),
+            "the database: it takes connections, and then stops answering\n\
+             remedy: mend the pooler in front of it, let that have a connection to spare, and run this again"
+        );
+        Ok(())
+    }
+
     /// Rows have got through.
     pub fn reset(&self) {
         self.length.set(SILENCE);
+        self.was_in_vain.set(false);
     }
 }
 

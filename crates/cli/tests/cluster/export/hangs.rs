@@ -5,11 +5,12 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use super::load::expected;
 use super::postgres::Postgres;
 use super::{Exporter, assert_rows, export};
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, TIMEOUT, until};
 
 /// A proxy that loses one connection: the first on which a client says `word`. Both of its ends stay
 /// open, and hear nothing more.
@@ -18,9 +19,15 @@ struct Proxy {
     has_lost_one: AtomicBool,
     /// Like a pooler with nothing to spare, it answers a client only once the one before has hung up.
     has_one_place: bool,
+    /// It loses every such connection, and not only the first.
+    loses_all: bool,
 }
 
 impl Proxy {
+    fn losing_at(word: &'static [u8]) -> Self {
+        Self { word, has_lost_one: false.into(), has_one_place: false, loses_all: false }
+    }
+
     /// Starts it in front of the server at `port`, and returns its own.
     fn start(self: Arc<Self>, port: u16) -> u16 {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -45,7 +52,7 @@ impl Proxy {
             let mut buffer = vec![0; 1 << 16];
             while let Ok(count @ 1..) = from.read(&mut buffer) {
                 let has_word = buffer[..count].windows(self.word.len()).any(|it| it == self.word);
-                if has_word && !self.has_lost_one.swap(true, SeqCst) {
+                if has_word && (!self.has_lost_one.swap(true, SeqCst) || self.loses_all) {
                     is_lost.store(true, SeqCst);
                 }
                 if !is_lost.load(SeqCst) {
@@ -68,7 +75,7 @@ fn a_follower_outlasts_a_connection_that_hangs_at(word: &'static [u8]) {
     let postgres = Postgres::running(cluster.spare_port());
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
-    let proxy = Arc::new(Proxy { word, has_lost_one: false.into(), has_one_place: false });
+    let proxy = Arc::new(Proxy::losing_at(word));
     let port = proxy.clone().start(cluster.spare_port());
     let address = format!("host=127.0.0.1 port={port} user=postgres");
     let mut exporter = Exporter::at(&cluster, &address, &[]);
@@ -96,12 +103,66 @@ fn a_single_run_tries_again_after_a_write_that_a_full_pooler_let_it_not_ask_afte
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
     cluster.submit(1, "pay alice 10");
-    let proxy =
-        Arc::new(Proxy { word: b"PGCOPY", has_lost_one: false.into(), has_one_place: true });
+    let proxy = Arc::new(Proxy { has_one_place: true, ..Proxy::losing_at(b"PGCOPY") });
     let port = proxy.clone().start(cluster.spare_port());
     cluster.ok(&["export", "--database", &format!("host=127.0.0.1 port={port} user=postgres")]);
     assert!(proxy.has_lost_one.load(SeqCst));
     assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn it_ends_after_two_tries_if_that_pooler_loses_every_write() {
+    let cluster = Cluster::running(4);
+    let _postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    let proxy = Proxy { has_one_place: true, loses_all: true, ..Proxy::losing_at(b"PGCOPY") };
+    let mut exporter = after_two_tries_behind(proxy, &cluster);
+    until("it ends", || exporter.process.0.try_wait().unwrap().is_some());
+    assert!(exporter.logged().contains("mend the pooler"), "{}", exporter.logged());
+    assert_eq!(exporter.process.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn but_not_while_the_server_is_still_at_work_on_one() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    cluster.submit(1, "pay alice 10");
+    postgres.query(
+        "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(1000); RETURN NULL; END';
+         CREATE TRIGGER dawdle AFTER INSERT ON tidelog EXECUTE FUNCTION dawdle()",
+    );
+    let proxy = Proxy { has_one_place: true, ..Proxy::losing_at(b"no client says this") };
+    let mut exporter = after_two_tries_behind(proxy, &cluster);
+    let third = format!(
+        "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND backend_start > '{}'",
+        postgres.query("SELECT now() - interval '1 min'")
+    );
+    until("it tries a third time", || {
+        exporter.assert_running();
+        postgres.query(&third) != "0"
+    });
+    postgres.query(
+        "CREATE OR REPLACE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+    );
+    postgres
+        .query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    assert!(exporter.process.0.wait().unwrap().success(), "{}", exporter.logged());
+    assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+}
+
+/// An exporter that does not follow, once it has given up two calls. That takes 150 s.
+fn after_two_tries_behind(proxy: Proxy, cluster: &Cluster) -> Exporter {
+    let port = Arc::new(proxy).start(cluster.spare_port());
+    let address = format!("host=127.0.0.1 port={port} user=postgres");
+    let (exporter, began) = (Exporter::with(cluster, &["--database", &address]), Instant::now());
+    while exporter.logged().matches("waiting for the database").count() < 2 {
+        assert!(began.elapsed() < 3 * TIMEOUT, "{}", exporter.logged());
+        thread::sleep(Duration::from_millis(50));
+    }
+    exporter
 }
 
 #[test]

@@ -16,7 +16,7 @@ use crate::harness::{Cluster, Process, until};
 use load::{Load, ROWS, block_on, client, expected, save};
 use postgres::Postgres;
 
-/// An exporter that follows.
+/// An exporter in the background. Unless it is made [`with`](Self::with) other arguments, it follows.
 struct Exporter {
     process: Process,
     log: PathBuf,
@@ -28,9 +28,13 @@ impl Exporter {
     }
 
     fn at(cluster: &Cluster, address: &str, args: &[&str]) -> Self {
+        Self::with(cluster, &[&["--follow", "--database", address], args].concat())
+    }
+
+    fn with(cluster: &Cluster, args: &[&str]) -> Self {
         let log = cluster.path("export.log");
         let file = File::options().create(true).append(true).open(&log).unwrap();
-        let mut command = cluster.command(&["export", "--follow", "--database", address]);
+        let mut command = cluster.command(&["export"]);
         Self { process: Process(command.args(args).stderr(file).spawn().unwrap()), log }
     }
 
