@@ -14,10 +14,13 @@ An application must ask for parts, because no `next` of a part is safe for one t
 With any later number, it would take the rest of the batch for read. A first fix split for everybody, with a `next` of 2^62 or more that stood for the place.
 An independent review undid that: whoever compared it with `retrieved` or with a payment's expiry believed that it had everything, and Python's `Gateway.read` returned nothing from there.
 
+No other way is left. A library applies its limit to each message after decompression, and an application that knows nothing of parts can resume only between slots.
+So a slot must come in one message, and the log already holds batches of up to 8 MB.
+
 Python's `Gateway` had the same fault over HTTP. It refused any answer over 64 MB, and the page of the most crowded batch has about 110 MB. It now takes 256 MB.
 
 ## Test
-`large_pages` in the gateway's tests resumes after each part, and reads as an application that knows nothing of parts. Python's `test_hostile_ports.py` has a page of that length.
+`large_pages` in the gateway's tests resumes after each part, and reads as an application that knows nothing of parts. It bounds the memory of followers of both kinds. Python's `test_hostile_ports.py` has a page of that length.
 
 ## Cost
 `gateway.proto` has three new fields. An application that neither sets `parts` nor raises its limit still fails at such a batch, with an error. That is a known issue.

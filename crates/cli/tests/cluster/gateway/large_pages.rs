@@ -77,13 +77,24 @@ async fn reads_that_end_before_a_batch_of_many_tiny_transactions_do_not_each_kee
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_do_followers_that_have_got_to_it() {
+    followers_do_not_each_keep_it(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_those_that_know_nothing_of_parts() {
+    followers_do_not_each_keep_it(false).await;
+}
+
+async fn followers_do_not_each_keep_it(parts: bool) {
     let (cluster, _stop) = with_crowding(None);
     submit_at(&cluster, "0");
     let (gateway, app) = start(&cluster, &["--node", "1"]);
     let mut followers = Vec::new();
     for _ in 0..32 {
-        let request = ReadRequest { follow: true, parts: true, ..ReadRequest::default() };
-        let mut pages = app.grpc().read(request).await.unwrap().into_inner();
+        let request = ReadRequest { follow: true, parts, ..ReadRequest::default() };
+        let mut client =
+            app.grpc().max_decoding_message_size(if parts { 4 << 20 } else { 128 << 20 });
+        let mut pages = client.read(request).await.unwrap().into_inner();
         while pages.message().await.unwrap().unwrap().entries.is_empty() {}
         followers.push(pages);
     }
