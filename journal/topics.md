@@ -41,6 +41,7 @@ In the second three, the slowest 1% from the 40th second on took 2.5 to 2.8 s. W
 begin about 2 s behind when the full load starts at once. The figures include a fifth reader, on a free link, that starts in the middle.
 
 The link has little to spare. It carries 4.8 Mbps of payload, and the topic takes 4.2 with its proofs. So a reader that is one second behind needs about seven to catch up.
+`client/tests/answers/thin_payee.rs` counts the bytes of such a page. A reader that starts 8 s behind is still 6.0 s behind at the 15th second, and would keep the bound if the payments came without proofs.
 
 Not shown: 128 validators, and links on which validators cannot keep up. A first try with nine links of 200 Mbps, on a machine that other work saturated, had
 all validators far behind in reading, and the payees 42 s late with them.

@@ -69,6 +69,16 @@ pub fn receipt_of_only(transaction: &[u8]) -> api::Receipt {
     Receipt { slot: Slot(0), index: 0, transaction, proof }.into()
 }
 
+/// The page of `topic` for the first `slots` of a log of [`LONG`] slots, each of which holds `batch`.
+pub fn page_of_topic(batch: &Batch, topic: &[u8], slots: usize) -> api::TopicPage {
+    let leaf = leaf_of(Slot(0), batch);
+    let tree = Tree::new((0..LONG).map(|slot| Leaf { slot: Slot(slot), ..leaf }.hash()).collect());
+    let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
+    let (path, acks) = (tree.range_path(0..slots), acks(checkpoint.statement()));
+    let slots = vec![TopicSlot::new(&leaf, &TopicIndex::of(batch), topic); slots];
+    TopicPage { slots, path, checkpoint, acks }.into()
+}
+
 fn leaf_of(slot: Slot, batch: &Batch) -> Leaf {
     let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
     let header = Header::after(&Tip::none(ValidatorId(0)), batch, commitment, Digest::ZERO);
