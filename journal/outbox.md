@@ -68,6 +68,16 @@ rate includes the wait for the last answer. Afterwards every position is compare
 Every payment was saved, and every answer was right. In overload the stream is held back, and memory stays bounded. On a machine with twice as
 much work as cores, a run of 20 s saved 49,396 a second, with a p99 of 793 ms.
 
+## Why a record is not smaller
+
+An independent review found that the default `--disk-mb` lasts only minutes at 50,000 payments a second, and that a day takes terabytes. That follows from two promises.
+A key gets the same answer, byte for byte, and that answer is a receipt, which holds the whole payment and its proof. And a gateway answers its known keys with no validator.
+So the receipt must be on its disk for as long as the key. At that rate, 250 bytes of data alone are 1.08 TB a day, before the envelope and any proof.
+
+A hash and a position would take about 50 bytes. But the receipt would then have to be fetched, so there would be no answer while the validators are away, and another proof when a different one gives it.
+A record has the receipt and its framing and nothing else, as `a_settled_key_takes_no_more_disk_than_the_receipt_that_it_is_answered_with` checks, and neighbours share one proof.
+The fault was that a full outbox said nothing, and [that is mended](bug-pending-fills-the-outbox.md). A firm that pays so fast sets `--keep-hours` to how long its applications retry.
+
 ## What is left
 
 - A key costs more as the index grows: 1.0 cores over 3 million payments, and 1.2 over 12 million. Nothing longer was measured, and a whole day at this rate would

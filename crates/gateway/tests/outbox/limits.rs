@@ -1,10 +1,13 @@
 //! The outbox keeps to its memory and its disk, and refuses payments before it forgets a young key.
 
 use futures::FutureExt;
+use tidelog_core::codec;
 use tidelog_gateway::Refusal;
 use tidelog_gateway::outbox::{Answer, Limits};
 
-use crate::fixture::{Folder, HOUR, LIMITS, at, offer, outcome, pay, saved_at, validity};
+use crate::fixture::{
+    Folder, HOUR, LIMITS, at, offer, outcome, pay, receipt_at, saved_at, validity,
+};
 
 #[test]
 fn while_too_much_is_pending_only_known_keys_are_answered() {
@@ -54,6 +57,22 @@ fn keys_are_forgotten_only_for_room_and_the_disk_stays_within_its_budget() {
     outbox.settle(saved_at(2001, &payment), 2000 * HOUR).unwrap();
     pay(&mut outbox, 3000..3050, 2000 * HOUR).unwrap();
     assert_eq!(outcome(&mut outbox, 3), Some(at(2001)));
+}
+
+/// Its answer must be the same for as long as the key is kept, with no validator to ask.
+#[test]
+fn a_settled_key_takes_no_more_disk_than_the_receipt_that_it_is_answered_with() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    offer(&mut outbox, "key", 0).unwrap();
+    let payment = outbox.stamp(validity(0)).unwrap().remove(0);
+    let size = || folder.disk.files()["settled/0000000000"] as usize;
+    let before = size();
+    outbox.settle(saved_at(1, &payment), 0).unwrap();
+    outbox.sync().unwrap();
+    let (taken, receipt) = (size() - before, codec::encode(&receipt_at(1, &payment)).len());
+    let framing = 64;
+    assert!(taken <= receipt + framing, "{taken} bytes for a receipt of {receipt}");
 }
 
 #[test]
