@@ -11,6 +11,7 @@ A failure within 5 s of a resumption is a relapse, and the state then stays `hal
 
 An independent review found the same in a gateway, whose outbox opens on a full disk and fails only at the next write. With a payment every 7 s, all were refused, and
 its gauge was 1 at two looks of 14. So it counts its halts, and `GatewayHalted` also fires for two within five minutes.
+At first it took the reset of that count at a restart for a second halt, and paged needlessly. Resets are now left out.
 
 ## Test
 `a_validator_that_can_start_again_but_not_store_chunks_stays_halted` counted 25 halts in 20 s without the fix. `node/src/halts.rs` has the rule,

@@ -1,10 +1,12 @@
-# For `promtool test rules`: each gateway has one trouble, and raises that alert alone. "well" has none.
+# For `promtool test rules`: each gateway has one trouble, and raises that alert alone. "well" has none,
+# and "restarted" had one short halt, after which a restart has reset its count.
 rule_files: [gateway-alerts.yml]
 tests:
   - input_series:
       - { series: 'up{job="tidelog-gateway", instance="well"}', values: 1x30 }
       - { series: 'tidelog_gateway_halted{instance="well"}', values: 0x30 }
       - { series: 'tidelog_gateway_halts_total{instance="well"}', values: 0x15 1x14 }
+      - { series: 'tidelog_gateway_halts_total{instance="restarted"}', values: 0x14 1x1 0x13 }
       - { series: 'tidelog_gateway_pending{instance="well"}', values: 500x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="saved"}', values: 0+100x30 }
       - { series: 'tidelog_gateway_settled_total{instance="well", outcome="expired"}', values: 7x30 }

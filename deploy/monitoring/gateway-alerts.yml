@@ -13,7 +13,10 @@ groups:
 
       - alert: GatewayHalted
         # A full disk seems to work from each reopening until the next write, which may be most of the time.
-        expr: tidelog_gateway_halted == 1 or changes(tidelog_gateway_halts_total[5m]) > 1
+        # A restart changes the count too, and is no halt.
+        expr: >-
+          tidelog_gateway_halted == 1
+          or changes(tidelog_gateway_halts_total[5m]) - resets(tidelog_gateway_halts_total[5m]) > 1
         for: 30s
         labels: { severity: page }
         annotations:
