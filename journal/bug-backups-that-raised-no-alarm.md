@@ -15,8 +15,8 @@ double all waits. So the first 1 MiB of each second carries seals, and the rest 
 A seal now has a hash of its sending, and its MAC covers the key that carries it. The outbox looks that key up, and must find the same seal there. That takes no randomness, which a resumed machine repeats too,
 and no list of seals. The seal also names the last segment of the history, so a key that is forgotten by now raises no false alarm. The background read has no time limit, and turns to a scan when it is silent and 5 s behind.
 
-A folder that is converted reads its own topic once, and raises an alert for what it does not know. It cannot stop for that, [since strangers could make it](../docs/guarantees.md#what-no-protocol-can-do).
-But it [does not pay again what it has found](bug-backup-from-before-seals.md).
+A folder that is converted reads its own topic once, and raises an alert for what it does not know. [Strangers could make that too](../docs/guarantees.md#what-no-protocol-can-do),
+so it [stops only before its first payment, and until its operator decides](bug-backup-from-before-seals.md).
 
 ## Test
 `gateway::seals` and `gateway::folders` in the cluster tests, and `standing.rs`, `first_format.rs` and `second_format.rs` in `crates/gateway/tests/outbox`. The gateway on a thin link runs in simulated time.

@@ -28,22 +28,22 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} runs on an old outbox, or a copy of its outbox pays too"
-          description: It takes no more keys, and some may have been paid twice. See "An old or copied outbox" in docs/gateway.md.
+          description: It takes no more keys, and some may have been paid twice. See "An old or copied outbox" in docs/gateway.md, and after an upgrade the section that follows it.
 
       - alert: GatewayUnknownPayments
         expr: tidelog_gateway_unknown_total > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has found payments in its name that it does not know"
-          description: Unless a stranger made them, it runs on a backup or a copy from before an upgrade. See "An old or copied outbox" in docs/gateway.md. A restart resets the count.
+          description: Unless a stranger made them, it runs on a backup or a copy from before an upgrade. See "An outbox of an earlier release" in docs/gateway.md. A restart resets the count.
 
       - alert: GatewayNotCleared
         expr: tidelog_gateway_moved == 1
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} was moved, and takes no new payment until it has read the log"
-          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`.
+          summary: "{{ $labels.instance }} was moved or upgraded, and takes no new payment until it has read the log"
+          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`. After an upgrade it waits for 32,768 slots more, unless it is started once with --upgrade.
 
       - alert: GatewayFull
         expr: tidelog_gateway_full == 1
@@ -59,7 +59,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
-          description: No validator serves it, the log has stopped, or it still reads the log after an upgrade. Its own log and `tidelog status` say which.
+          description: No validator serves it, the log has stopped, or it is not cleared after an upgrade. Its own log and `tidelog status` say which.
 
       - alert: GatewayCannotRead
         expr: tidelog_gateway_cannot_read == 1

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::Options;
 use tidelog_core::Validity;
-use tidelog_gateway::outbox::Limits;
+use tidelog_gateway::outbox::{Assurance, Limits};
 use tidelog_gateway::{Config, Gateway, Listen, Settings};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -37,6 +37,12 @@ pub struct Args {
     /// Make an outbox if there is none. Only for the first start: a new outbox knows no key
     #[arg(long)]
     new: bool,
+    /// Vouch that an earlier release last ran on this very folder, and not on a copy. Only for one start
+    #[arg(long, conflicts_with = "new")]
+    upgrade: bool,
+    /// Vouch also that the payments in its name which it does not know are a stranger's
+    #[arg(long, requires = "upgrade")]
+    ignore_imitations: bool,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
     #[arg(long, value_name = "FILE")]
     listen_identity: Option<PathBuf>,
@@ -98,9 +104,15 @@ pub async fn run(args: Args) -> Result<()> {
     let tls_pem = args.listen_identity.map(read).transpose()?;
     let token = args.listen_token_file.map(read).transpose()?.map(|it| it.trim().to_owned());
     let scheme = if tls_pem.is_some() { "https" } else { "http" };
+    let assurance = match (args.upgrade, args.ignore_imitations) {
+        (false, _) => Assurance::None,
+        (true, false) => Assurance::Latest,
+        (true, true) => Assurance::Imitated,
+    };
     let config = Config {
         folder: args.dir,
         new: args.new,
+        assurance,
         listen: Listen { address: args.listen, tls_pem, token },
         limits: Limits {
             pending_bytes: u64::from(args.pending_mb) * MB,

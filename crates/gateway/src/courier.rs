@@ -121,9 +121,6 @@ impl Courier {
             let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
             let stamped = self.outbox.call(move |it, _| it.stamp(validity)).await?;
-            if stamped.is_empty() {
-                self.adopt_repeated().await?;
-            }
             dispatch.send(stamped).await;
         }
     }

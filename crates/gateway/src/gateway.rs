@@ -15,7 +15,7 @@ use crate::Error;
 use crate::courier::{Courier, Settings};
 use crate::lookout::Lookout;
 use crate::metrics::Metrics;
-use crate::outbox::{Handle, Limits, Outbox};
+use crate::outbox::{Assurance, Handle, Limits, Outbox};
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
 use crate::read_access::ReadAccess;
@@ -31,6 +31,8 @@ pub struct Config {
     pub folder: PathBuf,
     /// Whether to make an outbox if there is none. Otherwise a lost one would pass for an empty one.
     pub new: bool,
+    /// What the operator knows of an outbox that an earlier release has written.
+    pub assurance: Assurance,
     /// Where applications reach the gateway, and how they are known.
     pub listen: Listen,
     /// How much the outbox holds.
@@ -54,7 +56,7 @@ impl Gateway {
         client: Client,
         config: Config,
     ) -> Result<Self, Error> {
-        let Config { folder, new, listen, limits, settings } = config;
+        let Config { folder, new, assurance, listen, limits, settings } = config;
         if !(1..=Validity::LONGEST).contains(&settings.lifetime) {
             return Err(Error::Lifetime);
         }
@@ -69,7 +71,12 @@ impl Gateway {
             tracing::warn!("the outbox exists; leave out --new, or its loss will go unnoticed");
         }
         let open = move || Outbox::open(disk.clone(), &folder, cluster, limits);
-        let outbox = open()?;
+        let mut outbox = open()?;
+        if assurance != Assurance::None && !outbox.assure(assurance)? {
+            tracing::warn!(
+                "--upgrade changes nothing here; leave it out, or an old backup will be trusted too"
+            );
+        }
         let listener = Listener::bind(&listen)?;
 
         let (identity, metrics) = (outbox.identity(), Metrics::new(limits));

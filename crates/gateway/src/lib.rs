@@ -25,7 +25,6 @@ mod port;
 mod read_access;
 mod reads;
 mod refusal;
-mod repeats;
 pub mod request;
 mod searches;
 mod unsealed;

@@ -59,7 +59,11 @@ impl Lookout {
                 read = self.keep_up(unread) => read,
                 () = self.until(|usage| usage.has_held || usage.standing == Standing::Moved) => Ok(()),
             },
-            Standing::AtHome => self.keep_up(unread).await,
+            Standing::Converted => tokio::select! {
+                read = self.keep_up(unread) => read,
+                () = self.until(|usage| usage.standing != Standing::Converted) => Ok(()),
+            },
+            Standing::AtHome | Standing::Suspect(_) => self.keep_up(unread).await,
         }
     }
 

@@ -72,7 +72,7 @@ impl Metrics {
         let cannot_read = gauge("cannot_read", "1 while no validator lets the gateway read");
         let searching = gauge("searching", "Pending payments that wait for a search of the log");
         let full = gauge("full", "1 while the outbox is full of keys that are too young to forget");
-        let moved = gauge("moved", "1 while a moved outbox waits for the log to clear it");
+        let moved = gauge("moved", "1 while a moved or upgraded outbox waits for the log");
         let outdated = gauge("outdated", "1 if the log has shown the outbox to be old or copied");
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
@@ -123,8 +123,10 @@ impl Metrics {
             let oldest_time = usage.oldest_age.map(|age| today.saturating_sub(age).as_secs());
             self.oldest_time.set(oldest_time.unwrap_or(0) as i64);
             self.full.set(usage.is_full.into());
-            self.moved.set((usage.standing == Standing::Moved).into());
-            self.outdated.set(matches!(usage.standing, Standing::Outdated(_)).into());
+            self.moved.set(matches!(usage.standing, Standing::Moved | Standing::Converted).into());
+            let is_outdated =
+                matches!(usage.standing, Standing::Outdated(_) | Standing::Suspect(_));
+            self.outdated.set(is_outdated.into());
         }
         let mut text = String::new();
         prometheus_text::encode(&mut text, &self.registry).expect("a string has room");

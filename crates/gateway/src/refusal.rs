@@ -53,6 +53,18 @@ pub enum Refusal {
          operator, who should see \"An old or copied outbox\" in docs/gateway.md"
     )]
     Outdated(Slot),
+    #[error(
+        "the outbox is from an earlier release, and answers only its known keys until the log shows that \
+         it is no backup; try again later with the same key. Unless the operator has started it once with \
+         --upgrade, that takes 32,768 slots: see \"An outbox of an earlier release\" in docs/gateway.md"
+    )]
+    Converted,
+    #[error(
+        "the outbox is from an earlier release, and in slot {0} or later the log holds a payment in its \
+         name that it does not know. It may be a backup, so it answers only its known keys; call the \
+         operator, who should see \"An outbox of an earlier release\" in docs/gateway.md"
+    )]
+    Suspect(Slot),
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
@@ -77,7 +89,13 @@ impl Refusal {
     pub(crate) fn spares_other_keys(&self) -> bool {
         matches!(
             self,
-            Self::Full | Self::Moved | Self::Outdated(_) | Self::CannotRead | Self::Unreadable(_)
+            Self::Full
+                | Self::Moved
+                | Self::Converted
+                | Self::Suspect(_)
+                | Self::Outdated(_)
+                | Self::CannotRead
+                | Self::Unreadable(_)
         )
     }
 
@@ -94,6 +112,8 @@ impl Refusal {
             Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
             Self::Unreadable(_) => (StatusCode::INTERNAL_SERVER_ERROR, Code::DataLoss),
             Self::Moved
+            | Self::Converted
+            | Self::Suspect(_)
             | Self::Outdated(_)
             | Self::NotReady(_)
             | Self::Halted(_)

@@ -1,27 +1,74 @@
-//! What the label keeps of a conversion from an earlier format.
-
-use std::ops::Range;
+//! What keeps a backup of an earlier format from repeating a payment that it lacks.
+//!
+//! Its original has left no seal that it could check. So a converted folder takes and stamps no key until the
+//! log has been read under its own topic: to the head, and on until all that was under way then has expired.
+//! If it meets a payment that it does not know before that, it stays so. Anybody can write to that topic,
+//! so the operator can overrule this by an [`Assurance`].
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::Slot;
 
-/// How far a converted folder has read the log for payments that it lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What an operator knows of a converted folder, and the log cannot show. Each includes those before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Assurance {
+    /// It may be a backup.
+    #[default]
+    None,
+    /// It is the folder on which the earlier release last ran. So nothing that it lacks is under way.
+    Latest,
+    /// Whatever the log holds in its name that it does not know, a stranger has made.
+    Imitated,
+}
+
+/// How far a converted folder has read the log for payments that it lacks, and what it has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conversion {
-    /// The first slot that it reads.
-    pub from: Slot,
-    /// Where its last payment was. One before that may be its own, and forgotten.
-    pub last_paid: Slot,
     /// The first slot that it has not read.
     pub next: Slot,
-    /// Where the reading ends. `None` until it has reached a head of the log, and may stamp.
+    /// Where the reading ends. `None` until it has reached a head of the log.
     pub end: Option<Slot>,
-    /// How many payments it has noted. A restart may lose the latest from this count.
-    pub(super) notes: u64,
+    /// In this slot or later it met a payment that it does not know, before it was cleared.
+    pub suspect_at: Option<Slot>,
+    /// The most that an operator has said of it.
+    pub assurance: Assurance,
 }
 
 impl Conversion {
-    pub(super) fn new(Range { start: from, end: last_paid }: Range<Slot>) -> Self {
-        Self { from, last_paid, next: from, end: None, notes: 0 }
+    pub(super) fn reading_from(next: Slot) -> Self {
+        Self { next, end: None, suspect_at: None, assurance: Assurance::None }
+    }
+
+    /// Whether it may take new keys. Once it may, nothing that a stranger can make ends that.
+    pub fn is_cleared(&self) -> bool {
+        match self.assurance {
+            Assurance::None => self.suspect_at.is_none() && self.is_read(),
+            Assurance::Latest => self.suspect_at.is_none() && self.end.is_some(),
+            Assurance::Imitated => true,
+        }
+    }
+
+    /// Whether more of the log is worth reading.
+    pub fn goes_on(&self) -> bool {
+        self.suspect_at.is_none() && self.assurance != Assurance::Imitated && !self.is_read()
+    }
+
+    fn is_read(&self) -> bool {
+        self.end.is_some_and(|end| self.next >= end)
+    }
+}
+
+/// A conversion in a label of the third format. That paid on, and kept a note of each payment that it did not know.
+#[derive(Deserialize)]
+pub(super) struct NotingConversion {
+    from: Slot,
+    _last_paid: Slot,
+    next: Slot,
+    end: Option<Slot>,
+    notes: u64,
+}
+
+impl From<NotingConversion> for Conversion {
+    fn from(NotingConversion { from, next, end, notes, .. }: NotingConversion) -> Self {
+        Self { end, suspect_at: (notes > 0).then_some(from), ..Self::reading_from(next) }
     }
 }

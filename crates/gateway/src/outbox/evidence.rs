@@ -1,12 +1,13 @@
 //! What an outbox makes of the payments that the log holds in its name.
 
-use tidelog_core::{Payment, Slot};
+use tidelog_core::{Payment, Position, Slot};
 
+use super::conversion::{Assurance, Conversion};
 use super::index::KeyHash;
 use super::seal::Sighting;
 use super::standing::Standing;
 use super::state::Outbox;
-use crate::Refusal;
+use crate::{Error, Refusal};
 
 impl Outbox {
     /// The first slot that has not been searched for seals. `None` if there can be none in the log yet.
@@ -56,9 +57,51 @@ impl Outbox {
         self.or_halt(written)
     }
 
-    /// Whether it holds no envelope that is `payment`.
-    pub fn is_stranger_to(&mut self, payment: &Payment) -> Result<bool, Refusal> {
-        self.lacks(KeyHash::of(payment.key()), |own| own == payment)
+    /// `None` unless it was converted from an earlier format.
+    pub fn conversion(&self) -> Option<Conversion> {
+        self.residence.conversion()
+    }
+
+    /// Returns where those of `payments` are that it does not know, if it was converted. They are in its
+    /// name, and have no seal that it can check. One of them makes it suspect, unless it is cleared by now.
+    pub fn inspect_unsealed(
+        &mut self,
+        payments: &[(Position, Payment)],
+    ) -> Result<Vec<Position>, Refusal> {
+        let Some(conversion) = self.conversion() else { return Ok(Vec::new()) };
+        let mut unknown = Vec::new();
+        for (position, payment) in payments {
+            if self.lacks(KeyHash::of(payment.key()), |own| own == payment)? {
+                unknown.push(*position);
+            }
+        }
+        if let Some(first) = unknown.first()
+            && !conversion.is_cleared()
+            && conversion.suspect_at.is_none()
+        {
+            let suspect = Conversion { suspect_at: Some(first.slot), ..conversion };
+            let written = self.residence.keep_conversion(suspect);
+            self.pending.break_unstamped_promises();
+            self.or_halt(written)?;
+        }
+        Ok(unknown)
+    }
+
+    /// Records that all its payments before `next` have been [inspected](Self::inspect_unsealed), and the
+    /// [`end`](Conversion::end).
+    pub fn advance_conversion(&mut self, next: Slot, end: Option<Slot>) -> Result<(), Refusal> {
+        let Some(conversion) = self.conversion() else { return Ok(()) };
+        let written = self.residence.keep_conversion(Conversion { next, end, ..conversion });
+        self.or_halt(written)
+    }
+
+    /// Records for good what an operator says of it. False if that changes nothing.
+    pub fn assure(&mut self, assurance: Assurance) -> Result<bool, Error> {
+        let doubted = self.conversion().filter(|it| !it.is_cleared() && it.assurance < assurance);
+        let Some(conversion) = doubted else { return Ok(false) };
+        // The head that it has reached may be an old one by now.
+        self.residence.keep_conversion(Conversion { assurance, end: None, ..conversion })?;
+        Ok(true)
     }
 
     /// Whether it is certain that `key` has no envelope here which `fits`. A damaged record may have one.

@@ -192,13 +192,13 @@ impl History {
         Ok(self.read(newest)?.slot())
     }
 
-    /// A slot that the log had reached when the payments that are forgotten were settled, or the first.
-    pub fn oldest_slot(&mut self) -> Slot {
+    /// The slot after that of its oldest record, which forgotten payments may share. The first if none is forgotten.
+    pub fn first_remembered_slot(&mut self) -> Slot {
         let oldest = match self.first_segment() {
             0 => None,
             first => self.log.scan::<Record>(first).ok().and_then(|it| it.into_iter().next()),
         };
-        oldest.map_or(Slot(0), |(_, record)| record.settlement.slot())
+        oldest.map_or(Slot(0), |(_, record)| record.settlement.slot().next())
     }
 
     /// A record from the future would keep itself and all later ones until then.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Slot};
 use tidelog_store::{Disk, Location, RecordLog};
 
-use super::conversion::Conversion;
+use super::conversion::{Conversion, NotingConversion};
 use super::identity::Identity;
 use super::seal::Sealer;
 use super::{history, pending};
@@ -19,10 +19,11 @@ const FOLDER: &str = "identity";
 /// With one of these missing, keys would be forgotten unnoticed.
 const LOGS: [&str; 2] = [pending::FOLDER, history::FOLDER];
 /// The layout of all records in the folder. The first has no seals, and its label is an [`Owner`] alone.
-/// In the second a payment could be saved without its seal.
+/// In the second a payment could be saved without its seal. The third has a [`NotingConversion`].
 const FIRST_FORMAT: u32 = 1;
 const SECOND_FORMAT: u32 = 2;
-const FORMAT: u32 = 3;
+const THIRD_FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// An outbox is made with an [`Owner`] alone, and gets the rest of its label when it is first opened.
 const UNOPENED: u32 = 0;
 
@@ -32,6 +33,7 @@ pub enum Origin {
     New,
     FirstFormat,
     SecondFormat,
+    ThirdFormat,
     Present,
 }
 
@@ -98,15 +100,24 @@ impl Label {
         cluster: Digest,
     ) -> Result<(Self, Origin), Error> {
         let (location, owner) = Owner::read(disk, cluster)?;
+        let mut conversion: Option<NotingConversion> = None;
         let (origin, (_, secret, home, outdated_at)) = match owner.format {
             FORMAT => return Ok((open(disk, FOLDER)?.read(location)?, Origin::Present)),
+            THIRD_FORMAT => {
+                let as_in_the_second;
+                (as_in_the_second, conversion) = open(disk, FOLDER)?.read(location)?;
+                (Origin::ThirdFormat, as_in_the_second)
+            }
             SECOND_FORMAT => (Origin::SecondFormat, open(disk, FOLDER)?.read(location)?),
             FIRST_FORMAT => (Origin::FirstFormat, (owner, rand::random(), Home::of(folder)?, None)),
             UNOPENED => (Origin::New, (owner, rand::random(), Home::of(folder)?, None)),
             unknown => return Err(Error::Format(unknown)),
         };
         let owner = Owner { format: FORMAT, ..owner };
-        Ok((Self { owner, secret, home, outdated_at, conversion: None }, origin))
+        Ok((
+            Self { owner, secret, home, outdated_at, conversion: conversion.map(Into::into) },
+            origin,
+        ))
     }
 
     /// Whether the outbox on `disk` was made in the first format.

@@ -22,7 +22,6 @@ mod history;
 mod identity;
 mod index;
 mod label;
-mod notes;
 mod pending;
 mod progress;
 mod seal;
@@ -32,7 +31,7 @@ mod state;
 mod thread;
 mod usage;
 
-pub use self::conversion::Conversion;
+pub use self::conversion::{Assurance, Conversion};
 pub use self::identity::{Draft, Identity};
 pub use self::pending::Promise;
 pub(crate) use self::seal::NEVER_VALID;

@@ -21,7 +21,12 @@ pub enum Standing {
     Moved,
     /// It is moved, and the log has shown nothing against it so far. It takes keys, and stamps none.
     Checked,
-    /// Everything, once a [converted](super::Conversion) folder has read the log.
+    /// Nothing yet: it had an earlier format, and its [`Conversion`] is not cleared.
+    Converted,
+    /// Nothing, unless an operator overrules it: it had an earlier format, and in this slot or later the log
+    /// holds a payment in its name that it does not know.
+    Suspect(Slot),
+    /// Everything.
     AtHome,
     /// Nothing, for good: this slot holds a seal that it has not made.
     Outdated(Slot),
@@ -32,6 +37,8 @@ impl Standing {
     pub fn doubt(self) -> Option<Refusal> {
         match self {
             Self::Moved => Some(Refusal::Moved),
+            Self::Converted => Some(Refusal::Converted),
+            Self::Suspect(slot) => Some(Refusal::Suspect(slot)),
             Self::Outdated(slot) => Some(Refusal::Outdated(slot)),
             Self::Checked | Self::AtHome => None,
         }
@@ -52,11 +59,15 @@ impl Residence {
     }
 
     pub fn standing(&self) -> Standing {
-        match self.label.outdated_at {
-            Some(slot) => Standing::Outdated(slot),
-            None if self.label.home == self.here => Standing::AtHome,
-            None if self.is_checked => Standing::Checked,
-            None => Standing::Moved,
+        let doubted = self.conversion().filter(|it| !it.is_cleared());
+        let is_at_home = self.label.home == self.here;
+        match (self.label.outdated_at, doubted) {
+            (Some(slot), _) => Standing::Outdated(slot),
+            (_, Some(Conversion { suspect_at: Some(slot), .. })) => Standing::Suspect(slot),
+            _ if !is_at_home && !self.is_checked => Standing::Moved,
+            (_, Some(_)) => Standing::Converted,
+            _ if is_at_home => Standing::AtHome,
+            _ => Standing::Checked,
         }
     }
 
@@ -70,18 +81,13 @@ impl Residence {
         Ok(())
     }
 
-    pub fn may_stamp(&self) -> bool {
-        self.standing() == Standing::AtHome && self.conversion().is_none_or(|it| it.end.is_some())
+    pub fn conversion(&self) -> Option<Conversion> {
+        self.label.conversion
     }
 
-    pub fn conversion(&self) -> Option<&Conversion> {
-        self.label.conversion.as_ref()
-    }
-
-    /// Unless it `is_due`, it is written only with the next label.
-    pub fn keep_conversion(&mut self, conversion: Conversion, is_due: bool) -> Result<(), Error> {
+    pub fn keep_conversion(&mut self, conversion: Conversion) -> Result<(), Error> {
         self.label.conversion = Some(conversion);
-        if is_due { self.label.write(&self.disk) } else { Ok(()) }
+        self.label.write(&self.disk)
     }
 
     pub fn outdate(&mut self, slot: Slot) -> Result<(), Error> {

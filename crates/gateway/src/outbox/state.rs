@@ -64,7 +64,7 @@ pub struct Outbox {
     pub(super) is_unseen: bool,
     /// The time in the last progress that was written.
     noted_at: u64,
-    pub(super) limits: Limits,
+    limits: Limits,
     pub(super) pending: Pending,
     pub(super) history: History,
     /// After a failed write, memory and disk may disagree, so nothing more is synced.
@@ -110,8 +110,9 @@ impl Outbox {
             let last_paid = history.newest_slot()?;
             // The conversion to the second format read nothing, and a backup may have paid on since.
             let is_second = origin == Origin::SecondFormat && Label::began_in_first_format(&disk)?;
-            let from = if is_second { history.oldest_slot().min(last_paid) } else { last_paid };
-            label.conversion = Some(Conversion::new(from..last_paid));
+            let from =
+                if is_second { history.first_remembered_slot().min(last_paid) } else { last_paid };
+            label.conversion = Some(Conversion::reading_from(from));
         }
         if origin != Origin::Present {
             label.write(&disk)?;
@@ -168,8 +169,6 @@ impl Outbox {
                 if new.is_empty() {
                     self.make_room()?;
                 }
-                // A damaged note refuses this payment now, and so does not hold up a stamping.
-                self.position_of(&draft.0)?;
                 new.push((*key, draft.clone()));
             }
             settled.push(match known {
@@ -244,6 +243,9 @@ impl Outbox {
                 Standing::Outdated(slot) if !self.pending.is_stamped(key) => {
                     Err(Refusal::Outdated(slot))
                 }
+                Standing::Suspect(slot) if !self.pending.is_stamped(key) => {
+                    Err(Refusal::Suspect(slot))
+                }
                 _ => Ok(Some(Known::Pending)),
             };
         }
@@ -266,7 +268,7 @@ impl Outbox {
     /// Gives the oldest payments without a validity this one, and returns them for sending.
     /// If none has room for their seal, that comes last, in an envelope that is settled like theirs.
     pub fn stamp(&mut self, validity: Validity) -> Result<Vec<Payment>, Refusal> {
-        if !self.residence.may_stamp() || !self.repeated()?.is_empty() {
+        if self.residence.standing() != Standing::AtHome {
             return Ok(Vec::new());
         }
         let stamped = self.pending.stamp(validity, self.history.end().0);
@@ -306,8 +308,8 @@ impl Outbox {
         Usage {
             pending: self.pending.count(),
             pending_bytes: self.pending.weight(),
-            has_unstamped: waits && self.residence.may_stamp(),
-            has_held: waits && !self.residence.may_stamp(),
+            has_unstamped: waits && standing == Standing::AtHome,
+            has_held: waits && standing != Standing::AtHome,
             disk_bytes,
             oldest_age,
             is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,

@@ -132,6 +132,7 @@ fn announce(obstacle: Option<&Refusal>) {
     match obstacle {
         None => tracing::info!("the outbox takes new payments"),
         Some(moved @ Refusal::Moved) => tracing::info!("{moved}"),
+        Some(converted @ Refusal::Converted) => tracing::info!("{converted}"),
         Some(other) => tracing::error!("{other}"),
     }
 }

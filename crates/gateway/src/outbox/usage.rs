@@ -26,7 +26,7 @@ pub struct Usage {
     pub pending_bytes: u64,
     /// Whether some of them wait to be stamped, and may be.
     pub has_unstamped: bool,
-    /// Whether some wait to be stamped, and its standing or its conversion forbids that.
+    /// Whether some wait to be stamped, and its standing forbids that.
     pub has_held: bool,
     /// The records on the disk.
     pub disk_bytes: u64,

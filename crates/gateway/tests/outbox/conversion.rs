@@ -2,16 +2,19 @@
 
 use std::ops::Range;
 
+use futures::FutureExt;
 use tidelog_core::{Digest, Payment, Position, Slot, Validity};
-use tidelog_gateway::outbox::{Limits, Outbox};
+use tidelog_gateway::Refusal;
+use tidelog_gateway::outbox::{Answer, Assurance, Limits, Outbox, Standing};
 use tidelog_store::{MemoryDisk, RecordLog};
 
 use crate::first_format::{NAME, envelope, today, written};
 use crate::fixture::*;
 
 const HEAD: u64 = 1000;
-/// As many as the budget has room for.
-const MOST_NOTES: u64 = 512;
+/// All that was sent before the head has expired here.
+const END: u64 = HEAD + Validity::LONGEST as u64 + 1;
+const ROOMY: Limits = Limits { disk_bytes: 1 << 20, ..LIMITS };
 
 /// An outbox of the first format that has paid nothing.
 fn empty(seed: u64) -> Folder {
@@ -39,135 +42,127 @@ fn imitations(numbers: Range<u64>) -> Vec<(Position, Payment)> {
     numbers.map(|it| paid(&format!("imitation {it}"), 1)).collect()
 }
 
-/// Has `outbox` read a log that holds `payments`.
-fn read(outbox: &mut Outbox, payments: &[(Position, Payment)]) {
-    outbox.note(payments, 0).unwrap();
-    outbox.sync().unwrap();
-    outbox.advance_conversion(Slot(HEAD), Some(Slot(HEAD))).unwrap();
+/// Has `outbox` read a log that holds `payments`, until `next`.
+fn read(outbox: &mut Outbox, payments: &[(Position, Payment)], next: u64) {
+    outbox.inspect_unsealed(payments).unwrap();
+    outbox.advance_conversion(Slot(next), Some(Slot(END))).unwrap();
 }
 
 fn stamped_keys(outbox: &mut Outbox) -> Vec<Vec<u8>> {
-    outbox.stamp(validity(HEAD)).unwrap().iter().map(|it| it.key().to_vec()).collect()
+    outbox.stamp(validity(END)).unwrap().iter().map(|it| it.key().to_vec()).collect()
 }
 
-#[test]
-fn it_stamps_nothing_until_it_has_read_the_log_and_then_not_what_its_original_has_paid() {
-    let (folder, limits) = (written(|_| today()), Limits { disk_bytes: 1 << 20, ..LIMITS });
-    for _ in 0..2 {
-        let mut outbox = folder.open_with(limits).unwrap();
-        offer(&mut outbox, "new", 0).unwrap();
-        assert!(stamped_keys(&mut outbox).is_empty());
-        outbox.advance_conversion(Slot(300), None).unwrap();
-        outbox.sync().unwrap();
-    }
-    let (mut outbox, (first, payment)) = (folder.open_with(limits).unwrap(), paid("waiting", 600));
-    read(&mut outbox, &[(first, payment.clone()), paid("waiting", 601)]);
-    read(&mut outbox, &[paid("waiting", 602)]);
-    assert!(stamped_keys(&mut outbox).is_empty());
-    assert_eq!(outbox.repeated(), Ok(vec![first]));
-    outbox.adopt(receipt_at(600, &payment), 0).unwrap();
-    assert_eq!(stamped_keys(&mut outbox), [b"new"]);
-    outbox.sync().unwrap();
-    let sent = outbox.unsettled();
-    drop(outbox);
-
-    let mut outbox = folder.open_with(limits).unwrap();
-    assert_eq!((outcome(&mut outbox, "waiting"), outbox.unsettled()), (Some(at(600)), sent));
-}
-
-#[test]
-fn a_note_outlasts_a_restart_and_the_loss_of_the_index_and_takes_no_key() {
-    let folder = empty(0);
-    let mut outbox = folder.open();
-    read(&mut outbox, &[paid("retried", 5), paid("imitated", 6)]);
-    pay(&mut outbox, 0..50, 0).unwrap();
-    drop(outbox);
-    std::fs::remove_dir_all(folder.real.path().join("index")).unwrap();
-
-    let mut outbox = folder.open();
-    assert_eq!(outcome(&mut outbox, "imitated"), None);
-    let other = outbox.identity().draft("imitated", &[], b"other").unwrap();
-    outbox.accept(&[other], 0).unwrap();
-    assert_eq!(stamped_keys(&mut outbox), [b"imitated"]);
-    offer(&mut outbox, "retried", 0).unwrap();
-    assert_eq!(outbox.repeated(), Ok(vec![paid("retried", 5).0]));
-}
-
-#[test]
-fn a_stranger_s_payments_take_a_tenth_of_its_budget_at_most_and_are_forgotten_like_keys() {
-    let folder = empty(0);
-    for round in 0..20 {
-        let mut outbox = folder.open();
-        read(&mut outbox, &imitations(round * 1000..(round + 1) * 1000));
-        assert!(outbox.usage().disk_bytes < LIMITS.disk_bytes / 10);
-    }
-    let mut outbox = folder.open();
-    (0..400).for_each(|key| pay(&mut outbox, key..key + 1, key * HOUR).unwrap());
-    offer(&mut outbox, "imitation 0", 400 * HOUR).unwrap();
-    assert_eq!(stamped_keys(&mut outbox), [b"imitation 0"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn it_repeats_no_payment_however_many_a_stranger_has_made_before_that() {
-    let payments = [imitations(0..MOST_NOTES), vec![paid("retried", 5)]].concat();
-    assert!(!pays_after(&payments), "known issue: it had no room for the note");
-}
-
-/// The other outbox would answer with it too, and the payee would get one payment for two.
-#[test]
-fn a_payment_that_is_also_in_the_name_of_another_outbox_answers_no_request() {
-    let (position, own) = paid("rent", 5);
-    let topics = own.topics().chain([&b"\xffanother!"[..]]);
-    let shared = Payment::new(own.validity(), own.key(), topics, &own.data()).unwrap();
-    let folder = empty(0);
-    let mut outbox = folder.open();
-    read(&mut outbox, &[(position, shared)]);
-    offer(&mut outbox, "rent", 0).unwrap();
-    assert_eq!(stamped_keys(&mut outbox), [b"rent"]);
+fn pays(outbox: &mut Outbox, key: &str) -> bool {
+    let _ = offer(outbox, key, 0);
+    !stamped_keys(outbox).is_empty()
 }
 
 /// Whether a backup that has found `payments` pays when it is asked for "retried", with no topic.
 fn pays_after(payments: &[(Position, Payment)]) -> bool {
-    let folder = empty(0);
-    let mut outbox = folder.open();
-    read(&mut outbox, payments);
-    offer(&mut outbox, "retried", 0).unwrap();
-    !stamped_keys(&mut outbox).is_empty()
+    [Assurance::None, Assurance::Latest].into_iter().any(|assurance| {
+        let folder = empty(0);
+        let mut outbox = folder.open();
+        outbox.assure(assurance).unwrap();
+        read(&mut outbox, payments, END);
+        pays(&mut outbox, "retried")
+    })
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn it_pays_nothing_until_all_that_was_under_way_has_expired_and_then_by_itself() {
+    let folder = written(|_| today());
+    for (next, end) in [(300, None), (HEAD, Some(Slot(END))), (END - 1, Some(Slot(END)))] {
+        let mut outbox = folder.open_with(ROOMY).unwrap();
+        outbox.advance_conversion(Slot(next), end).unwrap();
+        assert_eq!(offer(&mut outbox, "new", 0).unwrap_err(), Refusal::Converted);
+        assert_eq!(outbox.status("new").unwrap_err(), Refusal::Converted);
+        assert!(stamped_keys(&mut outbox).is_empty());
+    }
+    let mut outbox = folder.open_with(ROOMY).unwrap();
+    read(&mut outbox, &[paid("199", 200), paid("sent", 501)], END);
+    offer(&mut outbox, "new", 0).unwrap();
+    assert_eq!(stamped_keys(&mut outbox), [&b"waiting"[..], b"new"]);
+}
+
+#[test]
+fn once_it_has_found_what_its_original_has_paid_it_only_answers_and_finishes_what_it_had_sent() {
+    let folder = written(|_| today());
+    let mut outbox = folder.open_with(ROOMY).unwrap();
+    let Ok(Answer::Pending { promise, .. }) = offer(&mut outbox, "waiting", 0) else { panic!() };
+    read(&mut outbox, &[paid("waiting", 600)], END);
+    assert_eq!(promise.outcome().now_or_never(), Some(None));
+    drop(outbox);
+
+    let mut outbox = folder.open_with(ROOMY).unwrap();
+    outbox.assure(Assurance::Latest).unwrap();
+    read(&mut outbox, &[], END);
+    for key in ["waiting", "new"] {
+        assert_eq!(offer(&mut outbox, key, 0).unwrap_err(), Refusal::Suspect(Slot(600)));
+    }
+    assert!(stamped_keys(&mut outbox).is_empty());
+    assert_eq!(outcome(&mut outbox, 3), Some(at(3)));
+    assert_eq!(outbox.unsettled(), [envelope("sent", validity(500))]);
+}
+
+#[test]
+fn it_repeats_no_payment_however_many_a_stranger_has_made_before_that() {
+    assert!(pays_after(&[]));
+    assert!(!pays_after(&[imitations(0..20_000), vec![paid("retried", 5)]].concat()));
+}
+
+#[test]
 fn it_repeats_no_payment_whose_retry_names_fewer_topics() {
     let (position, plain) = paid("retried", 5);
     let topics = plain.topics().chain([&b"bob"[..]]);
     let original = Payment::new(plain.validity(), plain.key(), topics, &plain.data()).unwrap();
-    assert!(!pays_after(&[(position, original)]), "known issue: a note matches only exactly");
+    assert!(!pays_after(&[(position, original)]));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn nor_one_whose_retry_has_other_data_or_lacks_the_spaces_round_its_key() {
+    let (position, plain) = paid("retried", 5);
+    let other = Payment::new(plain.validity(), plain.key(), plain.topics(), b"other").unwrap();
+    assert!(!pays_after(&[(position, other)]));
+    assert!(!pays_after(&[paid(" retried ", 5)]));
+}
+
+#[test]
 fn it_repeats_no_payment_that_its_original_still_has_under_way() {
-    let (folder, end) = (empty(0), Slot(HEAD).plus(Validity::LONGEST.into()));
-    let mut outbox = folder.open();
-    outbox.advance_conversion(Slot(HEAD), Some(end)).unwrap();
-    offer(&mut outbox, "retried", 0).unwrap();
-    let stamped = stamped_keys(&mut outbox);
-    outbox.note(&[paid("retried", HEAD + 1)], 0).unwrap();
-    assert!(stamped.is_empty(), "known issue: it stamps at the head, before that is saved");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_note_that_is_damaged_while_its_retry_waits_holds_up_no_other_payment() {
     let folder = empty(0);
     let mut outbox = folder.open();
-    offer(&mut outbox, "imitation 0", 0).unwrap();
-    offer(&mut outbox, "new", 0).unwrap();
-    read(&mut outbox, &imitations(0..MOST_NOTES));
-    folder.disk.flip_bit("settled/0000000000", 8 * 500);
-    let stamped = outbox.stamp(validity(HEAD)).map(|it| it.len());
-    assert!(stamped == Ok(1), "known issue: nothing is stamped: {stamped:?}");
+    read(&mut outbox, &[], HEAD);
+    assert!(!pays(&mut outbox, "retried"));
+    read(&mut outbox, &[paid("retried", END - 1)], END);
+    assert!(!pays(&mut outbox, "retried"));
+}
+
+#[test]
+fn one_that_an_operator_vouches_for_pays_from_a_new_head_on_and_no_stranger_can_stop_it_then() {
+    let folder = empty(0);
+    read(&mut folder.open(), &[], HEAD);
+    assert!(folder.open().assure(Assurance::Latest).unwrap());
+    let mut outbox = folder.open();
+    assert!(!pays(&mut outbox, "first"));
+    read(&mut outbox, &[], HEAD + 1);
+    assert!(pays(&mut outbox, "first"));
+    assert_eq!(outbox.inspect_unsealed(&imitations(0..3)).unwrap().len(), 3);
+    assert!(pays(&mut outbox, "second"));
+}
+
+#[test]
+fn a_stranger_s_payments_take_no_room_and_no_key_and_an_operator_overrules_them_once_for_all() {
+    let folder = empty(0);
+    let mut outbox = folder.open();
+    let before = outbox.usage().disk_bytes;
+    read(&mut outbox, &imitations(0..20_000), HEAD);
+    assert_eq!(outbox.usage().disk_bytes, before);
+    assert!(outbox.assure(Assurance::Imitated).unwrap());
+    drop(outbox);
+
+    let mut outbox = folder.open();
+    assert!(!outbox.assure(Assurance::Latest).unwrap());
+    read(&mut outbox, &imitations(0..3), HEAD);
+    assert!(pays(&mut outbox, "imitation 0"));
 }
 
 #[test]
@@ -176,29 +171,42 @@ fn one_that_has_paid_on_after_an_earlier_conversion_reads_from_before_that() {
     let (secret, home, outdated_at) = ([9u8; 32], (0u64, None::<()>), None::<Slot>);
     append(&folder, "identity", &(2u32, Digest::ZERO, NAME, secret, home, outdated_at));
     append(&folder, "settled", &(0u64, saved_at(700, &paid("own", 700).1)));
-    let conversion = folder.open().conversion().unwrap();
-    assert_eq!((conversion.next, conversion.last_paid), (Slot(0), Slot(700)));
+    assert_eq!(folder.open().conversion().unwrap().next, Slot(0));
 }
 
-/// Does what a gateway does with a retry and a new payment, which share a group. `None` if the disk failed.
+#[test]
+fn one_of_the_third_format_keeps_its_reading_and_is_suspect_if_it_has_noted_any_payment() {
+    let (from, next) = (Slot(5), Slot(END));
+    let after = |notes: u64| Some((from, from, next, Some(Slot(END)), notes));
+    for (conversion, standing) in [
+        (None, Standing::Checked),
+        (after(0), Standing::Checked),
+        (after(1), Standing::Suspect(from)),
+    ] {
+        let folder = empty(0);
+        let (secret, home, outdated_at) = ([9u8; 32], (0u64, None::<()>), None::<Slot>);
+        let label = (3u32, Digest::ZERO, NAME, secret, home, outdated_at, conversion);
+        append(&folder, "identity", &label);
+        for _ in 0..2 {
+            let mut outbox = folder.open();
+            outbox.pass_check(Standing::Moved).unwrap();
+            assert_eq!(outbox.usage().standing, standing);
+            assert_eq!(outbox.conversion().map(|it| it.next), conversion.map(|_| next));
+        }
+    }
+}
+
+/// Does what a gateway does with a backup and a retry. `None` if the disk failed.
 fn convert_and_retry(folder: &Folder) -> Option<()> {
-    let (mut outbox, original) = (folder.open_with(LIMITS).ok()?, paid("retried", 5));
-    let draft = |key| outbox.identity().draft(key, &[], &data_of(key)).unwrap();
-    outbox.accept(&["retried", "new"].map(draft), 0).ok()?;
-    if outbox.conversion().unwrap().end.is_none() {
-        assert_eq!(outbox.stamp(validity(HEAD)).ok()?, []);
-        outbox.note(std::slice::from_ref(&original), 0).ok()?;
-        outbox.sync().ok()?;
-        outbox.advance_conversion(Slot(HEAD), Some(Slot(HEAD))).ok()?;
+    let mut outbox = folder.open_with(LIMITS).ok()?;
+    outbox.assure(Assurance::Latest).ok()?;
+    assert!(!pays(&mut outbox, "retried"));
+    if outbox.conversion().unwrap().next < Slot(HEAD) {
+        outbox.inspect_unsealed(&[paid("retried", 5)]).ok()?;
+        outbox.advance_conversion(Slot(HEAD), Some(Slot(END))).ok()?;
     }
-    if !outbox.repeated().ok()?.is_empty() {
-        outbox.adopt(receipt_at(5, &original.1), 0).ok()?;
-    }
-    outbox.stamp(validity(HEAD)).ok()?;
-    outbox.sync().ok()?;
-    assert_eq!(Vec::from_iter(outbox.unsettled().iter().map(Payment::key)), [b"new"]);
-    assert_eq!(outcome(&mut outbox, "retried"), Some(at(5)));
-    Some(())
+    assert!(!pays(&mut outbox, "retried"));
+    outbox.sync().ok()
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::time::SystemTime;
 
 use serde::Serialize;
-use tidelog_core::{Digest, Payment, Slot, Validity};
+use tidelog_core::{Digest, Payment, Position, Slot, Validity};
 use tidelog_gateway::Refusal;
-use tidelog_gateway::outbox::{Answer, Standing};
+use tidelog_gateway::outbox::{Answer, Outbox, Standing};
 use tidelog_store::{Location, MemoryDisk, RecordLog};
 
 use crate::fixture::{Folder, HOUR, LIMITS, at, data_of, offer, outcome, pay, saved_at, validity};
@@ -48,6 +48,13 @@ pub fn written(date: impl Fn(u64) -> u64) -> Folder {
     folder
 }
 
+/// Opens it, and has it find nothing unknown in the log.
+fn cleared(folder: &Folder) -> Outbox {
+    let mut outbox = folder.open();
+    outbox.advance_conversion(Slot(600), Some(Slot(600))).unwrap();
+    outbox
+}
+
 #[test]
 fn it_keeps_its_keys_and_its_envelopes() {
     let folder = written(|_| today());
@@ -58,7 +65,7 @@ fn it_keeps_its_keys_and_its_envelopes() {
         let now = outbox.time();
         let answer = offer(&mut outbox, "waiting", now);
         assert!(matches!(answer, Ok(Answer::Pending { new: false, .. })));
-        assert_eq!(outbox.usage().standing, Standing::AtHome);
+        assert_eq!(outbox.usage().standing, Standing::Converted);
         outbox.sync().unwrap();
     }
 }
@@ -66,17 +73,16 @@ fn it_keeps_its_keys_and_its_envelopes() {
 #[test]
 fn its_keys_keep_their_ages() {
     let folder = written(|key| today() - (SETTLED - key) * HOUR);
-    assert_eq!(folder.open().usage().obstacle(), None);
+    assert_eq!(cleared(&folder).usage().obstacle(), None);
 }
 
 #[test]
 fn one_date_that_is_far_ahead_neither_makes_young_keys_old_nor_keeps_it_full() {
     for wrong in [0, SETTLED - 1] {
         let folder = written(|key| today() + u64::from(key == wrong) * 100_000 * HOUR);
-        let mut outbox = folder.open();
+        let mut outbox = cleared(&folder);
         let now = outbox.time();
         assert_eq!(offer(&mut outbox, "new", now).unwrap_err(), Refusal::Full);
-        outbox.advance_conversion(Slot(600), Some(Slot(600))).unwrap();
         outbox.stamp(validity(600)).unwrap();
         for key in 1000..1400 {
             pay(&mut outbox, key..key + 1, now + key * HOUR).unwrap();
@@ -94,7 +100,9 @@ fn it_is_to_read_the_log_from_its_last_payment_and_a_new_outbox_is_not() {
             Some((Slot(SETTLED - 1), None))
         );
         for (key, head, is_unknown) in [("3", 3, false), ("sent", 500, false), ("3", 4, true)] {
-            assert_eq!(outbox.is_stranger_to(&envelope(key, validity(head))), Ok(is_unknown));
+            let found =
+                (Position { slot: Slot(head + 1), index: 0 }, envelope(key, validity(head)));
+            assert_eq!(outbox.inspect_unsealed(&[found]).unwrap().len(), usize::from(is_unknown));
         }
     }
     assert_eq!(Folder::new(0).open().conversion(), None);

@@ -92,6 +92,23 @@ fn a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log() 
     assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
 }
 
+/// It looks just like a folder that was moved, which pays once the log is read to its head.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_a_backup_elsewhere_while_all_that_it_lacks_is_still_under_way() {
+    let original = Folder::new(0);
+    drop(original.open());
+    let backup = Folder::of(original.disk.snapshot());
+    sent(&mut original.open(), "key");
+    let mut outbox = backup.open();
+    outbox.inspect(&[], Slot(20)).unwrap();
+    outbox.pass_check(Standing::Moved).unwrap();
+    let _ = offer(&mut outbox, "key", 0);
+    outbox.pass_check(Standing::Checked).unwrap();
+    let again = outbox.stamp(validity(20)).unwrap();
+    assert!(again.is_empty(), "known issue: the first envelope can count until it expires");
+}
+
 /// What carries no seal is held until the seal is saved, as `gateway::seals` in the cluster tests shows.
 #[test]
 fn a_backup_is_outdated_by_any_part_of_a_later_sending() {

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidelog_core::{Payment, Position, Slot, Validity};
+use tidelog_core::{Payment, Slot, ValidatorId, Validity};
 use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
 use tidelog_store::{Disk, FolderDisk, RecordLog};
 
@@ -14,6 +14,7 @@ use super::thin_link;
 use crate::harness::{Cluster, TIMEOUT};
 
 const OUTDATED: &str = "the outbox is an old one, or a copy of it is in use";
+const SUSPECT: &str = "It may be a backup";
 
 fn copy(cluster: &Cluster, from: &str, to: &str) {
     let [from, to] = [from, to].map(|name| cluster.path(name));
@@ -47,13 +48,18 @@ fn with_one_that_downloads() -> Cluster {
     cluster
 }
 
-/// Retries `key` as an application would, until it is told that this outbox is of no more use.
 async fn is_turned_away(app: &App, key: &str) {
+    is_refused(app, key, OUTDATED).await;
+    app.pay("before", "", "10").await;
+}
+
+/// Retries `key` as an application would, until it is told for this `reason` that the outbox is of no more use.
+async fn is_refused(app: &App, key: &str, reason: &str) {
     let start = Instant::now();
     loop {
         let (status, answer) = send(app.post(key, "", "10")).await;
         assert!(matches!(status, 503 | 504) && start.elapsed() < TIMEOUT, "{answer}");
-        if answer["detail"].as_str().unwrap().contains(OUTDATED) {
+        if answer["detail"].as_str().unwrap().contains(reason) {
             break;
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
@@ -61,7 +67,6 @@ async fn is_turned_away(app: &App, key: &str) {
     assert_eq!(send(app.get(&format!("/v1/transactions/{key}"))).await.0, 503);
     assert_eq!(send(app.get("/readyz")).await.0, 503);
     assert_eq!(app.metric("outdated").await, 1);
-    app.pay("before", "", "10").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -202,156 +207,147 @@ fn of_the_first_format(cluster: &Cluster, folder: &str) {
     identity.sync().unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_backup_from_before_seals_reports_what_was_paid_since_and_no_stranger_can_stop_it_so() {
-    let cluster = Cluster::running(4);
-    of_the_first_format(&cluster, "backup");
-    let client = direct(&cluster, 1);
+/// Has a payment saved that an outbox of the first format, or a stranger, could have made.
+async fn pay_in_its_name(cluster: &Cluster, key: &str) {
+    let client = direct(cluster, 1);
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let unsealed = |key| Payment::new(validity, key, [FIRST_FORMAT_TOPIC], b"10").unwrap();
-    client.pay(&unsealed(b"since")).await.unwrap();
-
-    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
-    app.until_metric("unknown_total", 1).await;
-    app.pay("own", "", "10").await;
-    client.pay(&unsealed(b"under way")).await.unwrap();
-    app.until_metric("unknown_total", 2).await;
-    assert!(logged(&cluster).contains("a backup or a copy from before an upgrade"));
-    assert_eq!(app.metric("outdated").await, 0);
+    let payment = Payment::new(validity, key.as_bytes(), [FIRST_FORMAT_TOPIC], b"10").unwrap();
+    client.pay(&payment).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found() {
-    let cluster = Cluster::running(4);
-    of_the_first_format(&cluster, "backup");
-    let client = direct(&cluster, 1);
-    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let original = Payment::new(validity, b"since", [FIRST_FORMAT_TOPIC], b"10").unwrap();
-    let paid = client.pay(&original).await.unwrap().position();
-
-    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
-    app.until_metric("unknown_total", 1).await;
-    let retried = position(&app.pay("since", "", "10").await);
-    assert_eq!(retried, paid, "it pays the key again");
-}
-
-fn in_the_first_format_s_name(
-    validity: Validity,
-    key: &str,
-    topics: &[&str],
-    data: &str,
-) -> Payment {
-    let topics = topics.iter().map(|it| it.as_bytes()).chain([&FIRST_FORMAT_TOPIC[..]]);
-    Payment::new(validity, key.as_bytes(), topics, data.as_bytes()).unwrap()
+    for flags in [&[][..], &["--upgrade"]] {
+        let cluster = Cluster::running(4);
+        of_the_first_format(&cluster, "backup");
+        pay_in_its_name(&cluster, "since").await;
+        for _ in 0..2 {
+            let (_gateway, app) = start_in(&cluster, "backup", 0, flags);
+            is_refused(&app, "since", SUSPECT).await;
+        }
+        assert_eq!(copies(&cluster, 1).await["since"].len(), 1);
+        assert!(logged(&cluster).contains(SUSPECT));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_one_that_is_retried_before_it_can_read_the_log_and_across_a_crash() {
     let mut cluster = Cluster::running(4);
     of_the_first_format(&cluster, "backup");
-    let client = direct(&cluster, 1);
-    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let original = in_the_first_format_s_name(validity, "since", &["0", "1"], "10");
-    let paid = client.pay(&original).await.unwrap().position();
+    pay_in_its_name(&cluster, "since").await;
     (0..4).for_each(|node| cluster.kill(node));
 
-    let (gateway, app) = start_in(&cluster, "backup", 0, &[]);
-    let retry = tokio::spawn(send(app.post("since", &with_topics(2), "10")));
-    assert_eq!(app.state("since").await["state"], "pending");
+    let (gateway, app) = start_in(&cluster, "backup", 0, &["--upgrade"]);
+    assert_eq!(send(app.post("since", "", "10")).await.0, 503);
     drop(gateway);
-    retry.await.unwrap();
     cluster.start_all();
     let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
-    let answer = app.pay("since", &with_topics(2), "10").await;
-    assert_eq!((position(&answer), proven(&committee(&cluster), &answer)), (paid, original));
-    app.pay("new", "", "10").await;
-    assert_eq!(app.log(0, "").await.len(), 2);
+    is_refused(&app, "since", SUSPECT).await;
+    assert_eq!(app.log(0, "").await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_converted_outbox_pays_a_key_whose_imitations_differ_or_do_not_count() {
+async fn nor_one_that_is_saved_only_after_it_has_read_the_log_to_the_head() {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "backup");
+    let (_gateway, app) = start_in(&cluster, "backup", 0, &[]);
+    // Nothing else moves this log, and the gateway does so only once it has been to the head.
+    let began = Instant::now();
+    while direct(&cluster, 1).status(ValidatorId(1)).await.unwrap().ordered < 20 {
+        assert!(began.elapsed() < TIMEOUT);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let (status, problem) = send(app.post("under-way", "", "10")).await;
+    assert!(status == 503 && problem.to_string().contains("--upgrade"), "{problem}");
+    assert_eq!(app.metric("moved").await, 1);
+    pay_in_its_name(&cluster, "under-way").await;
+    is_refused(&app, "under-way", SUSPECT).await;
+    assert_eq!(app.log(0, "").await.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_wait_of_a_converted_outbox_ends_with_no_operator_also_in_an_idle_log() {
+    const END: Slot = Slot(50);
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "outbox");
+    opened(&cluster).advance_conversion(Slot(0), Some(END)).unwrap();
+    let (_gateway, app) = start(&cluster, &[]);
+    assert!(position(&app.pay("new", "", "10").await).slot >= END);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgraded_outbox_that_has_begun_to_pay_reports_imitations_and_no_stranger_can_stop_it_so()
+ {
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "outbox");
+    let (_gateway, app) = start(&cluster, &["--upgrade"]);
+    app.pay("own", "", "10").await;
+    pay_in_its_name(&cluster, "imitated").await;
+    app.until_metric("unknown_total", 1).await;
+    assert!(logged(&cluster).contains("a backup or a copy from before an upgrade"));
+    assert_eq!(app.metric("outdated").await, 0);
+    app.pay("imitated", "", "11").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_a_stranger_has_imitated_before_that_pays_for_good_after_one_word_of_its_operator()
+{
+    let cluster = Cluster::running(4);
+    of_the_first_format(&cluster, "outbox");
+    pay_in_its_name(&cluster, "imitated").await;
+    let (gateway, app) = start(&cluster, &["--upgrade"]);
+    is_refused(&app, "imitated", SUSPECT).await;
+    drop(gateway);
+    drop(start(&cluster, &["--upgrade", "--ignore-imitations"]));
+    pay_in_its_name(&cluster, "again").await;
+    let (_gateway, app) = start(&cluster, &[]);
+    let paid = proven(&committee(&cluster), &app.pay("imitated", "", "11").await);
+    assert_eq!(paid.data(), "11");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn imitations_that_do_not_count_or_are_in_another_name_do_not_stop_a_converted_outbox() {
     let cluster = Cluster::running(4);
     of_the_first_format(&cluster, "outbox");
     pass(&cluster, Slot(2)).await;
-    let valid = Validity::after(Slot(0), Validity::LONGEST);
+    let [lapsed, valid] = [1, Validity::LONGEST].map(|it| Validity::after(Slot(0), it));
     let imitations = [
-        in_the_first_format_s_name(valid, "key", &[], "11"),
-        in_the_first_format_s_name(valid, "key", &["other"], "10"),
-        in_the_first_format_s_name(Validity::after(Slot(0), 1), "key", &[], "10"),
+        Payment::new(lapsed, b"key", [FIRST_FORMAT_TOPIC], b"10").unwrap(),
         Payment::new(valid, b"key", [b"\xffanother"], b"10").unwrap(),
     ];
     save_all(&direct(&cluster, 1), &imitations).await;
-    let (_gateway, app) = start(&cluster, &[]);
+    let (_gateway, app) = start(&cluster, &["--upgrade"]);
     let paid = proven(&committee(&cluster), &app.pay("key", "", "10").await);
     assert!(!imitations.contains(&paid));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_converted_outbox_answers_with_the_copy_that_counts_also_if_that_is_before_its_reading() {
-    let cluster = Cluster::running(4);
-    of_the_first_format(&cluster, "outbox");
-    let client = direct(&cluster, 1);
-    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let [foreseen, own] =
-        ["key", "own"].map(|it| in_the_first_format_s_name(validity, it, &[], "10"));
-    let first = client.pay(&foreseen).await.unwrap().position();
-    pass(&cluster, first.slot).await;
-    let settlement = Settlement::of_receipt(client.pay(&own).await.unwrap());
-    let disk = Arc::new(FolderDisk::open(cluster.path("outbox")).unwrap());
-    let mut settled = RecordLog::open(disk, "settled", u64::MAX).unwrap();
-    settled.push(&(0u64, settlement)).unwrap();
-    settled.sync().unwrap();
-    drop(settled);
-    assert!(direct(&cluster, 2).pay(&foreseen).await.unwrap().position() > first);
-
-    let (_gateway, app) = start(&cluster, &[]);
-    assert_eq!(position(&app.pay("key", "", "10").await), first);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_converted_outbox_gets_a_receipt_that_takes_over_a_minute_on_its_link() {
-    let (cluster, data) = (Cluster::running(4), "1".repeat(900_000));
-    of_the_first_format(&cluster, "outbox");
-    let client = direct(&cluster, 1);
-    let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
-    let original = in_the_first_format_s_name(validity, "large", &[], &data);
-    let paid = client.pay(&original).await.unwrap().position();
-
-    drop(with_a_large_draft(&cluster, &data));
-    settles_on_a_thin_link(&cluster, paid).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_does_any_outbox_for_the_first_copy_of_a_payment_that_it_sends_again() {
+async fn a_payment_that_is_sent_again_gets_a_receipt_that_takes_over_a_minute_on_its_link() {
+    const BYTES_PER_SECOND: u32 = 14_000;
     let cluster = Cluster::running(4);
     let client = direct(&cluster, 1);
-    let mut outbox = with_a_large_draft(&cluster, &"1".repeat(900_000));
+    let mut outbox = opened(&cluster);
+    let draft = outbox.identity().draft("large", &[], &vec![b'1'; 900_000]).unwrap();
+    outbox.accept(&[draft], 0).unwrap();
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
     let sent = outbox.stamp(validity).unwrap().remove(0);
     outbox.sync().unwrap();
     drop(outbox);
-    settles_on_a_thin_link(&cluster, client.pay(&sent).await.unwrap().position()).await;
+    let paid = client.pay(&sent).await.unwrap().position();
+
+    let (gateway, app) = thin_link::start(&cluster, BYTES_PER_SECOND);
+    app.until_metric("pending", 0).await;
+    assert_eq!(position(&app.state("large").await), paid);
+    gateway.stop();
 }
 
-/// Opens or makes "outbox", and has it take `data` under the key "large".
-fn with_a_large_draft(cluster: &Cluster, data: &str) -> Outbox {
+/// Opens or makes "outbox".
+fn opened(cluster: &Cluster) -> Outbox {
     let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
     let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
     Outbox::create(&disk, id).unwrap();
     let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let mut outbox = Outbox::open(disk, &folder, id, limits).unwrap();
-    let draft = outbox.identity().draft("large", &[], data.as_bytes()).unwrap();
-    outbox.accept(&[draft], 0).unwrap();
-    outbox.sync().unwrap();
-    outbox
-}
-
-async fn settles_on_a_thin_link(cluster: &Cluster, paid: Position) {
-    const BYTES_PER_SECOND: u32 = 14_000;
-    let (gateway, app) = thin_link::start(cluster, BYTES_PER_SECOND);
-    app.until_metric("pending", 0).await;
-    assert_eq!(position(&app.state("large").await), paid);
-    gateway.stop();
+    Outbox::open(disk, &folder, id, limits).unwrap()
 }
 
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidelog_client::{Client, Options};
 use tidelog_core::Validity;
-use tidelog_gateway::outbox::Limits;
+use tidelog_gateway::outbox::{Assurance, Limits};
 use tidelog_gateway::{Config, Gateway, Listen, Settings};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -44,6 +44,7 @@ pub fn start(cluster: &Cluster, bytes_per_second: u32) -> (Running, App) {
     let config = Config {
         folder: cluster.path("outbox"),
         new: false,
+        assurance: Assurance::None,
         listen: Listen { address: ([127, 0, 0, 1], 0).into(), tls_pem: None, token: None },
         limits: Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX },
         settings: Settings { lifetime: Validity::LONGEST },

@@ -20,7 +20,7 @@ const SEALED_BYTES_PER_SECOND: usize = 1 << 20;
 
 impl Pending {
     /// The last group of the next stamping, if any waits, and all its drafts.
-    pub fn next_to_stamp(&self) -> (Option<Location>, Vec<&Payment>) {
+    fn next_to_stamp(&self) -> (Option<Location>, Vec<&Payment>) {
         let (mut through, mut drafts, mut bytes) = (None, Vec::new(), 0);
         for (group, keys) in &self.unstamped {
             through = Some(*group);
@@ -33,20 +33,6 @@ impl Pending {
             }
         }
         (through, drafts)
-    }
-
-    /// Lets the draft with `key` be settled without a stamp. False if it does not wait for one.
-    pub fn withdraw(&mut self, key: KeyHash) -> bool {
-        let entry = self.entries.get_mut(&key).filter(|it| it.stage == Stage::Accepted);
-        let Some(entry) = entry else { return false };
-        entry.stage = Stage::Settling;
-        if let Ok(at) = self.unstamped.binary_search_by_key(&entry.group, |(group, _)| *group) {
-            self.unstamped[at].1.retain(|it| *it != key);
-            if self.unstamped[at].1.is_empty() {
-                self.unstamped.remove(at);
-            }
-        }
-        true
     }
 
     /// Gives the oldest groups that have no validity this one, and returns what is to be sent.
