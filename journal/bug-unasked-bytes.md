@@ -20,7 +20,12 @@ answers now keeps to a budget of bytes that is set from f, and the asker allows 
 An independent review then found an honest owner that exceeded its rate of chunks. On a lane of 25 KB/s it repeated a batch of 1 MB every 8 s while the votes were late, and those repeats
 made the next batch late. After a restart, four saves in a row took 36, 46, 69 and 120 s, where the quota explains 40. So a lane's repeats now keep within its quota (L2), as that rate assumes.
 
-**Still open:** no peer's share can fall below what an honest leader needs, so in a much larger cluster liars still fill such a link.
+**Still open:** no peer's share can fall below what an honest leader needs, so in a much larger cluster liars still fill such a link. At n = 256, leaving 80 Mbps means 176 KB/s for each peer.
+With real encodings, a leader's agreement, credit, offers and full cuts take 155 KB/s, and the certificates that liars keep from its voter about 80 more. Two ways out were weighed, and neither was built:
+
+- *Allow answers only from a peer that was asked.* Any peer may still forward 91 KB/s of certificates to a leader unasked (V3), and a liar can send the same bytes. Telling the roles apart needs both ends
+  to agree on who leads, and a validator that lags would hold up honest votes.
+- *Allow chunks by what a lane has had ordered.* Chunks are 21 of the liars' 197 Mbps there. A liar earns the allowance by having junk ordered, which costs readers more, and a validator that lags does not know what is ordered.
 
 ## Test
 
