@@ -22,6 +22,10 @@ use tidelog_store::{Held, Judged, LogEntry, Store};
 use super::archive_cost::{ArchiveCost, waits_for_archive};
 use super::vote_only;
 
+/// How far repairs may take the whole log over its budget. Those that began while it had room fit, and are not
+/// downloaded in vain. Readers recall damaged slots too, and would go on however full it is.
+const REPAIR_OVERSHOOT: u64 = 32 << 20;
+
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.
 #[derive(Clone)]
 pub struct LogStores {
@@ -285,7 +289,7 @@ impl LogStores {
         if !self.store.wanted_stand_ins().is_empty() {
             self.wrote(self.store.keep_stand_ins(&Vec::from_iter(entries.iter().map(log_entry))));
         }
-        if log.first_damaged().is_none() {
+        if log.first_damaged().is_none() || log.overshoot() > REPAIR_OVERSHOOT {
             return;
         }
         let damaged = entries.iter().filter(|entry| log.needs_repair(entry.slot()));
@@ -342,7 +346,9 @@ impl Storage for LogStores {
     }
 
     fn first_damaged(&self) -> Option<Range<Slot>> {
-        self.store.log().first_damaged()
+        // A lost archive is repaired through the disk, which may hold only a small part of it.
+        let log = self.store.log();
+        log.first_damaged().filter(|_| log.has_room())
     }
 
     fn release(&self) -> Option<Certified> {

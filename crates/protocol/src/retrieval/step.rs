@@ -188,7 +188,7 @@ pub trait Storage {
     /// How many slots the whole log has. That falls when it is cut back.
     fn durable(&self) -> Slot;
 
-    /// The oldest run of retrieved slots that is known to be damaged.
+    /// The oldest run of retrieved slots that is known to be damaged, if there is room to repair it.
     fn first_damaged(&self) -> Option<Range<Slot>>;
 
     /// The longest [`Event::Released`] that the stores have kept, also over a restart.

@@ -27,12 +27,17 @@ fn archived_bytes(cluster: &Cluster, of: u16) -> u64 {
     files.filter(|(path, _)| path.starts_with("archive/log")).map(|(_, size)| size).sum()
 }
 
-/// Starts a validator with an empty archive, as on a new volume or bucket, and waits for the cue and no longer.
-fn lose_archive(cluster: &mut Cluster, id: u16) {
+/// Stops a validator and gives it an empty archive, as on a new volume or bucket.
+fn empty_archive(cluster: &mut Cluster, id: u16) {
     cluster.corrupt(id, "archive", 0);
     for path in cluster.disk(id).files().into_keys().filter(|path| path.starts_with("archive/")) {
         cluster.disk(id).remove(&path).unwrap();
     }
+}
+
+/// Starts a validator with an empty archive, and waits for the cue and no longer.
+fn lose_archive(cluster: &mut Cluster, id: u16) {
+    empty_archive(cluster, id);
     cluster.start(id).run_until("it to be restored", |cluster| cluster.is_restored(id));
 }
 
@@ -64,4 +69,28 @@ fn thinned_disks_that_are_replaced_in_turn_lose_nothing_that_was_saved() {
     let mut cluster = thinned();
     (0..3).for_each(|id| _ = cluster.replace_disk(id));
     cluster.run_until_quiet().read_everything();
+}
+
+/// All that it has ever thinned is then to be repaired, which can be far more than its disk holds.
+#[test]
+fn repairs_wait_for_an_archive_that_takes_nothing_and_do_not_fill_the_disk() {
+    const BUDGET: u64 = 4_000_000;
+    const ONE_RECALL: u64 = 16 << 20;
+    let mut cluster = Cluster::of(Shape { log_budget: Some(BUDGET), ..Shape::of(4) });
+    for at in (0..4).cycle().take(70) {
+        let request = cluster.submit_any(at, 900_000);
+        cluster.run_until("a receipt", |cluster| cluster.is_saved(request));
+    }
+    let end = cluster.run_until_quiet().ordered();
+    empty_archive(&mut cluster, 0);
+    cluster.disk(0).fail_writes(Some("archive/"));
+    let health = cluster.start(0).run_for(30 * SECOND).stores(0).store().health();
+    assert!(health.log_bytes < BUDGET + ONE_RECALL && health.damaged_slots > 0, "{health:?}");
+
+    // A reader is served all the same, and what is recalled for it does not fill the disk either.
+    let health = cluster.read_back(0, end).stores(0).store().health();
+    assert!(health.log_bytes < BUDGET + 3 * ONE_RECALL && health.damaged_slots > 0, "{health:?}");
+
+    cluster.disk(0).fail_writes(None);
+    cluster.run_until("it to be restored", |cluster| cluster.is_restored(0));
 }

@@ -229,6 +229,11 @@ impl WholeLog {
         self.settings.log_budget.is_none_or(|budget| self.bytes() < budget)
     }
 
+    /// By how many bytes it is over its budget.
+    pub fn overshoot(&self) -> u64 {
+        self.settings.log_budget.map_or(0, |budget| self.bytes().saturating_sub(budget))
+    }
+
     /// Makes the next slots durable, and then the new length in the list of losses. Those that are
     /// there already are passed over, so the same call can be repeated after an error.
     pub fn append(&self, entries: &[LogEntry]) -> Result<()> {
