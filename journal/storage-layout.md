@@ -56,7 +56,7 @@ bounds and missed the others, memory among them, at 589 MB. In `nobody-keeps-up-
 ended, the slowest reader on two of the machines stood still for 20 s and then caught up. We do not know
 why.
 
-**A laggard that is starved of CPU** fills its download buffer with batches that wait to be judged, which adds up to 256 MiB to the figure above. So `laggard-16` once reached 524 MB on a saturated machine.
+**A laggard that is starved of CPU** fills its download buffer with batches that wait to be judged, which adds up to 256 MiB to the figure above. That is most likely why `laggard-16` once reached 524 MB on a saturated machine.
 With four validators, and the laggard's judging threads starved on purpose, its memory rose from about 90 MB, stayed near 380 while they starved, and peaked at 458 and 468 MB in two runs.
 Keeping the last third of the buffer for late sources gave 334 and 478 MB. That does not lower the worst case, and it was not kept.
 
