@@ -162,6 +162,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)
 - [A bucket that was kept did not serve at once, and was restored all the same](bug-kept-bucket-restored.md)
 - [Whoever could write to a bucket could make its validator lie](bug-forged-packs.md)
+- [Forged buckets could mislead the reader of an old mended batch](bug-forged-recodings.md)
+- [A forged pack could hide a loss behind a true leaf or a matching CRC](bug-forged-forms-and-sums.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)

@@ -16,14 +16,13 @@ Only chunks and a few headers of a pack were checked. All else in it was believe
 Rule S10. Whole batches are checked when their pack is fetched. A copy counts only if it agrees with the slot's row or the tree. Each slot is archived with
 an HMAC of its leaf and its recoding's root, under a key derived from the validator's signing key, and what the disk cannot confirm needs that tag.
 A spilled chunk or stand-in counts only with the header that was ordered.
-**Still open:** nothing can vouch for the recoding of a mended batch that an earlier release retrieved, other than its pack. It is served as before, since it may be all that is left of the batch.
+That left [the recodings that earlier releases had archived](bug-forged-recodings.md), and [what a tag did not cover](bug-forged-forms-and-sums.md).
 
 ## Test
 
-`forged_packs.rs` of the store. Five of its tests failed before. One more is the control for old recodings, and one shows what is open. `a_spilled_chunk_of_an_earlier_log_…` failed too.
+`forged_packs.rs` of the store. Five of its tests failed before. One more is the control for old recodings. `a_spilled_chunk_of_an_earlier_log_…` failed too.
 
 ## Cost
 
 33 bytes for each archived slot, behind what older releases read, and a spare byte of each row. With `keep = "whole"`, each fetched pack is coded again (not measured).
 Slots that an earlier release archived have no tag. They are served as before, but after the loss of the disk, or of both `log/index` and `log/tree`, they are read in vain and downloaded again.
-A thinned mended batch among them is downloaded again after the loss of `log/index` alone.

@@ -12,7 +12,7 @@ The scrub asked only which slots a pack has frames for, and a fetch looks at its
 ## Fix
 
 The scrub, and the check after a failed read, count a frame only with the header that its block names. A stand-in counts only with true chunks of k holders.
-**Still open:** the paths of rows are not checked, and a pack's name has only a CRC of its slots, which a forger could match with fewer slots.
+**Still open:** the paths of rows are not checked.
 
 ## Test
 

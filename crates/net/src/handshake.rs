@@ -31,7 +31,7 @@ use crate::token::{Token, TokenKeys};
 
 const MAGIC: &[u8; 4] = b"TLOG";
 /// Rises with every change to the framing or to the encoding of a message.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 /// The time allowed at first from the first packet to the last hello: four round trips on a crowded link.
 pub(crate) const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 

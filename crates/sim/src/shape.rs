@@ -35,6 +35,8 @@ pub struct Shape {
     pub log_budget: Option<u64>,
     /// If archives outlive their disks as buckets do, the share of their objects that is left.
     pub kept_archives: Option<f64>,
+    /// Whether archived slots get tags, which earlier releases did not give them.
+    pub has_tags: bool,
 }
 
 impl Shape {
@@ -53,6 +55,7 @@ impl Shape {
             chunk_budget: 1_000_000_000,
             log_budget: None,
             kept_archives: None,
+            has_tags: true,
         }
     }
 
@@ -77,8 +80,9 @@ impl Shape {
     }
 
     pub(crate) fn settings(&self, id: ValidatorId) -> Settings {
+        let key = ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO);
         Settings {
-            archive_key: Some(ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO)),
+            archive_key: self.has_tags.then_some(key),
             chunk_budget: self.chunk_budget,
             log_budget: self.log_budget,
             // Small, so that short runs see many segments.

@@ -20,19 +20,24 @@ impl ArchiveKey {
     }
 
     pub(crate) fn tag(&self, archived: &Archived) -> Digest {
-        Digest(self.mac(archived).finalize().into_bytes().into())
+        Digest(self.mac(archived, archived.is_whole()).finalize().into_bytes().into())
     }
 
     pub(crate) fn has_made(&self, tag: &Digest, archived: &Archived) -> bool {
-        self.mac(archived).verify_slice(&tag.0).is_ok()
+        let fits = |as_whole| self.mac(archived, as_whole).verify_slice(&tag.0).is_ok();
+        // A whole batch may stand for its chunk, as it did in the first tags, but not the other way round.
+        fits(false) || archived.is_whole() && fits(true)
     }
 
     /// The leaf names the slot and the header. These and the recoding's root decide all other bytes.
-    fn mac(&self, archived: &Archived) -> Hmac<Sha256> {
+    fn mac(&self, archived: &Archived, as_whole: bool) -> Hmac<Sha256> {
         let mut mac = Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length");
         mac.update(&archived.leaf().hash().0);
         if let Some(recoding) = archived.recoding() {
             mac.update(&recoding.root.0);
+        }
+        if as_whole {
+            mac.update(b"whole");
         }
         mac
     }

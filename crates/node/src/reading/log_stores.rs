@@ -16,7 +16,9 @@ use tidelog_core::{
 };
 use tidelog_protocol::Summary;
 use tidelog_protocol::retrieval::{Certified, Entry, Event, Evidence, Outcome, Storage, Task};
-use tidelog_protocol::wire::retrieval::{Answer, FULL_BLOCKS_BYTES, Form, Holding, Question};
+use tidelog_protocol::wire::retrieval::{
+    Answer, FULL_BLOCKS_BYTES, Form, Holding, Question, Recoded,
+};
 use tidelog_store::{Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
@@ -219,7 +221,7 @@ impl LogStores {
         match (if is_usual { None } else { or_later(log.judged(slot)) }, stored) {
             (Some(Judged::Invalid), stored) => return Holding::Invalid(stored),
             (Some(Judged::Mended), stored) => {
-                let recoding = (form == Form::Unclean).then(|| or_later(log.recoding(slot)));
+                let recoding = (form == Form::Unclean).then(|| self.recoded(slot));
                 return Holding::Mended(stored, recoding.flatten());
             }
             (_, Some(chunk)) => return Holding::Chunk(chunk),
@@ -230,6 +232,12 @@ impl LogStores {
             return Holding::Missing;
         };
         Holding::Chunk(Encoding::of(self.thresholds, &bytes).chunk_without_row_path(owner))
+    }
+
+    fn recoded(&self, slot: Slot) -> Option<Box<Recoded>> {
+        let log = self.store.log();
+        let (leaf, recoding) = (or_later(log.leaf(slot))?, or_later(log.recoding(slot))?);
+        Some(Box::new(Recoded { leaf: leaf.hash(), recoding: *recoding }))
     }
 
     /// The chunks that it keeps in the place of its own, if that is lost (rule S7).

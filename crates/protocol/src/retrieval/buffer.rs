@@ -221,6 +221,7 @@ impl DownloadBuffer {
                 Err(failure) => {
                     buffered.stage = Stage::Gathering(Box::new(match failure {
                         Failure::Unclean => Chunks::unclean(),
+                        Failure::FalseRecoding(claim) => Chunks::refuting(claim),
                         Failure::FalseBytes(_) => Chunks::default(),
                     }));
                     failed.push(Failed { slot, header: buffered.header, failure });

@@ -8,18 +8,16 @@
 //! | --- | --- | --- |
 //! | f + 1 | it is unclean | the second pass begins |
 //! | f + 1 | it is invalid | it is |
-//! | k, each with its chunk | it is mended, and codes afresh to one root | those chunks rebuild it |
+//! | k, each with its chunk | it is mended, and has one leaf and one new root | those chunks rebuild it, if that gives the leaf |
 //!
 //! Each validator counts once, so the second pass holds fewer than 2k + f chunks: three times the batch.
 
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidelog_core::{
-    Digest, FingerprintedChunk, Thresholds, ValidatorId, ValidatorSet, VerifiedChunk,
-};
+use tidelog_core::{FingerprintedChunk, Thresholds, ValidatorId, ValidatorSet, VerifiedChunk};
 
-use super::judge::Material;
+use super::judge::{Claim, Material};
 
 /// A search for evidence passes over as many verdicts as everybody would give in so many rounds, which
 /// include one for stand-ins. It must then take them, since the chunks may be gone for good (rule C4).
@@ -33,8 +31,10 @@ pub(super) struct Chunks {
     second: BTreeMap<ValidatorId, FingerprintedChunk>,
     say_unclean: ValidatorSet,
     say_invalid: ValidatorSet,
-    /// Each validator's own chunk of the mended bytes, with the root that it gave.
-    recoded: BTreeMap<ValidatorId, (Digest, VerifiedChunk)>,
+    /// Each validator's own chunk of the mended bytes, with the root and the leaf that it gave.
+    recoded: BTreeMap<ValidatorId, (Claim, VerifiedChunk)>,
+    /// What k have claimed in the last pass, and was false.
+    refuted: Option<Claim>,
     /// For how many more verdicts only the batch's own chunks will do.
     verdicts_to_pass_over: usize,
     has_heard_of_stand_in: bool,
@@ -44,6 +44,11 @@ impl Chunks {
     /// The start of the second pass.
     pub fn unclean() -> Self {
         Self { is_unclean: true, ..Self::default() }
+    }
+
+    /// The second pass again. It passes over the forged chunks, which might always be the first to come.
+    pub fn refuting(claim: Claim) -> Self {
+        Self { refuted: Some(claim), ..Self::unclean() }
     }
 
     /// A second pass for a reader, who needs the chunks themselves and not a verdict (rule R8).
@@ -114,18 +119,18 @@ impl Chunks {
         (is_settled && self.takes_verdicts()).then_some(Material::Invalid)
     }
 
-    /// Keeps a chunk under a new `root`, which must have come from its own holder: only then do k
-    /// such chunks mean that an honest validator has vouched for the root.
+    /// Keeps a chunk under a new root, which must have come from its own holder: only then do k
+    /// such chunks mean that an honest validator has vouched for the leaf.
     pub fn add_recoded(
         &mut self,
         thresholds: Thresholds,
-        root: Digest,
+        claim: Claim,
         chunk: VerifiedChunk,
     ) -> Option<Material> {
-        self.recoded.insert(chunk.holder(), (root, chunk));
-        let alike = || self.recoded.values().filter(|(other, _)| *other == root);
-        (alike().count() >= thresholds.k && self.takes_verdicts())
-            .then(|| Material::Recoded(root, alike().map(|(_, chunk)| chunk.clone()).collect()))
+        self.recoded.insert(chunk.holder(), (claim, chunk));
+        let alike = || self.recoded.values().filter(|(other, _)| *other == claim);
+        (alike().count() >= thresholds.k && self.takes_verdicts() && self.refuted != Some(claim))
+            .then(|| Material::Recoded(claim, alike().map(|(_, chunk)| chunk.clone()).collect()))
     }
 }
 

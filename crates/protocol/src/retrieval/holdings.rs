@@ -6,9 +6,9 @@
 use tidelog_core::{Chunk, Recoding, Slot, Thresholds, ValidatorId};
 
 use super::buffer::DownloadBuffer;
-use super::judge::Material;
+use super::judge::{Claim, Material};
 use super::requests::Check;
-use crate::wire::retrieval::{Answer, Form, Holding};
+use crate::wire::retrieval::{Answer, Form, Holding, Recoded};
 
 /// Checks holdings, and puts those that pass in the buffer.
 pub struct Holdings {
@@ -164,7 +164,7 @@ impl Holdings {
         buffer: &mut DownloadBuffer,
         slot: Slot,
         peer: ValidatorId,
-        recoding: Recoding,
+        Recoded { leaf, recoding }: Recoded,
     ) -> bool {
         // Otherwise liars could double what is held for a clean batch.
         let second_pass = buffer.chunks(slot).filter(|(_, chunks)| chunks.is_unclean());
@@ -172,7 +172,7 @@ impl Holdings {
         let root = recoding.root;
         let recoding = Recoding { root, chunk: recoding.chunk.without_row_path() };
         let Some(chunk) = recoding.verify(self.thresholds, header, peer) else { return false };
-        if let Some(material) = chunks.add_recoded(self.thresholds, root, chunk) {
+        if let Some(material) = chunks.add_recoded(self.thresholds, Claim { root, leaf }, chunk) {
             buffer.gather(slot, material);
         }
         true

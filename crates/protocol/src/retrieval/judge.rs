@@ -94,10 +94,19 @@ pub(super) enum Material {
     Whole(Bytes, Option<ValidatorId>),
     /// k different chunks with both paths, of a batch that is thought to be unclean.
     Unclean(Vec<FingerprintedChunk>),
-    /// The root to which k validators have coded a mended batch, and their chunks under it.
-    Recoded(Digest, Vec<VerifiedChunk>),
+    /// What k validators say of a mended batch, and their chunks under that root.
+    Recoded(Claim, Vec<VerifiedChunk>),
     /// f + 1 validators, or this one's own log, say that the batch is invalid.
     Invalid,
+}
+
+/// What a validator says of a batch that it has mended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// The root that its bytes code to.
+    pub(super) root: Digest,
+    /// The hash of its leaf.
+    pub(super) leaf: Digest,
 }
 
 /// What some material showed of its slot. Only [`Gathered::judge`] makes one.
@@ -114,6 +123,9 @@ pub enum Failure {
     FalseBytes(Option<ValidatorId>),
     /// The batch is unclean, and chunks with both paths are needed.
     Unclean,
+    /// The chunks under this root do not give this leaf. So an archive was forged, and its validator
+    /// may be honest.
+    FalseRecoding(Claim),
 }
 
 /// A verdict, by the way in which it was reached.
@@ -139,7 +151,7 @@ impl Material {
         length * (chunks - usize::from(has_own)) / chunks.max(1)
     }
 
-    fn read(self, thresholds: Thresholds, header: &Header) -> Result<Found, Failure> {
+    fn read(self, thresholds: Thresholds, slot: Slot, header: &Header) -> Result<Found, Failure> {
         let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok).ok_or(Failure::Unclean);
         Ok(match self {
             Self::Whole(bytes, source) => Found::Clean(
@@ -156,9 +168,11 @@ impl Material {
                 let verdict = mend(thresholds, header, &chunks).ok_or(Failure::Unclean)?;
                 Found::Unclean(verdict, Some(chunks))
             }
-            Self::Recoded(root, chunks) => {
-                let batch = clean(rebuild(thresholds, &Header { root, ..*header }, &chunks))?;
-                Found::Unclean(Ok(batch), None)
+            Self::Recoded(claim, chunks) => {
+                let verdict = rebuild(thresholds, &Header { root: claim.root, ..*header }, &chunks);
+                let gives_leaf = |it: &Verdict| Leaf::new(slot, header, it).hash() == claim.leaf;
+                let verdict = verdict.filter(|it| it.is_ok() && gives_leaf(it));
+                Found::Unclean(verdict.ok_or(Failure::FalseRecoding(claim))?, None)
             }
             Self::Invalid => Found::Unclean(Err(Invalid::Prints), None),
         })
@@ -175,7 +189,7 @@ impl Gathered {
     fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Result<Entry, Failure> {
         let Self { slot, header, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
-        let (verdict, is_clean, chunks) = match material.read(thresholds, &header)? {
+        let (verdict, is_clean, chunks) = match material.read(thresholds, slot, &header)? {
             Found::Clean(batch) => (Ok(batch), true, None),
             Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };

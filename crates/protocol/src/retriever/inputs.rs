@@ -100,7 +100,9 @@ impl Retriever {
                         Failure::FalseBytes(from) => {
                             self.policy.want_again(now, slot, header, from)
                         }
-                        Failure::Unclean => self.policy.want_unclean(now, slot, header),
+                        Failure::Unclean | Failure::FalseRecoding(_) => {
+                            self.policy.want_unclean(now, slot, header)
+                        }
                     }
                 }
             }

@@ -215,9 +215,18 @@ pub enum Holding {
     /// It has judged the batch invalid. With that comes the chunk that it voted for, if it has it.
     Invalid(Option<Chunk>),
     /// The same for a mended batch. For [`Form::Unclean`], it adds its chunk of the mended bytes.
-    Mended(Option<Chunk>, Option<Box<Recoding>>),
+    Mended(Option<Chunk>, Option<Box<Recoded>>),
     /// The chunk of this validator with both paths, out of a stand-in.
     StandIn(ValidatorId, Chunk),
+}
+
+/// A validator's chunk of a mended batch's own bytes, and what those bytes must give (rule R6).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recoded {
+    /// The hash of the slot's leaf. The sender has it on its disk, where no forger of its archive can reach.
+    pub leaf: Digest,
+    /// The chunk and its root, which may come from that archive.
+    pub recoding: Recoding,
 }
 
 /// The ways to be given a batch.
@@ -250,7 +259,7 @@ impl Form {
         let chunk = chunk_size(thresholds, header.length) + path;
         9 + match self {
             Self::Chunk | Self::ChunkOf(_) => chunk,
-            Self::Unclean => 2 * chunk + path + size_of::<Digest>() + 6,
+            Self::Unclean => 2 * chunk + path + 2 * size_of::<Digest>() + 6,
             Self::StandIn(_) => chunk + path + 6,
             Self::Whole => header.length as usize,
         }

@@ -4,7 +4,7 @@ use tidelog_core::{
     BlockNumber, Encoding, FullBlock, Generation, Header, Height, Quota, Recoding, Rules,
     ValidatorId, codec,
 };
-use tidelog_protocol::wire::retrieval::{Form, Holding};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Recoded};
 use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, Message, Offer};
 use tidelog_protocol::{Input, Refusal, Ticket, Write};
 
@@ -122,7 +122,8 @@ fn a_holding_is_never_heavier_than_its_weight_and_not_much_lighter() {
     let stored = Stored::of(&[7; 100_000]);
     let whole = Holding::Whole(stored.batch.bytes().clone());
     let (voted, id) = (stored.chunks[1].clone(), ValidatorId(1));
-    let recoding = Box::new(Recoding::of(THRESHOLDS, stored.batch.bytes(), id));
+    let recoding = Recoding::of(THRESHOLDS, stored.batch.bytes(), id);
+    let recoding = Box::new(Recoded { leaf: stored.leaf().hash(), recoding });
     for (form, holding) in [
         (Form::Chunk, stored.chunk(id)),
         (Form::Chunk, Holding::Mended(Some(voted.clone().without_row_path()), None)),

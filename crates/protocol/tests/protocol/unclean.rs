@@ -1,8 +1,8 @@
 //! Batches that no bytes code to: mended or invalid, from chunks or on the word of those who have
 //! judged them (rules F6, R2 and R6).
 
-use tidelog_core::{Header, Recoding, Slot, ValidatorId};
-use tidelog_protocol::wire::retrieval::{Form, Holding, Message};
+use tidelog_core::{Header, Leaf, Recoding, Slot, ValidatorId};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Message, Recoded};
 
 use crate::harness::*;
 
@@ -11,8 +11,14 @@ const LIAR: ValidatorId = ValidatorId(1);
 
 /// What `holder` gives for `form` once it has read the batch as `stored`, and is released from it.
 fn released(stored: &Stored, holder: ValidatorId, form: Form) -> Holding {
-    let recoding = || Box::new(Recoding::of(THRESHOLDS, stored.batch.bytes(), holder));
-    Holding::Mended(None, (form == Form::Unclean).then(recoding))
+    recoded(stored, stored.leaf(), holder, form)
+}
+
+/// The same if its disk has this `leaf`, and its archive a chunk of `archived`.
+fn recoded(archived: &Stored, leaf: Leaf, holder: ValidatorId, form: Form) -> Holding {
+    let recoding = Recoding::of(THRESHOLDS, archived.batch.bytes(), holder);
+    let recoded = Box::new(Recoded { leaf: leaf.hash(), recoding });
+    Holding::Mended(None, (form == Form::Unclean).then_some(recoded))
 }
 
 #[test]
@@ -135,6 +141,35 @@ fn a_released_batch_is_rebuilt_only_under_a_root_that_k_validators_give_with_the
     let entry = reader.entry().unwrap();
     assert_eq!((entry.batch.as_ref(), entry.leaf), (Some(&stored.batch), stored.leaf()));
     assert!(entry.recoding.is_some() && entry.evidence.is_none());
+}
+
+/// The archives of honest validators are forged, and the liar may name the leaf of the forgery.
+#[test]
+fn a_forged_recoding_misleads_nobody_however_many_give_it() {
+    let (stored, forged) = (Stored::unclean(PAYMENT, true), Stored::of(b"pay carol 10"));
+    let false_leaf = Leaf::new(Slot(0), &stored.header, &Ok(forged.batch.clone()));
+    for liars_leaf in [stored.leaf(), false_leaf] {
+        let mut reader = Reader::new(stored.header);
+        let leaf = |peer| if peer == LIAR { liars_leaf } else { stored.leaf() };
+        reader.run(60 * SECOND, holding(|peer, form| recoded(&forged, leaf(peer), peer, form)));
+        assert_eq!(reader.entry(), None);
+    }
+}
+
+#[test]
+fn k_true_recodings_are_found_behind_k_forged_ones() {
+    let (stored, forged) = (Stored::unclean(PAYMENT, true), Stored::of(b"pay carol 10"));
+    let me = ValidatorId(0);
+    for other in OTHERS {
+        let held = |id: ValidatorId, form| {
+            let archived = if id == me || id.0 == other { &forged } else { &stored };
+            recoded(archived, stored.leaf(), id, form)
+        };
+        let mut reader = Reader::new(stored.header);
+        reader.own = held(me, Form::Unclean);
+        reader.run(60 * SECOND, holding(held));
+        assert_eq!(reader.entry().unwrap().leaf, stored.leaf());
+    }
 }
 
 #[test]

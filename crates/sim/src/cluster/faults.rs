@@ -154,6 +154,12 @@ impl Cluster {
         (0..self.world.hosts.len() as u16).fold(self, |cluster, id| cluster.kill(id).start(id))
     }
 
+    /// From their next start on, validators [tag](crate::Shape::has_tags) what they archive.
+    pub fn introduce_tags(&mut self) -> &mut Self {
+        self.world.shape.has_tags = true;
+        self
+    }
+
     /// Gives a validator an empty disk, and waits as an operator should until it is restored.
     #[track_caller]
     pub fn replace_disk(&mut self, id: u16) -> &mut Self {

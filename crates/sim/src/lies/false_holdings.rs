@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Chunk, Header, Recoding, Thresholds, ValidatorId};
+use tidelog_core::{Batch, Chunk, Header, Leaf, Recoding, Slot, Thresholds, ValidatorId};
 use tidelog_protocol::retrieval::{Job, Storage, Task};
-use tidelog_protocol::wire::retrieval::{Form, Holding, Question};
+use tidelog_protocol::wire::retrieval::{Form, Holding, Question, Recoded};
 
 pub(super) struct FalseHoldings {
     me: ValidatorId,
     thresholds: Thresholds,
     /// What each peer has asked for, while the stores look for it.
-    asked: BTreeMap<ValidatorId, (Form, Vec<Option<Header>>)>,
+    asked: BTreeMap<ValidatorId, (Form, Vec<Option<(Slot, Header)>>)>,
 }
 
 impl FalseHoldings {
@@ -24,7 +24,7 @@ impl FalseHoldings {
     pub fn note_questions(&mut self, jobs: &[Job], storage: &dyn Storage) {
         for job in jobs {
             if let Task::Serve(asker, Question::Batches { form, slots, .. }) = job.task() {
-                let header = |slot: &_| storage.block_of(*slot)?.header(*slot).copied();
+                let header = |slot: &_| Some((*slot, *storage.block_of(*slot)?.header(*slot)?));
                 self.asked.insert(*asker, (*form, slots.iter().map(header).collect()));
             }
         }
@@ -35,7 +35,8 @@ impl FalseHoldings {
     pub fn make_up(&mut self, asker: ValidatorId, holdings: &mut [Holding], rng: &mut ChaCha8Rng) {
         let Some((Form::Whole, headers)) = self.asked.remove(&asker) else { return };
         for (holding, header) in holdings.iter_mut().zip(headers) {
-            let made_up = header.filter(|_| rng.random()).map(|it| vec![7; it.length as usize]);
+            let made_up =
+                header.filter(|_| rng.random()).map(|(_, it)| vec![7; it.length as usize]);
             *holding = made_up.map_or(Holding::Missing, |bytes| Holding::Whole(bytes.into()));
         }
     }
@@ -50,7 +51,7 @@ impl FalseHoldings {
     ) {
         let Some((form, headers)) = self.asked.remove(&asker) else { return };
         for (holding, header) in holdings.iter_mut().zip(headers) {
-            let Some(header) = header else { continue };
+            let Some((slot, header)) = header else { continue };
             *holding = match (std::mem::replace(holding, Holding::Missing), form) {
                 (Holding::Whole(bytes), _) => Holding::Whole(garble(&bytes)),
                 // The very bytes that an unclean batch is mended to, or would be.
@@ -63,7 +64,8 @@ impl FalseHoldings {
                 _ => {
                     let zeros = vec![0; header.length as usize];
                     let recoding = Recoding::of(self.thresholds, &zeros, self.me);
-                    Holding::Mended(None, Some(Box::new(recoding)))
+                    let leaf = Leaf::new(slot, &header, &Batch::framed(&header, zeros.into()));
+                    Holding::Mended(None, Some(Box::new(Recoded { leaf: leaf.hash(), recoding })))
                 }
             };
         }

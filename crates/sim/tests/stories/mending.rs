@@ -16,13 +16,13 @@ fn small_stores() -> Cluster {
     Cluster::of(shape.with_liar(0).with_liar(1))
 }
 
-fn slots_judged(cluster: &Cluster, by: u16, judged: Judged) -> Vec<Slot> {
+pub fn slots_judged(cluster: &Cluster, by: u16, judged: Judged) -> Vec<Slot> {
     let log = cluster.stores(by).store().log();
     (0..log.len().0).map(Slot).filter(|slot| log.judged(*slot).unwrap() == Some(judged)).collect()
 }
 
 /// Whether a validator has neither the batch at `slot` nor a chunk that it voted for.
-fn has_only_thinned(cluster: &Cluster, id: u16, slot: Slot) -> bool {
+pub fn has_only_thinned(cluster: &Cluster, id: u16, slot: Slot) -> bool {
     let store = cluster.stores(id).store();
     let full = store.blocks().containing(slot).unwrap().unwrap();
     store.chunk(full.header(slot).unwrap(), slot).unwrap().is_none()

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::Slot;
+use tidelog_core::{Hasher, Slot};
 
 /// How many slots a folder of the archive stands for. No pack has slots of two folders.
 pub(crate) const FOLDER_SLOTS: u64 = 10_000;
@@ -13,15 +13,36 @@ pub(crate) const FOLDER_SLOTS: u64 = 10_000;
 pub(crate) struct PackName {
     pub first: Slot,
     pub last: Slot,
-    /// A checksum of the slots, since a pack need not have all between the first and the last.
-    sum: u32,
+    /// Tells the slots, since a pack need not have all between the first and the last. With gaps it is a
+    /// hash, so that a forger cannot match it with other slots. Without, it is a CRC, as earlier releases
+    /// had it for all packs.
+    sum: u128,
 }
 
 impl PackName {
     /// The name of a pack with these slots, which rise, unless there are none.
     pub fn of(slots: &[Slot]) -> Option<Self> {
-        let bytes: Vec<_> = slots.iter().flat_map(|slot| slot.0.to_le_bytes()).collect();
-        Some(Self { first: *slots.first()?, last: *slots.last()?, sum: crc32fast::hash(&bytes) })
+        let name = Self::with_crc(slots)?;
+        if name.is_filled_by(slots) {
+            return Some(name);
+        }
+        let hash = Hasher::new(b"tidelog/pack/").bytes(&joined(slots)).finish();
+        Some(Self { sum: u128::from_be_bytes(*hash.0.first_chunk()?), ..name })
+    }
+
+    fn with_crc(slots: &[Slot]) -> Option<Self> {
+        let sum = crc32fast::hash(&joined(slots)).into();
+        Some(Self { first: *slots.first()?, last: *slots.last()?, sum })
+    }
+
+    /// Whether a pack of this name has just these slots, which rise.
+    pub fn names(self, slots: &[Slot]) -> bool {
+        let is_old_name = || Self::with_crc(slots) == Some(self) && !self.has_no_gaps();
+        Self::of(slots) == Some(self) || is_old_name()
+    }
+
+    fn is_filled_by(self, slots: &[Slot]) -> bool {
+        self.slots().eq(slots.iter().map(|slot| slot.0))
     }
 
     /// Reads a name, with or without its folders.
@@ -29,7 +50,7 @@ impl PackName {
         let mut parts = path.rsplit('/').next()?.split('-');
         let [first, last] = [parts.next()?, parts.next()?].map(|it| it.parse().ok().map(Slot));
         let name =
-            Self { first: first?, last: last?, sum: u32::from_str_radix(parts.next()?, 16).ok()? };
+            Self { first: first?, last: last?, sum: u128::from_str_radix(parts.next()?, 16).ok()? };
         (name.first <= name.last && name.last.0 / FOLDER_SLOTS == name.folder()).then_some(name)
     }
 
@@ -46,6 +67,10 @@ impl PackName {
     pub fn folder(self) -> u64 {
         self.first.0 / FOLDER_SLOTS
     }
+}
+
+fn joined(slots: &[Slot]) -> Vec<u8> {
+    slots.iter().flat_map(|slot| slot.0.to_le_bytes()).collect()
 }
 
 impl std::fmt::Display for PackName {

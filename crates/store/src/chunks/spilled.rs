@@ -67,7 +67,7 @@ impl Chunks {
         let (held, bytes) = store.packs.slots_in(Section::Spilled, name, fits)?;
         // A pack that was swept meanwhile is released by now.
         let released = self.released();
-        if PackName::of(&held) == Some(name) || name.last < released {
+        if name.names(&held) || name.last < released {
             return Ok(bytes);
         }
         self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));

@@ -119,7 +119,7 @@ struct Row {
     location: Location,
     /// Whether the frame is a repair, and so lies out of slot order.
     repaired: bool,
-    /// Whether a recoding gets a [tag](vouched) when it is thinned. In the rows of releases that had no
+    /// Whether the slot gets a [tag](vouched) when it is thinned. In the rows of releases that had no
     /// tags this is padding, which reads as `false`.
     is_tagged: bool,
 }

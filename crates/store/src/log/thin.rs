@@ -36,6 +36,10 @@ impl Archived {
         }
     }
 
+    pub fn is_whole(&self) -> bool {
+        matches!(self, Self::Whole(_))
+    }
+
     pub fn leaf(&self) -> Leaf {
         match self {
             Self::Whole(LogEntry { leaf, .. })

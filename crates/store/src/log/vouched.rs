@@ -50,11 +50,20 @@ impl WholeLog {
         if tagged.is_some() || hash.is_none() {
             return Ok(tagged);
         }
-        // No leaf tells the root of a recoding. One that never had a tag may be all that is left of its batch.
+        // Only a whole batch under its header's root shows by itself what it is. One chunk shows neither
+        // that its batch is clean nor that no more was archived, and no leaf tells the root of a recoding.
         let never_had_tag = row.is_some_and(|row| !row.is_tagged);
-        self.packs.find_map(Section::Log, slot, |archived: Archived| {
-            let needs_tag = matches!(archived, Archived::Recoded { .. }) && !never_had_tag;
-            (!needs_tag && fits(&archived)).then_some(archived)
-        })
+        let untagged = self.packs.find_map(Section::Log, slot, |archived: Archived| {
+            let is_evident = archived.is_whole() && archived.recoding().is_none();
+            ((is_evident || never_had_tag) && fits(&archived)).then_some(archived)
+        })?;
+        // Such a recoding may be forged, so it is repaired, which gives it a tag. It may also be all that is
+        // left of its batch, so it is served until then. Whoever rebuilds that holds it against the leaf (rule R6).
+        if self.settings.archive_key.is_some()
+            && untagged.as_ref().is_some_and(|it| it.recoding().is_some())
+        {
+            self.damaged(slot);
+        }
+        Ok(untagged)
     }
 }

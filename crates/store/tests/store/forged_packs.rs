@@ -1,16 +1,19 @@
 //! Whoever can write to a bucket can take data away, but cannot make its validator say anything false (rule S10).
 
-use tidelog_core::{Contents, Digest, Leaf, Recoding, Slot};
+use tidelog_core::{Contents, Digest, Leaf, Recoding, Slot, codec};
 use tidelog_store::{ArchiveKey, Disk, Held, LogEntry, Retention, Settings};
 
 use crate::{
     adoption::{assert_complete, lose_all_but_the_archive, retrieve},
+    forgery::forge_pack,
     history::{History, ME, settings, thresholds},
     machine::{Machine, tidy},
 };
 
 const SLOTS: u64 = 4;
 const MENDED: u64 = 3;
+/// How a pack marks a slot of which it has the own chunk.
+const THINNED: u8 = 1;
 
 fn history() -> History {
     let mut history = History::new();
@@ -129,24 +132,29 @@ fn packs_without_tags_are_read_while_the_disk_lasts_and_are_restored_after_it() 
 }
 
 #[test]
-fn a_recoding_that_was_thinned_without_a_tag_is_still_served() {
+fn a_recoding_that_was_thinned_without_a_tag_is_still_served_while_it_waits_for_its_repair() {
     let history = history();
     let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
     let machine = upgraded(&old);
-    let recoding = machine.open().log().recoding(Slot(MENDED)).unwrap();
-    assert_eq!(recoding, history.entry(MENDED).recoding);
+    for _ in 0..2 {
+        let store = machine.open();
+        tidy(&store).unwrap();
+        assert_eq!(store.log().first_damaged(), Some(Slot(MENDED)..Slot(SLOTS)));
+        assert_eq!(store.log().recoding(Slot(MENDED)).unwrap(), history.entry(MENDED).recoding);
+    }
 }
 
 #[test]
-fn packs_without_tags_mend_a_lost_tree_and_all_of_a_lost_index_but_the_rows_of_recodings() {
+fn thinned_packs_without_tags_mend_a_lost_tree_but_no_lost_index() {
     let history = history();
     let old = archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
-    for (lost, downloaded) in [("log/tree", &[][..]), ("log/index", &[MENDED])] {
+    for (lost, downloaded) in [("log/tree", &[MENDED][..]), ("log/index", &[0, 1, 2, MENDED])] {
         let machine = upgraded(&old);
         machine.disk.remove(lost).unwrap();
         tidelog_store::rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings)
             .unwrap();
         let store = machine.open();
+        assert!(store.chunk(&history.slots[0].header, Slot(0)).unwrap().is_some());
         assert_eq!(retrieve(&store, &history), downloaded);
         assert_eq!(store.log().recoding(Slot(MENDED)).unwrap(), history.entry(MENDED).recoding);
     }
@@ -164,14 +172,86 @@ fn a_pack_of_an_earlier_log_never_stands_for_the_slot_of_this_one() {
     assert_eq!(machine.open().log().read(Slot(1)).unwrap(), Some(Held::Damaged));
 }
 
+/// Nothing on the disk tells it from the true one. The protocol's tests show that it misleads nobody meanwhile.
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_forged_recoding_is_not_served_in_the_place_of_one_that_never_had_a_tag() {
+fn a_forged_recoding_in_the_place_of_one_that_never_had_a_tag_is_repaired_once_and_for_all() {
     let (history, untagged) = (history(), Settings { archive_key: None, ..settings() });
     let mut entries = history.entries(0..SLOTS);
     let old = archiving(&entries, untagged);
     entries[MENDED as usize] = lies(&history).pop().unwrap();
-    replace_pack(&old, &archiving(&entries, untagged), Slot(MENDED));
-    let recoding = upgraded(&old).open().log().recoding(Slot(MENDED)).unwrap();
-    assert!(recoding.is_none(), "known issue: it vouches for a root that a forger has chosen");
+    let forger = archiving(&entries, untagged);
+    replace_pack(&old, &forger, Slot(MENDED));
+
+    let machine = upgraded(&old);
+    assert_eq!(retrieve(&machine.open(), &history), [MENDED]);
+    assert_eq!(retrieve(&machine.open(), &history), [0; 0]);
+    assert_eq!(
+        machine.open().log().recoding(Slot(MENDED)).unwrap(),
+        history.entry(MENDED).recoding
+    );
+    replace_pack(&machine, &forger, Slot(MENDED));
+    assert_eq!(machine.open().log().recoding(Slot(MENDED)).unwrap(), None);
+}
+
+/// Both give the true leaf, so the tree has nothing against them.
+#[test]
+fn a_forged_pack_beside_a_lost_row_makes_no_mended_slot_pass_for_clean_nor_the_reverse() {
+    let (history, untagged) = (history(), Settings { archive_key: None, ..settings() });
+    let honest = archiving(&history.entries(0..SLOTS), settings());
+    let mut entries = history.entries(0..SLOTS);
+    entries[1].recoding = Some(Box::new(Recoding::of(thresholds(), &entries[1].bytes, ME)));
+    let as_mended = archiving(&entries, Settings { retention: Retention::Whole, ..untagged });
+
+    // The chunk that was voted for, in the place of that of a clean batch.
+    let as_clean = honest.snapshot();
+    let (LogEntry { leaf, header, .. }, batch) =
+        (history.entry(MENDED), &history.slots[MENDED as usize]);
+    let thinned = codec::encode(&(leaf.slot, THINNED, leaf, header, &batch.chunk));
+    let path = &honest.files_in("archive/log/")[MENDED as usize];
+    forge_pack(&as_clean, (path, path), |frames| frames[0] = thinned.to_vec());
+
+    for (forger, slot) in [(as_clean, Slot(MENDED)), (as_mended, Slot(1))] {
+        let victim = honest.snapshot();
+        replace_pack(&victim, &forger, slot);
+        victim.disk.remove("log/index").unwrap();
+        let store = victim.open();
+        assert_eq!(store.log().judged(slot).unwrap(), None);
+        assert_eq!(retrieve(&store, &history), [slot.0]);
+        assert_eq!(store.log().judged(slot).unwrap(), Some(history.slots[slot.0 as usize].judged));
+    }
+}
+
+#[test]
+fn a_whole_batch_that_is_swapped_for_its_chunk_is_a_loss_with_its_tag_or_without() {
+    let (history, whole) = (history(), Settings { retention: Retention::Whole, ..settings() });
+    let honest = archiving(&history.entries(0..SLOTS), whole);
+    let forger =
+        archiving(&history.entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    for (slot, has_tag) in [(1, false), (1, true), (MENDED, true)] {
+        let (victim, path) = (honest.snapshot(), &honest.files_in("archive/log/")[slot as usize]);
+        let tag = *honest.disk.read(path, 0, usize::MAX).unwrap().last_chunk::<32>().unwrap();
+        replace_pack(&victim, &forger, Slot(slot));
+        forge_pack(&victim, (path, path), |frames| {
+            frames[0].pop();
+            frames[0].extend(codec::encode(&has_tag.then_some(Digest(tag))));
+        });
+        let store = victim.open();
+        assert_eq!(store.log().read(Slot(slot)).unwrap(), Some(Held::Damaged));
+        assert_eq!(retrieve(&store, &history), [slot]);
+        assert_eq!(store.log().read(Slot(slot)).unwrap(), Some(Held::Whole(history.entry(slot))));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_is_one_that_an_earlier_release_has_archived() {
+    let (entries, untagged) =
+        (history().entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    let old = archiving(&entries, Settings { retention: Retention::Whole, ..untagged });
+    replace_pack(&old, &archiving(&entries, untagged), Slot(1));
+    let held = upgraded(&old).open().log().read(Slot(1)).unwrap();
+    assert!(
+        held == Some(Held::Damaged),
+        "known issue: it takes the slot for one that it has thinned"
+    );
 }

@@ -23,6 +23,26 @@ fn frame(path: &str, at: usize, payload: &[u8]) -> Vec<u8> {
     [&head[..], &head, payload].concat()
 }
 
+/// Writes a pack with good checksums at `to`, whose payloads `edit` makes of those at `from`.
+pub fn forge_pack(
+    machine: &Machine,
+    (from, to): (&str, &str),
+    edit: impl FnOnce(&mut Vec<Vec<u8>>),
+) {
+    let (file, name) = (machine.disk.read(from, 0, usize::MAX).unwrap(), &to["archive/".len()..]);
+    let mut payloads = Vec::from_iter(frames(&file).into_iter().map(|(_, it)| it.to_vec()));
+    edit(&mut payloads);
+    let mut forged = file[..40].to_vec();
+    payloads.iter().for_each(|payload| forged.extend(frame(name, forged.len(), payload)));
+    let length = (forged.len() as u64).to_le_bytes();
+    for at in [16, 28] {
+        let sum = crc32fast::hash(&[name.as_bytes(), &(at as u64).to_le_bytes(), &length].concat());
+        forged[at..at + 12].copy_from_slice(&[&length[..], &sum.to_le_bytes()].concat());
+    }
+    machine.disk.remove(from).unwrap();
+    machine.disk.write(to, 0, &forged).unwrap();
+}
+
 #[test]
 fn any_number_in_any_frame_can_be_zero_or_huge() {
     let (workload, aged) = (Workload::new(), Machine::new(Workload::settings()));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidelog_core::Slot;
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::{
@@ -12,6 +13,11 @@ use crate::{
 
 /// Every file, by its path, as that release left it after the whole [`Workload`].
 const FILES: &[u8] = include_bytes!("before_the_list_of_losses.bin");
+
+/// The one mended batch that it has thinned.
+const THINNED_MENDED: Slot = Slot(7);
+/// A search makes a second pass if its first has found something.
+const SEARCH_STEPS: usize = 2;
 
 fn old_machine(seed: u64) -> Machine {
     let disk = MemoryDisk::new(seed);
@@ -37,6 +43,12 @@ fn it_opens_with_nothing_lost_wherever_the_power_fails_in_its_upgrade() {
 
         let store = resume(&workload, &machine, workload.len());
         tidy(&store).unwrap();
+        // Its recoding has no tag, so it is served and yet repaired.
+        let mended = workload.history.entry(THINNED_MENDED.0);
+        assert_eq!(store.log().recoding(THINNED_MENDED).unwrap(), mended.recoding);
+        assert_eq!(store.log().first_damaged(), Some(THINNED_MENDED..THINNED_MENDED.next()));
+        store.log().repair(&[mended]).unwrap();
+        (0..SEARCH_STEPS).for_each(|_| tidy(&store).unwrap());
         let health = store.health();
         assert_eq!((store.chunk_losses(), health.lost_slots(store.log().len())), (0, 0));
         assert!(!health.is_searching && machine.files_in("spilled/packs").is_empty());

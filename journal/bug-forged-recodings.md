@@ -1,0 +1,26 @@
+# Forged buckets could mislead the reader of an old mended batch
+
+## How it showed
+
+A liar's mended batch that was thinned before [archives had tags](bug-forged-packs.md) had only its pack to vouch for the root of its recoding. In the simulator, with k of seven
+archives forged, honest validators took a batch of zeros for it, and got another leaf than they had signed.
+
+## Cause
+
+The reader believed a root that k validators gave, and each of those believed its bucket. Refusing such recodings is no way out: after a release they are all that is left of the batch.
+
+## Fix
+
+The leaf is on every validator's own disk. So a recoding now travels with the leaf's hash, k must agree on both, and the rebuilt batch must give that leaf (R6). If it does not, the reader passes over that root and asks on.
+That makes an untagged recoding safe to serve. It might still be a loss that nobody sees, so it is also listed for repair when it is met, and comes back with a tag (S10).
+Validators that upgrade together repair from each other's untagged chunks.
+Bytes that belong to no transaction are under no leaf (P1). A forger of k buckets can change those until the repair, which changes no answer, and can destroy the batch in any case.
+
+## Test
+
+`a_forged_recoding_misleads_nobody_however_many_give_it` and `k_forged_archives_mislead_no_new_disk_and_are_repaired` fail without the check of the leaf.
+`a_forged_recoding_in_the_place_of_one_that_never_had_a_tag_is_repaired_once_and_for_all` fails without the repair. `untagged_archives.rs` also upgrades a whole cluster at once.
+
+## Cost
+
+The wire has version 5, and a recoding takes 32 bytes more. After the upgrade each such batch is downloaded once, and the cue waits for that and for a search. A cluster that has had no liar has none.
