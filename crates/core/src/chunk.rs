@@ -48,6 +48,17 @@ impl Chunk {
             && leads_to(&layout, holder, leaf, &self.path, header.root);
         fits.then_some(VerifiedChunk { holder, root: header.root, chunk: self })
     }
+
+    /// Whether it passes both checks, as a voter's chunk must.
+    pub fn has_both_paths(
+        self,
+        thresholds: Thresholds,
+        header: &Header,
+        holder: ValidatorId,
+    ) -> bool {
+        let verified = self.verify(thresholds, header, holder);
+        verified.and_then(|it| it.verify_row(thresholds, header)).is_some()
+    }
 }
 
 /// Whether `path` leads from the leaf of `holder` to `root`. An empty batch has no leaves.

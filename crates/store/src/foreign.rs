@@ -50,7 +50,7 @@ fn holds_foreign_bytes(settings: &Settings, section: Section, frame: &Frame) -> 
     match section {
         Section::Spilled => frame.value::<(Slot, Stored)>().is_some_and(|(_, stored)| {
             if stored.is_chunk_of(&stored.header) {
-                stored.chunk.verify(thresholds, &stored.header, me).is_none()
+                !stored.chunk.has_both_paths(thresholds, &stored.header, me)
             } else {
                 !frame.value().is_some_and(|(_, it): (Slot, StandIn)| it.is_sound(thresholds))
             }

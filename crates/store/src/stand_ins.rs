@@ -35,10 +35,10 @@ impl StandIn {
         (!entry.chunks.is_empty()).then(|| Self { mark, chunks: entry.chunks.clone() })
     }
 
-    /// Whether it has the true chunks of k holders, and no others.
+    /// Whether it has the true chunks of k holders with both paths, and no others.
     pub fn is_sound(&self, thresholds: Thresholds) -> bool {
         let holders = self.chunks.iter().cloned().map(|(holder, chunk)| {
-            chunk.verify(thresholds, &self.mark.header, holder).map(|_| holder)
+            chunk.has_both_paths(thresholds, &self.mark.header, holder).then_some(holder)
         });
         holders.collect::<Option<BTreeSet<_>>>().is_some_and(|it| it.len() >= thresholds.k)
     }

@@ -18,7 +18,8 @@ const OWNER: &str = "archive/owner";
 fn packs_of_a_peer(downloads: bool) -> Objects {
     let (me, mut history) = (ValidatorId(3), History::of(BLOCKS, 1000));
     for batch in &mut history.slots {
-        batch.chunk = Encoding::of(thresholds(), &batch.bytes).chunk_without_row_path(me);
+        let voted = Encoding::of(thresholds(), &batch.bytes).chunk(me);
+        (batch.row_path, batch.chunk) = (voted.row_path.clone(), voted.without_row_path());
     }
     packs_of(Settings { me, ..settings() }, &history, downloads)
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Chunk, Digest, Encoding, FullBlock, Generation, Header, Invalid, Layout, Leaf, Recoding,
-    Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree,
+    Batch, Chunk, Digest, Encoding, Fingerprinter, FullBlock, Generation, Header, Invalid, Layout,
+    Leaf, Recoding, Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree, row_tree,
 };
 use tidelog_store::{ArchiveKey, Commit, Judged, LogEntry, Settings};
 
@@ -26,8 +26,17 @@ pub fn settings() -> Settings {
 pub struct Dispersed {
     pub header: Header,
     pub bytes: Bytes,
+    /// As coding the batch again would give it, and so without the path of its row.
     pub chunk: Chunk,
+    pub row_path: Vec<Digest>,
     pub judged: Judged,
+}
+
+impl Dispersed {
+    /// The chunk as it is voted for, with both paths.
+    pub fn voted(&self) -> Chunk {
+        Chunk { row_path: self.row_path.clone(), ..self.chunk.clone() }
+    }
 }
 
 pub struct History {
@@ -73,7 +82,8 @@ impl History {
         let header = Header::after(&parent, &batch, encoding.commitment(), Digest::ZERO);
         self.proposed[lane] = header.tip();
         let (bytes, chunk) = (batch.bytes().clone(), encoding.chunk_without_row_path(ME));
-        Dispersed { header, bytes, chunk, judged: Judged::Clean }
+        let row_path = encoding.chunk(ME).row_path;
+        Dispersed { header, bytes, chunk, row_path, judged: Judged::Clean }
     }
 
     /// An unclean batch, which retrieval is to call invalid.
@@ -84,10 +94,11 @@ impl History {
     /// A batch whose padding is not zero, so that no bytes code to its root.
     pub fn disperse_mended(&mut self, lane: usize, size: usize) -> Dispersed {
         let Dispersed { header, bytes, .. } = self.disperse(lane, size);
-        let (root, chunks) = badly_padded(&header, &bytes);
-        let (header, chunk) = (Header { root, ..header }, chunks[ME.index()].clone());
+        let (header, chunks) = badly_padded(&header, &bytes);
+        let voted = chunks[ME.index()].clone();
+        let (row_path, chunk) = (voted.row_path.clone(), voted.without_row_path());
         self.proposed[lane] = header.tip();
-        Dispersed { header, bytes, chunk, judged: Judged::Mended }
+        Dispersed { header, bytes, chunk, row_path, judged: Judged::Mended }
     }
 
     /// Voids what `lane` has not had ordered, as soon as its next batch is.
@@ -126,7 +137,7 @@ impl History {
         }
     }
 
-    /// An entry with as many chunks as a stand-in takes. They have good paths, but no rows.
+    /// An entry with as many chunks as a stand-in takes.
     pub fn entry_with_chunks(&self, slot: u64) -> LogEntry {
         let Dispersed { header, bytes, .. } = &self.slots[slot as usize];
         let chunks = thresholds().validators().zip(badly_padded(header, bytes).1);
@@ -142,8 +153,8 @@ impl History {
     }
 }
 
-/// The root and all chunks of `bytes` with a padding that is not zero.
-fn badly_padded(header: &Header, bytes: &[u8]) -> (Digest, Vec<Chunk>) {
+/// The header and all chunks of `bytes` with a padding that is not zero.
+fn badly_padded(header: &Header, bytes: &[u8]) -> (Header, Vec<Chunk>) {
     let layout = Layout::new(thresholds(), header.length);
     let mut padded = bytes.to_vec();
     padded.resize(thresholds().k * layout.chunk_bytes, 1);
@@ -151,13 +162,17 @@ fn badly_padded(header: &Header, bytes: &[u8]) -> (Digest, Vec<Chunk>) {
     let mut chunks =
         Vec::from_iter(thresholds().validators().map(|id| encoding.chunk_without_row_path(id)));
     let tree = chunk_tree(&layout, &Vec::from_iter(chunks.iter().map(|it| &it.data[..])));
-    chunks.iter_mut().enumerate().for_each(|(index, chunk)| chunk.path = tree.path(index));
-    (tree.root(), chunks)
+    let fingerprinter = Fingerprinter::new(&layout, &tree.root());
+    let rows = row_tree(&Vec::from_iter(chunks.iter().map(|it| fingerprinter.row(&it.data))));
+    for (index, chunk) in chunks.iter_mut().enumerate() {
+        (chunk.path, chunk.row_path) = (tree.path(index), rows.path(index));
+    }
+    (Header { root: tree.root(), prints: rows.root(), ..*header }, chunks)
 }
 
 pub fn vote(batches: &[Dispersed]) -> Commit {
     let mut commit = Commit::default();
-    batches.iter().for_each(|batch| commit.put_chunk(batch.header, batch.chunk.clone()));
+    batches.iter().for_each(|batch| commit.put_chunk(batch.header, batch.voted()));
     commit
 }
 

@@ -91,9 +91,9 @@ pub fn tidy(store: &Store) -> Result<()> {
     Ok(())
 }
 
-/// The own chunk as a validator would serve it: stored, or else encoded from the whole batch.
+/// The own chunk as a validator would serve it to the reader of a clean batch: stored, or else encoded from the whole batch.
 pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
-    store.chunk(&batch.header, Slot(slot)).unwrap().or_else(|| {
+    store.chunk(&batch.header, Slot(slot)).unwrap().map(Chunk::without_row_path).or_else(|| {
         match store.log().read(Slot(slot)).unwrap()? {
             Held::Whole(entry) if entry.header == batch.header && entry.leaf.contents.is_some() => {
                 let encoding = Encoding::of(thresholds(), &entry.bytes);

@@ -1,10 +1,10 @@
 //! The chunks of unclean batches, which no download gives back, beside damaged disks and archives.
 
-use tidelog_core::{Encoding, Slot};
+use tidelog_core::{Digest, Slot};
 use tidelog_store::{Disk, LogEntry, Maintenance, Settings, Store};
 
 use crate::{
-    history::{History, ME, decide, settings, thresholds, vote},
+    history::{History, decide, settings, thresholds, vote},
     machine::{Machine, tidy},
 };
 
@@ -150,7 +150,9 @@ fn a_stand_in_counts_only_with_k_true_chunks() {
     delete(&machine, machine.files_in("archive/spilled/"));
     let (slot, entry) = (Slot(INVALID as u64), history.entry_with_chunks(INVALID as u64));
     let of_another_batch = history.entry_with_chunks(slot.0 - 2).chunks;
-    for chunks in [of_another_batch, vec![entry.chunks[0].clone(); thresholds().k]] {
+    let mut without_a_row = entry.chunks.clone();
+    without_a_row[1].1.row_path.clear();
+    for chunks in [of_another_batch, vec![entry.chunks[0].clone(); thresholds().k], without_a_row] {
         let store = machine.snapshot().open();
         store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
         assert_eq!(store.chunk(&entry.header, slot).unwrap(), None);
@@ -166,12 +168,11 @@ fn a_stand_in_counts_only_with_k_true_chunks() {
 
 /// A reader needs that path if the batch turns out to be unclean.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_spilled_chunk_whose_row_path_was_taken_away_is_a_loss() {
-    let (mut history, forged) = (beginning_with(2), beginning_with(2));
-    let first = &mut history.slots[0];
-    first.chunk = Encoding::of(thresholds(), &first.bytes).chunk(ME);
-    assert_ne!(first.chunk, forged.slots[0].chunk);
-    let lost = with_forged_pack(&history, &forged).fsck().lost_spilled;
-    assert!(!lost.is_empty(), "known issue: it counts a chunk that cannot help to mend its batch");
+    let history = beginning_with(2);
+    for row_path in [Vec::new(), vec![Digest::ZERO; 2]] {
+        let mut forged = beginning_with(2);
+        forged.slots[0].row_path = row_path;
+        assert_eq!(with_forged_pack(&history, &forged).fsck().lost_spilled, [Slot(0)..Slot(1)]);
+    }
 }

@@ -165,7 +165,7 @@ impl Workload {
                 store
                     .chunk(&batch.header, Slot(slot))
                     .unwrap()
-                    .is_none_or(|held| held == batch.chunk)
+                    .is_none_or(|held| held == batch.chunk || held == batch.voted())
             );
             assert!(
                 store.own_batch(&batch.header.root).unwrap().is_none_or(|held| held == batch.bytes)
