@@ -107,7 +107,9 @@ fn tell(
         Story::RunningAndAsked | Story::StoppedAndAsked | Story::StoppedAndRebuilt => {}
     }
     let has_read_all = matches!(story, Story::RunningAndScrubbed | Story::StoppedAndRebuilt);
-    let is_met = has_read_all || validator.first_unserved().is_some();
+    // Old blocks may be in their cache, until the peers' first round has pushed them out.
+    let rounds = if path.starts_with("blocks/") { 2 } else { 1 };
+    let is_met = has_read_all || (0..rounds).any(|_| validator.first_unserved().is_some());
     if restarts {
         validator = validator.restart();
         if !is_met {
