@@ -13,7 +13,8 @@ The whole log grew only by retrieval. And a chunk was looked up by its header, w
 
 Rule S10. The log adopts each archived slot that fits its block, and retrieval fetches only what is missing or fails. A peer is served by the header
 that the archive itself has, since the peer verifies the chunk. **Still open:** chunks that were only spilled show no verdict, so their batches are
-downloaded again. That matters to a validator that only votes, while more than f do.
+downloaded again. That matters to a validator that only votes, while more than f do. No small change mends it. A new disk does not know for which slots it voted, so each slot that the bucket lacks
+must still be fetched, and the whole log, which would keep it, is a prefix with no holes. To skip the others takes a second kind of retrieval, with a cue of its own.
 
 ## Test
 
