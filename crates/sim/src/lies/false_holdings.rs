@@ -9,11 +9,13 @@ use tidelog_core::{Batch, Chunk, Header, Leaf, Recoding, Slot, Thresholds, Valid
 use tidelog_protocol::retrieval::{Job, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Question, Recoded};
 
+type Ordered = (Slot, Header);
+
 pub(super) struct FalseHoldings {
     me: ValidatorId,
     thresholds: Thresholds,
     /// What each peer has asked for, while the stores look for it.
-    asked: BTreeMap<ValidatorId, (Form, Vec<Option<(Slot, Header)>>)>,
+    asked: BTreeMap<ValidatorId, (Form, Vec<Option<Ordered>>)>,
 }
 
 impl FalseHoldings {
