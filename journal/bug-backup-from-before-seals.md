@@ -20,5 +20,5 @@ To refuse only the keys that were found would need their list, which a stranger 
 `conversion.rs` in `crates/gateway/tests/outbox`, with a power cut at each write. In the cluster tests, `a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found` and the six after it.
 
 ## Cost
-An upgrade takes a flag, or else 32,768 slots without new payments. A stranger can force one more start with the other flag. A backup that 9fda282 would have let pay on now stops.
+An upgrade takes a flag, or else 32,768 slots without new payments: 18 minutes in one run, with four otherwise idle validators on a busy machine. A stranger can force one more start with the other flag. A backup that 9fda282 would have let pay on now stops.
 A folder that 710e52e had converted downloads all payments that it remembers. The outbox has format 4.
