@@ -153,7 +153,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Another's packs were taken for one's own](bug-foreign-packs.md)
 - [A bucket that hung stopped a validator from serving anybody](bug-hung-listing.md)
 - [Chunks were deleted for a release that a crash could forget](bug-release-used-before-it-was-saved.md)
-- [What a plain `fsck` has found is not known to the validator (open)](bug-plain-fsck-tells-nobody.md)
+- [What a plain `fsck` has found was not known to the validator](bug-plain-fsck-tells-nobody.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)
 - [A large receipt never arrived on a thin link](bug-receipts-on-a-thin-link.md)

@@ -1,21 +1,22 @@
-# What a plain `fsck` has found is not known to the validator (open)
+# What a plain `fsck` has found was not known to the validator
 
 ## How it showed
-
 A plain `fsck` finds an old slot damaged, and the operator starts the validator without the `--rebuild` that the remedy asks for. The validator
-then gives the cue until its scrub reaches that slot. The loss is not forgotten, and with `--rebuild` there is no such cue.
-The runbook's test also showed that `fsck --rebuild` ended by asking for `--rebuild` again.
+then gave the cue until its scrub reached that slot.
 
 ## Cause
-
 A plain `fsck` promises to write nothing. So the disk is the same, bit for bit, whether or not it has run.
 
 ## Fix
+Every start withholds the cue until the first pass of the scrub has read everything. A pass that could not read something is repeated. The only other way is
+to have `fsck` write, which breaks its promise. At first we argued that this way breaks G10. It does not: a validator votes and serves during the pass, and no promise gives the cue a deadline.
 
-Each run now prints its own next step, and the plain one says what skipping it costs. The cue itself could be mended only by breaking that promise, or by withholding
-it after **every** start until all is read. By arithmetic, at 128 validators, that is an hour for each day of thinned log, with 160 Mbps from the bucket, and a
-validator that restarts more often would never give the cue. That seemed worse than the bug.
+A whole search after each start would end ten times sooner, but take 160 Mbps from the bucket for days on a large log. So the pass has that pace for a minute only.
+`status` tells it from a known loss, and it raises no alert.
 
 ## Test
+`a_start_after_a_plain_fsck_gives_no_cue_…` and the two tests after it in `store/tests/store/fsck.rs`, and `after_a_plain_fsck_alone_…` with real processes.
 
-The last three tests of `store/tests/store/fsck.rs`, of which the last is expected to fail, and `after_the_remedy_that_fsck_prints_…` with real processes.
+## Cost
+The cue comes late after every start: by arithmetic, beyond the first minute, 28 hours for each TB on the disk and 6 days for each TB in the archive. A validator that restarts more often than
+that stays in its first pass, and a planned replacement of another's disk waits for it. `Status` has one more field.

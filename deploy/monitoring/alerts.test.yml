@@ -144,6 +144,9 @@ tests:
     input_series:
       - { series: 'tidelog_unrestored_slots{instance="bad"}', values: 900x20 }
       - { series: 'tidelog_unrestored_slots{instance="good"}', values: 900-10x20 }
+      - { series: 'tidelog_first_pass{instance="bad"}', values: 0x20 }
+      - { series: 'tidelog_unrestored_slots{instance="restarted"}', values: 1x20 }
+      - { series: 'tidelog_first_pass{instance="restarted"}', values: 1x20 }
     alert_rule_test:
       - alertname: TidelogChunksNotRestored
         eval_time: 20m

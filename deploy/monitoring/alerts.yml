@@ -79,7 +79,7 @@ groups:
           description: It is offered more than its link or its lane's quota allows. Spread the clients.
 
       - alert: TidelogChunksNotRestored
-        expr: tidelog_unrestored_slots > 0 and deriv(tidelog_unrestored_slots[15m]) >= 0
+        expr: tidelog_unrestored_slots > 0 and deriv(tidelog_unrestored_slots[15m]) >= 0 unless tidelog_first_pass == 1
         for: 15m
         labels: { severity: ticket }
         annotations:

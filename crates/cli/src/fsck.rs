@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         true => "start it: it now knows what it has lost, and fetches that from its peers",
         false => {
             "run this with --rebuild before you start it: this run has written nothing, so it does \
-             not know of the loss, and may report that it has nothing to restore"
+             not know of the loss until it has read that far itself"
         }
     };
     ensure!(

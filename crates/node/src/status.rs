@@ -254,8 +254,13 @@ impl StatusBoard {
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
         }
-        if let Some(((summary, _), (_, reader))) = notes.summary.as_ref().zip(self.stores.get()) {
-            status.unrestored_slots = reader.stores().unrestored(summary, Slot(status.retrieved));
+        if let Some(((summary, _), (store, reader))) = notes.summary.as_ref().zip(self.stores.get())
+        {
+            // This comes first, since the pass lists what it has found before it ends.
+            let is_in_first_pass = store.health().is_in_first_pass;
+            let unrestored = reader.stores().unrestored(summary, Slot(status.retrieved));
+            status.unrestored_slots = unrestored.max(is_in_first_pass.into());
+            status.first_pass = is_in_first_pass && unrestored == 0;
             let lost = reader.stores().lost_recent_block(summary);
             details.extend(lost.map(|number| format!("it is repairing block {number}")));
         }

@@ -26,6 +26,8 @@ pub struct Health {
     /// Whether damage was met, and the stores have not been searched for more since. Or whether
     /// the archive has yet to show that it is the one that was written to (rule S9).
     pub is_searching: bool,
+    /// Whether the scrub has yet to read all that the stores held at the opening (rule S5).
+    pub is_in_first_pass: bool,
     /// What is wrong with the archive, if anything.
     pub archive_alarm: Option<String>,
     /// Which read of the disk failed and why, until it has been repeated with success.

@@ -6,6 +6,9 @@
 //!
 //! After a new loss, all passes begin afresh and go faster. That is a **search**. It is repeated until
 //! one has read everything and found nothing new, and only then is the list of losses complete.
+//!
+//! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
+//! validator is not sound either until the **first pass** after each start has read everything.
 
 use std::ops::Range;
 
@@ -19,6 +22,9 @@ const DISK_BYTES: u64 = 1_000_000;
 const ARCHIVE_BYTES: u64 = 200_000;
 /// How many times as fast a search goes, since an operator may be waiting for its end.
 const SEARCH_PACE: u64 = 10;
+/// In which steps a first pass goes as fast as a search: for a minute, once the start has had a second to
+/// itself. That is enough for a small log, and a restart on a large one does not take its link for days.
+const FAST_FIRST_STEPS: Range<u64> = 10..600;
 /// The least that a read counts for.
 const READ_BYTES: u64 = 4096;
 /// After a pass, a store is left alone for ten times as many steps as the pass took...
@@ -37,6 +43,8 @@ pub(crate) struct Scrub {
     spilled: Pass,
     /// The search that is under way, as the list of losses numbers it.
     search: Option<u64>,
+    /// How many steps there have been since the start.
+    steps: u64,
 }
 
 /// The reading of one store, whose parts are numbered.
@@ -48,23 +56,43 @@ struct Pass {
     ahead: u64,
     steps: u64,
     has_skipped: bool,
+    /// Whether no pass since the start has read all of the store.
+    is_first: bool,
     /// For how many more steps the store is left alone.
     rest: u64,
 }
 
 impl Scrub {
     pub fn new() -> Self {
-        // The start has just read the whole chunk store.
-        Self { chunks: Pass { rest: SHORTEST_REST, ..Pass::default() }, ..Self::default() }
+        Self {
+            blocks: Pass::first(),
+            log: Pass::first(),
+            // The start has just read the whole chunk store.
+            chunks: Pass { rest: SHORTEST_REST, ..Pass::default() },
+            thinned: Pass::first(),
+            spilled: Pass::first(),
+            ..Self::default()
+        }
+    }
+
+    /// Whether a first pass has something left to read. A search takes the place of them all.
+    pub fn is_in_first_pass(&self, store: &Store) -> bool {
+        let has_blocks = store.blocks().newest_number().is_some_and(|newest| newest.0 > 0);
+        self.blocks.is_first && has_blocks
+            || self.log.is_first && store.log().len() > Slot(0)
+            || self.thinned.is_first && store.log().archived_below() > Slot(0)
+            || self.spilled.is_first && store.packs.spills.last_folder().is_some()
     }
 
     pub fn step(&mut self, store: &Store) {
         let Store { losses, chunks, packs, .. } = store;
         let (blocks, log) = (store.blocks(), store.log());
         if let (None, search @ Some(_)) = (self.search, losses.search_wanted()) {
-            *self = Self { search, ..Self::default() };
+            *self = Self { search, steps: self.steps, ..Self::default() };
         }
-        let pace = if self.search.is_some() { SEARCH_PACE } else { 1 };
+        let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(store);
+        self.steps += 1;
+        let pace = if self.search.is_some() || is_early { SEARCH_PACE } else { 1 };
 
         let share = pace * DISK_BYTES;
         let numbers = || 1..blocks.newest_number().unwrap_or_default().next().0;
@@ -85,7 +113,7 @@ impl Scrub {
             self.spilled.step(share, || afresh(u64::MAX), read);
         }
 
-        let Self { blocks, log, chunks, thinned, spilled, search } = self;
+        let Self { blocks, log, chunks, thinned, spilled, search, .. } = self;
         let passes = [blocks, log, chunks, thinned, spilled];
         if search.is_none() {
             passes.into_iter().for_each(|pass| pass.rest = pass.rest.saturating_sub(1));
@@ -103,6 +131,10 @@ fn each(read: impl Fn(u64) -> Result<u64>) -> impl Fn(&mut Range<u64>) -> Result
 }
 
 impl Pass {
+    fn first() -> Self {
+        Self { is_first: true, ..Self::default() }
+    }
+
     /// Reads about `share` bytes, unless it rests. `read` takes something off the end of what is left,
     /// and says how many bytes that was.
     fn step(
@@ -126,7 +158,9 @@ impl Pass {
         }
         self.ahead = self.ahead.saturating_sub(share);
         self.steps += 1;
-        if left.is_empty() {
+        if left.is_empty() && self.is_first && self.has_skipped {
+            *self = Self::first();
+        } else if left.is_empty() {
             let rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
             *self = Self { rest, has_skipped: self.has_skipped, ..Self::default() };
         }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -40,6 +43,8 @@ pub struct Store {
     log: WholeLog,
     pub(crate) packs: Arc<Packs>,
     scrub: Mutex<Scrub>,
+    /// What the scrub last said, since `status` must not wait for its step.
+    is_in_first_pass: AtomicBool,
     survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
@@ -103,6 +108,7 @@ impl Store {
             settings,
             packs,
             scrub: Scrub::new().into(),
+            is_in_first_pass: true.into(),
             survey: Survey::default(),
             inherited_below: OnceLock::new(),
             reserve,
@@ -122,7 +128,12 @@ impl Store {
             store.losses.add(Loss::Unknown);
         }
         store.reserve.make_room(store.stored_bytes(), &store.log)?;
+        store.note_first_pass();
         Ok((store, found))
+    }
+
+    fn note_first_pass(&self) {
+        self.is_in_first_pass.fetch_and(self.scrub.lock().is_in_first_pass(self), SeqCst);
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -311,6 +322,7 @@ impl Store {
                 self.files.probe();
                 unless_archive(self.find_inherited().map(|()| false))?;
                 self.scrub.lock().step(self);
+                self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 self.survey.step(self)
                     | unless_archive(self.chunks.sweep(&self.packs))?
@@ -358,6 +370,7 @@ impl Store {
     pub fn health(&self) -> Health {
         // These come first, since each lists what it has missed before it goes on.
         let restored = self.restored.slot(&self.losses);
+        let is_in_first_pass = self.is_in_first_pass.load(SeqCst);
         let is_archive_in_doubt = self.survey.is_in_doubt(self);
         let lost = self.losses.look(Lost::clone);
         Health {
@@ -371,6 +384,7 @@ impl Store {
             lost_spilled: lost.spilled.count(),
             lost_blocks: lost.blocks.count(),
             is_searching: lost.unknown || is_archive_in_doubt,
+            is_in_first_pass,
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),
             damaged_files: self.files.some_damaged(),

@@ -117,7 +117,10 @@ fn own_notes(status: &Status, operators: &[Operator]) -> Vec<String> {
         status.disk_was_old.then(|| "its key has made promises that its disk did not know".into()),
         (!detail.is_empty()).then(|| shortened(detail)),
         status.is_stalled().then(|| format!("no progress for {} s", stalled_ms / 1000)),
-        (*unrestored_slots > 0).then(|| format!("{unrestored_slots} slots of chunks to restore")),
+        (*unrestored_slots > 0).then(|| match status.first_pass {
+            true => "first pass since its start, for anything to restore".into(),
+            false => format!("{unrestored_slots} slots of chunks to restore"),
+        }),
         (!accused.is_empty()).then(|| format!("holds proof against {}", names(accused))),
     ];
     notes.into_iter().flatten().collect()

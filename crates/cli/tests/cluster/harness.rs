@@ -203,6 +203,12 @@ impl Cluster {
         self.status(node)["detail"].as_str().unwrap_or_default().into()
     }
 
+    /// Its slots to restore, unless only its first pass makes it count one.
+    pub fn known_losses(&self, node: usize) -> Option<u64> {
+        let status = self.status(node);
+        status["unrestored_slots"].as_u64().filter(|_| status["first_pass"] == false)
+    }
+
     pub fn has_metric(&self, node: usize, sample: &str) -> bool {
         let mut port = TcpStream::connect(("127.0.0.1", self.client_port(node))).unwrap();
         port.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();

@@ -218,7 +218,7 @@ fn a_validator_that_has_lost_only_its_log_says_that_it_has_chunks_to_restore() {
     let unrestored = |cluster: &Cluster| cluster.status(3)["unrestored_slots"].as_u64();
     for _ in 0..2 {
         cluster.start(3);
-        until("it says what it lacks", || unrestored(&cluster) > Some(0));
+        until("it says what it lacks", || cluster.known_losses(3) > Some(0));
         cluster.kill(3);
     }
     cluster.start_all();

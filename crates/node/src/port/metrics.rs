@@ -169,6 +169,11 @@ impl Collector for Snapshot {
                 status.unrestored_slots as f64,
             ),
             (
+                "first_pass",
+                "1 while it counts a slot to restore only because it has yet to read all since its start.",
+                status.first_pass.into(),
+            ),
+            (
                 "disk_was_old",
                 "1 for an hour after its peers showed it promises that its disk does not know.",
                 status.disk_was_old.into(),

@@ -1,7 +1,7 @@
 //! `fsck`: what it finds beyond checksums, and that it changes nothing.
 
 use tidelog_core::{BlockNumber, Slot};
-use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings, rebuild};
+use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings, Store, rebuild};
 
 use crate::{
     faults::aged,
@@ -226,13 +226,49 @@ fn without_its_remedy_the_validator_finds_the_same_loss_even_if_it_thins_and_res
     }
 }
 
-/// It leaves the disk as it was, so only reading everything after every start could tell.
+fn gives_cue(store: &Store) -> bool {
+    !store.health().is_in_first_pass && is_sound(store)
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_start_after_a_plain_fsck_gives_no_cue_before_it_has_found_the_same_damage() {
+    let history = History::of(500, 100);
+    for machine in found_damaged_by_fsck(&history) {
+        let (store, mut steps) = (machine.open(), 0);
+        while store.log().first_damaged().is_none() {
+            assert!(!gives_cue(&store) && steps < 100, "after {steps} steps");
+            maintain(&store, 1);
+            steps += 1;
+        }
+        assert!(steps > 1 && !gives_cue(&store));
+        restore(&store, &history);
+        assert!(gives_cue(&store));
+    }
+}
+
+#[test]
+fn a_first_pass_that_could_not_read_everything_is_repeated() {
     for machine in found_damaged_by_fsck(&History::of(500, 100)) {
         let store = machine.open();
-        maintain(&store, 1);
-        assert!(!is_sound(&store), "known issue: it calls itself sound until its scrub gets there");
+        let prefix = if machine.settings.log_budget.is_some() { "archive/log" } else { "log/0" };
+        let fault = ReadFault::Passing { prefix: prefix.into(), good: 0, bad: u64::MAX };
+        machine.disk.fail_reads(Some(fault));
+        maintain(&store, 1500);
+        assert!(store.health().is_in_first_pass);
+        machine.disk.fail_reads(None);
+        for _ in 0..1500 {
+            assert!(!gives_cue(&store));
+            maintain(&store, 1);
+        }
+        assert_eq!(store.log().first_damaged(), Some(Slot(0)..Slot(1)));
     }
+}
+
+#[test]
+fn a_new_validator_has_no_first_pass_and_that_of_a_sound_one_ends() {
+    assert!(gives_cue(&Machine::new(settings()).open()));
+    let store = aged(&Workload::new()).open();
+    assert!(store.health().is_in_first_pass);
+    maintain(&store, 10);
+    assert!(gives_cue(&store));
 }

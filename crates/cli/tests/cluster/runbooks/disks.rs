@@ -7,7 +7,7 @@ use std::process::Command;
 
 use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
-use crate::storage::{caught_up_log, config};
+use crate::storage::{caught_up_log, config, load};
 
 const STORAGE: &str = include_str!("../../../../../docs/storage.md");
 
@@ -88,15 +88,36 @@ fn a_backup_without_its_journal_recovers_and_keeps_its_log() {
     assert_eq!(caught_up_log(&cluster, 3), log);
 }
 
-#[test]
-fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaired() {
-    let (mut cluster, log) = with_a_log();
-    (0..4).for_each(|node| cluster.kill(node));
-    let segment = cluster.data(3).join("log/0000000000");
+fn damage_the_first_payment(cluster: &Cluster, node: usize) {
+    let segment = cluster.data(node).join("log/0000000000");
     let mut bytes = fs::read(&segment).unwrap();
     let at = bytes.windows(5).position(|text| text == b"pay 0").unwrap();
     bytes[at] ^= 1;
     fs::write(segment, bytes).unwrap();
+}
+
+#[test]
+fn after_a_plain_fsck_alone_there_is_no_cue_until_the_damage_is_repaired() {
+    let (mut cluster, _) = with_a_log();
+    // A start reads only the last segment of the log.
+    load(&cluster, 30);
+    caught_up_log(&cluster, 3);
+    cluster.kill(3);
+    damage_the_first_payment(&cluster, 3);
+    let fsck = ["fsck", "--config", &config(3)];
+    cluster.refusal(&fsck);
+
+    cluster.start(3);
+    until_the_cue(&cluster, 3);
+    cluster.kill(3);
+    cluster.ok(&fsck);
+}
+
+#[test]
+fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaired() {
+    let (mut cluster, log) = with_a_log();
+    (0..4).for_each(|node| cluster.kill(node));
+    damage_the_first_payment(&cluster, 3);
 
     let fsck = ["fsck", "--config", &config(3)];
     says(&cluster.refusal(&fsck), "run this with --rebuild");
@@ -105,7 +126,7 @@ fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaire
         "remedy: check the hardware, and start it",
     );
     cluster.start(3);
-    until("it says what it lacks", || cluster.status(3)["unrestored_slots"].as_u64() > Some(0));
+    until("it says what it lacks", || cluster.known_losses(3) > Some(0));
     cluster.kill(3);
     (0..3).for_each(|node| cluster.start(node));
     start_and_restore(&mut cluster, 3, &log);

@@ -136,7 +136,8 @@ async fn lag_after(harm: fn(&Path)) -> (Cluster, Position) {
     cluster.run_with(0, Hooks { retrieval: Some(Box::new(starved)), ..Hooks::default() });
     other.submit("pay carol".into()).await.unwrap();
     let lags = |it: &Status| {
-        it.state() == State::Voting && it.unrestored_slots > 0 && it.retrieved < it.ordered
+        let knows_of_loss = it.unrestored_slots > 0 && !it.first_pass;
+        it.state() == State::Voting && knows_of_loss && it.retrieved < it.ordered
     };
     eventually(async || home.status(ValidatorId(0)).await.ok().filter(lags)).await;
     (cluster, last)

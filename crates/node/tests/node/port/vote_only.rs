@@ -15,7 +15,8 @@ async fn it_saves_and_says_what_it_is_and_readers_go_elsewhere() {
     let log = cluster.log().await;
     assert_eq!(log, Vec::from_iter(saved.iter().copied().zip(sent)));
 
-    let status = cluster.pinned(0).status(ValidatorId(0)).await.unwrap();
+    let status = async || cluster.pinned(0).status(ValidatorId(0)).await.unwrap();
+    let status = eventually(async || Some(status().await).filter(|it| !it.first_pass)).await;
     assert!(status.vote_only && status.detail.is_empty(), "{status:?}");
     assert_eq!((status.retrieved, status.lag_ms, status.unrestored_slots), (0, 0, 0));
 
