@@ -30,6 +30,40 @@ tests:
               summary: "bad cannot write, and has stopped voting"
               description: "`tidelog status` says why. It resumes by itself once its disk has room."
 
+  - name: a full disk whose writes seldom fail, but not a moment without room
+    interval: 30s
+    input_series:
+      - { series: 'tidelog_disk_free_bytes{instance="bad"}', values: 900000x10 }
+      - { series: 'tidelog_disk_free_bytes{instance="good"}', values: 60000000x7 0 60000000 }
+    alert_rule_test:
+      - alertname: TidelogDiskFull
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "The disk of bad is all but full"
+              description: 'It halts at each write that does not fit. See "Disks" in docs/operations.md.'
+
+  - name: halts that are seconds or hours apart, but not one passing error
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_halts_total{instance="often"}', values: 0x285 8+8x15 }
+      - { series: 'tidelog_halts_total{instance="seldom"}', values: 0x10 1x287 2x2 }
+      - { series: 'tidelog_halts_total{instance="once"}', values: 0x294 1 2 3x4 }
+      - { series: 'tidelog_halts_total{instance="restarted"}', values: 0x10 1x287 0x2 }
+    alert_rule_test:
+      - alertname: TidelogHaltsAgain
+        eval_time: 5h
+        exp_alerts:
+          - exp_labels: { instance: often, severity: page }
+            exp_annotations:
+              summary: "often has halted again within a day"
+              description: "Its disk fails some writes, and it stops voting each time. Its log says why."
+          - exp_labels: { instance: seldom, severity: page }
+            exp_annotations:
+              summary: "seldom has halted again within a day"
+              description: "Its disk fails some writes, and it stops voting each time. Its log says why."
+
   - name: no block for minutes, but not for seconds
     interval: 1m
     input_series:

@@ -20,6 +20,23 @@ groups:
           summary: "{{ $labels.instance }} cannot write, and has stopped voting"
           description: "`tidelog status` says why. It resumes by itself once its disk has room."
 
+      - alert: TidelogDiskFull
+        # It may take the small writes of a quiet log for long. A start can need 50 MB.
+        expr: tidelog_disk_free_bytes < 50e6
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is all but full"
+          description: It halts at each write that does not fit. See "Disks" in docs/operations.md.
+
+      - alert: TidelogHaltsAgain
+        # A quota or a failing disk. The gap between the two ranges keeps one passing error out of both.
+        expr: increase(tidelog_halts_total[5m]) > 0 and increase(tidelog_halts_total[1d] offset 10m) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has halted again within a day"
+          description: Its disk fails some writes, and it stops voting each time. Its log says why.
+
       - alert: TidelogStalled
         expr: tidelog_stalled_seconds > 15
         for: 30s

@@ -57,3 +57,17 @@ tests:
           - { labels: '{alertname="GatewayDiskTooSmall", instance="small"}', value: 1 }
           - { labels: '{alertname="GatewayPaymentsExpired", instance="late"}', value: 1 }
           - { labels: '{alertname="GatewayKeyReused", instance="careless"}', value: 1 }
+
+  # Disks that fail a payment only now and then. One passing error pages at no time.
+  - input_series:
+      - { series: 'tidelog_gateway_disk_free_bytes{instance="idle"}', values: 4096x300 }
+      - { series: 'tidelog_gateway_halts_total{instance="seldom"}', values: 0x10 1x200 2x88 }
+      - { series: 'tidelog_gateway_disk_free_bytes{instance="once"}', values: 60000000x10 0 60000000x288 }
+      - { series: 'tidelog_gateway_halts_total{instance="once"}', values: 0x10 1x289 }
+    interval: 1m
+    promql_expr_test:
+      - expr: group by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[5h]))
+        eval_time: 5h
+        exp_samples:
+          - { labels: '{alertname="GatewayDiskFull", instance="idle"}', value: 1 }
+          - { labels: '{alertname="GatewayHaltsAgain", instance="seldom"}', value: 1 }

@@ -23,6 +23,23 @@ groups:
           summary: "{{ $labels.instance }} cannot use its outbox, and refuses all payments"
           description: "`/readyz` says why. It resumes by itself once its disk has room."
 
+      - alert: GatewayDiskFull
+        # Between two payments it seems to work, however far apart they are.
+        expr: tidelog_gateway_disk_free_bytes < 50e6
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is all but full"
+          description: It refuses each payment that does not fit. Make room, but delete nothing in its folder.
+
+      - alert: GatewayHaltsAgain
+        # A quota or a failing disk. The gap between the two ranges keeps one passing error out of both.
+        expr: increase(tidelog_gateway_halts_total[5m]) > 0 and increase(tidelog_gateway_halts_total[1d] offset 10m) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has halted again within a day"
+          description: Its disk fails some writes, and it refuses those payments. Its log says why.
+
       - alert: GatewayOutdated
         expr: tidelog_gateway_outdated == 1
         labels: { severity: page }

@@ -36,6 +36,7 @@ pub struct Metrics {
     pending: Gauge,
     pending_bytes: Gauge,
     disk_bytes: Gauge,
+    disk_free_bytes: Gauge,
     oldest_time: Gauge,
 }
 
@@ -79,6 +80,7 @@ impl Metrics {
         gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
         let disk_bytes = gauge("disk_bytes", "The outbox's records, without the index");
         gauge("disk_limit_bytes", "The limit of that").set(limits.disk_bytes as i64);
+        let disk_free_bytes = gauge("disk_free_bytes", "The room on the outbox's disk");
         let help = "When the keys that will be forgotten next were settled, or 0";
         let oldest_time = gauge("oldest_keys_timestamp_seconds", help);
         gauge("keep_seconds", "The least that a key is remembered")
@@ -109,6 +111,7 @@ impl Metrics {
             pending,
             pending_bytes,
             disk_bytes,
+            disk_free_bytes,
             oldest_time,
         }
     }
@@ -119,6 +122,7 @@ impl Metrics {
             self.pending.set(usage.pending as i64);
             self.pending_bytes.set(usage.pending_bytes as i64);
             self.disk_bytes.set(usage.disk_bytes as i64);
+            self.disk_free_bytes.set(usage.disk_free_bytes.try_into().unwrap_or(i64::MAX));
             let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             let oldest_time = usage.oldest_age.map(|age| today.saturating_sub(age).as_secs());
             self.oldest_time.set(oldest_time.unwrap_or(0) as i64);

@@ -36,9 +36,17 @@ pub(crate) fn bulletin(status: Status) -> Bytes {
     figures(status).encode_to_vec().into()
 }
 
-/// Text, accusations and the figures by channel or lane are for a validator's own operator.
+/// Text, accusations, the free room and the figures by channel or lane are for a validator's own operator.
 fn figures(mut status: Status) -> Status {
     status.keys_used_twice.truncate(MOST_LISTED);
     let (detail, accused, channels, reloads, quota_used_percent) = Default::default();
-    Status { detail, accused, channels, reloads, quota_used_percent, ..status }
+    Status {
+        detail,
+        accused,
+        channels,
+        reloads,
+        quota_used_percent,
+        disk_free_bytes: None,
+        ..status
+    }
 }

@@ -50,6 +50,7 @@ struct Notes {
     /// The orderer's latest summary, and when it was posted.
     summary: Option<(Summary, Instant)>,
     halts: Halts,
+    halt_count: u64,
     /// What is wrong with its settings, by topic.
     warnings: BTreeMap<&'static str, String>,
     /// How many reloads have had each outcome.
@@ -70,6 +71,7 @@ impl StatusBoard {
         let notes = Notes {
             summary: None,
             halts: Halts::default(),
+            halt_count: 0,
             warnings: BTreeMap::new(),
             reloads: RELOAD_LABELS.map(|outcome| (outcome, 0)).into(),
             committing_since: None,
@@ -110,6 +112,7 @@ impl StatusBoard {
     /// Says that the validator has stopped voting, and logs it the first time.
     pub fn halt(&self, why: &impl Display) {
         if self.notes.lock().halts.halt(why.to_string(), Instant::now()) {
+            self.notes.lock().halt_count += 1;
             tracing::error!("not voting until its disk works again: {why}");
         }
     }
@@ -217,6 +220,7 @@ impl StatusBoard {
         let mut status = Status {
             keys_used_twice: keys_used_twice.map(|id| id.0.into()).collect(),
             disk_was_old: is_recent(notes.disk_was_old),
+            halts: notes.halt_count,
             validator: self.me.0.into(),
             vote_only: self.vote_only,
             sent_bytes: traffic.bytes_sent,
@@ -335,6 +339,7 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;
+    status.disk_free_bytes = Some(health.free_bytes);
     status.archive_bytes = health.archived_bytes;
     details.extend(health.archive_alarm);
     // A validator that has halted for it has said so already.

@@ -9,6 +9,8 @@ pub struct Health {
     pub chunk_bytes: u64,
     /// How much of its budget the whole log has used.
     pub log_bytes: u64,
+    /// How much room the disk has beside the reserve.
+    pub free_bytes: u64,
     /// How much has gone to the archive since the store was opened.
     pub archived_bytes: u64,
     /// Roughly where the slots begin that have not moved to the archive.

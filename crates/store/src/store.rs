@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
 };
 
@@ -50,6 +50,8 @@ pub struct Store {
     pub(crate) inherited_below: OnceLock<Slot>,
     release: Release,
     reserve: Reserve,
+    /// The free bytes of the disk at the last look.
+    room: AtomicU64,
     restored: Restored,
     pub(crate) wanted_stand_ins: Wanted,
     /// The validators against whom evidence is kept, and whether it has been found sound since the
@@ -112,6 +114,7 @@ impl Store {
             survey: Survey::default(),
             inherited_below: OnceLock::new(),
             reserve,
+            room: AtomicU64::default(),
             restored: Restored::default(),
             wanted_stand_ins: Wanted::default(),
             accused: Mutex::new(accused),
@@ -128,8 +131,14 @@ impl Store {
             store.losses.add(Loss::Unknown);
         }
         store.reserve.make_room(store.stored_bytes(), &store.log)?;
+        store.note_room();
         store.note_first_pass();
         Ok((store, found))
+    }
+
+    /// A disk that cannot tell counts as full.
+    fn note_room(&self) {
+        self.room.store(self.files.room().unwrap_or(0), SeqCst);
     }
 
     fn note_first_pass(&self) {
@@ -312,6 +321,7 @@ impl Store {
         let has_more = match kind {
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
+                self.note_room();
                 let evicted = self.chunks.evict(&self.blocks, &self.log, &self.packs);
                 let restored = self.restored.advance(&self.log, self.released(), &self.losses)?
                     | unless_archive(self.strike_made_up_chunks())?
@@ -376,6 +386,7 @@ impl Store {
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
+            free_bytes: self.room.load(SeqCst),
             archived_bytes: self.packs.bytes_put(),
             thinned_below: self.log.thinned_below(),
             restored,

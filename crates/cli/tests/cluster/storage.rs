@@ -126,6 +126,23 @@ fn a_validator_that_can_start_again_but_not_store_chunks_stays_halted() {
     cluster.until_voting(3);
 }
 
+/// An alert needs that count, since each halt may be over before the next scrape.
+#[test]
+fn halts_that_are_far_apart_are_counted() {
+    let cluster = Cluster::running(4);
+    let halts = || cluster.status(3)["halts"].as_u64().unwrap();
+    assert_eq!(halts(), 0);
+    for round in 0..2 {
+        let before = halts();
+        limit_files(&cluster, 3, Some(0));
+        cluster.submit(0, &format!("pay {round}"));
+        until("the halt is counted", || halts() > before);
+        limit_files(&cluster, 3, None);
+        cluster.until_voting(3);
+    }
+    assert!(cluster.status(3)["disk_free_bytes"].as_u64() > Some(0));
+}
+
 #[test]
 fn a_validator_that_cannot_write_says_so_serves_reads_and_resumes_by_itself() {
     let mut cluster = Cluster::running(4);

@@ -47,7 +47,7 @@ impl Standing {
 
 /// Keeps a standing, and writes to the label what must outlast a restart.
 pub struct Residence {
-    disk: Arc<dyn Disk>,
+    pub(super) disk: Arc<dyn Disk>,
     label: Label,
     here: Home,
     is_checked: bool,

@@ -311,6 +311,8 @@ impl Outbox {
             has_unstamped: waits && standing == Standing::AtHome,
             has_held: waits && standing != Standing::AtHome,
             disk_bytes,
+            // A disk that cannot tell counts as full.
+            disk_free_bytes: self.residence.disk.room().unwrap_or(0),
             oldest_age,
             is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,
             standing,

@@ -30,6 +30,8 @@ pub struct Usage {
     pub has_held: bool,
     /// The records on the disk.
     pub disk_bytes: u64,
+    /// The room on that disk.
+    pub disk_free_bytes: u64,
     /// For how long the keys that will be forgotten next have been settled.
     pub oldest_age: Option<Duration>,
     /// Whether the records have reached their limit, and no key is old enough to forget.

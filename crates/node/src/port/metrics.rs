@@ -184,7 +184,8 @@ impl Collector for Snapshot {
                 f64::from(!status.detail.is_empty()),
             ),
         ];
-        for (name, help, value) in gauges {
+        let free = |bytes| ("disk_free_bytes", "Room on its disk.", bytes as f64);
+        for (name, help, value) in gauges.into_iter().chain(status.disk_free_bytes.map(free)) {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
         }
 
@@ -196,6 +197,7 @@ impl Collector for Snapshot {
                 status.useful_download_bytes,
             ),
             ("invalid_batches", "Batches that it marked invalid.", status.invalid_batches),
+            ("halts", "How often it has halted.", status.halts),
             ("sent_bytes", "Bytes sent to peers.", status.sent_bytes),
             ("received_bytes", "Bytes received from peers.", status.received_bytes),
         ];

@@ -91,6 +91,16 @@ fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
     assert!(refusal.is_none(), "known issue: it needs room before it can make any: {refusal:?}");
 }
 
+#[test]
+fn its_health_tells_of_a_full_disk_before_any_write_fails() {
+    let machine = Machine::new(settings());
+    let store = machine.open();
+    assert!(store.health().free_bytes > 50_000_000);
+    machine.disk.leave_room(1000);
+    tidy(&store).unwrap();
+    assert_eq!(store.health().free_bytes, 1000);
+}
+
 /// Less than the reserve of a [`filled`] validator, and enough for it to go on.
 const LITTLE_ROOM: u64 = 3_000_000;
 

@@ -91,6 +91,7 @@ async fn a_disk_that_seems_to_work_between_payments_counts_as_halted_at_each() {
     app.pay("before", "", "10").await;
     let (process, usual) = (Some(Pid::from_child(&gateway.0)), getrlimit(Resource::Fsize));
     prlimit(process, Resource::Fsize, Rlimit { current: Some(100_000), ..usual }).unwrap();
+    assert!((1..i64::MAX as u64).contains(&app.metric("disk_free_bytes").await));
     for halts in 0..2 {
         app.pay(&format!("small {halts}"), "", "10").await;
         assert_eq!(app.metric("halts_total").await, halts);
