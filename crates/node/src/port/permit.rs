@@ -31,6 +31,7 @@ pub struct Client {
     submit_rate: RateLimiter,
     read_rate: RateLimiter,
     turn: tokio::sync::Mutex<()>,
+    archive_turn: tokio::sync::Mutex<()>,
 }
 
 impl Client {
@@ -44,6 +45,7 @@ impl Client {
             submit_rate: RateLimiter::new(BURST),
             read_rate: RateLimiter::new(BURST),
             turn: Default::default(),
+            archive_turn: Default::default(),
         }
     }
 
@@ -147,6 +149,11 @@ impl Permit {
     /// in that queue, however many requests it makes.
     pub async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
         self.0.role().turn.lock().await
+    }
+
+    /// The same for the archive. That may hang, and the client's other requests should not wait for it.
+    pub async fn archive_turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.0.role().archive_turn.lock().await
     }
 
     /// Waits until the client's rate allows it to be sent `bytes` of the log.

@@ -7,13 +7,15 @@
 //!   share one pass over it, on one thread, and no reader of old slots can push those out.
 //! - Of an older slot, only its outline and the topic's own payments are read. A few more threads do
 //!   that, and clients take turns at them.
-//! - An older slot without an outline is indexed anew. The threads rest so long after that, that together they
-//!   leave half of the disk's time to the writes that saving waits for.
+//! - An older slot without an outline is indexed anew, on one more thread. So is a slot in the archive, on
+//!   yet another. Each kind has its own queue, so a costly batch or a hung bucket holds up no cheaper read.
+//!
+//! The threads for old slots rest for as long as they have worked, and leave that time to the writes that saving waits for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tidelog_core::{Leaf, Slot, TopicIndex, TopicSlot};
@@ -29,11 +31,8 @@ use crate::reading::Reader;
 
 /// What is kept, with the batches. That is over a second of the log at 150,000 transactions a second.
 const KEPT_BYTES: usize = 64 << 20;
-/// How many threads read old slots. A disk serves several small reads at once.
-const OLD_THREADS: u32 = 4;
-/// How many times as long as it has indexed whole batches such a thread rests. All of them together then
-/// do that for half of the time. After reading by outlines, it rests for as long as it has worked.
-const REST_AFTER_INDEXING: u32 = 2 * OLD_THREADS - 1;
+/// How many threads read by outlines. A disk serves several small reads at once.
+const OUTLINE_THREADS: usize = 4;
 /// How much of the log is read in one turn, or else one batch.
 const TURN_BYTES: usize = 1 << 20;
 /// What a slot weighs beyond its batch and its index.
@@ -81,20 +80,32 @@ impl Kept {
     }
 }
 
+/// How slots are read whose indexes are not kept.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Outlines,
+    WholeBatches,
+    Archive,
+}
+
 pub struct TopicIndexes {
     log: Reader,
     metrics: Arc<Metrics>,
     kept: Mutex<Kept>,
-    /// The turns at the thread for new slots, and at those for old ones. A thread holds its turn itself, so
+    /// The turns at the thread for new slots, and at those of each [`Way`]. A thread holds its turn itself, so
     /// that a reader that hangs up does not free it while the work goes on.
     new: Arc<Queue<()>>,
-    old: Arc<Semaphore>,
+    outlines: Arc<Semaphore>,
+    whole_batches: Arc<Semaphore>,
+    archive: Arc<Semaphore>,
 }
 
 impl TopicIndexes {
     pub fn new(log: Reader, metrics: Arc<Metrics>) -> Self {
-        let old = Arc::new(Semaphore::new(OLD_THREADS as usize));
-        Self { log, metrics, kept: Mutex::default(), new: Arc::default(), old }
+        let [outlines, whole_batches, archive] =
+            [OUTLINE_THREADS, 1, 1].map(|threads| Arc::new(Semaphore::new(threads)));
+        let (kept, new) = Default::default();
+        Self { log, metrics, kept, new, outlines, whole_batches, archive }
     }
 
     /// What the first one or more of `slots` list under `topic`. They must be retrieved. Old slots are
@@ -107,10 +118,15 @@ impl TopicIndexes {
         permit: &Permit,
     ) -> Result<Vec<TopicSlot>, Rejection> {
         let from = slots.start;
+        let find_old = |way| self.find_old(way, topic, slots.clone(), enough, permit);
         loop {
             let found = match self.look_up(from) {
                 (Some(kept), _) => vec![kept.slot(topic)],
-                (None, true) => self.find_old(topic, slots.clone(), enough, permit).await?,
+                (None, _) if from < self.thinned_below() => find_old(Way::Archive).await?,
+                (None, true) => match find_old(Way::Outlines).await? {
+                    found if found.is_empty() => find_old(Way::WholeBatches).await?,
+                    found => found,
+                },
                 (None, false) => {
                     let turn = self.new.clone().lock_owned().await;
                     // Whoever had the turn before may have wanted the same slot, or have made it old.
@@ -124,6 +140,10 @@ impl TopicIndexes {
             // It is thinned or damaged here. Nobody else should wait while peers send it.
             self.log.read(from, 1).await?;
         }
+    }
+
+    fn thinned_below(&self) -> Slot {
+        self.log.stores().store().log().thinned_below()
     }
 
     /// The index of `slot` if it is kept, and whether the slot is old.
@@ -151,22 +171,28 @@ impl TopicIndexes {
 
     async fn find_old(
         &self,
+        way: Way,
         topic: &[u8],
         slots: Range<Slot>,
         enough: usize,
         permit: &Permit,
     ) -> Result<Vec<TopicSlot>, Rejection> {
         let turn = {
-            let _place = permit.turn().await;
-            self.old.clone().acquire_owned().await.map_err(|_| Rejection::away())?
+            let (_place, threads) = match way {
+                Way::Outlines => (permit.turn().await, &self.outlines),
+                Way::WholeBatches => (permit.turn().await, &self.whole_batches),
+                Way::Archive => (permit.archive_turn().await, &self.archive),
+            };
+            threads.clone().acquire_owned().await.map_err(|_| Rejection::away())?
         };
         let (log, metrics, topic) = (self.log.clone(), self.metrics.clone(), topic.to_vec());
-        let (end, runtime) = (slots.end.min(self.kept.lock().floor), Handle::current());
+        let old_below = self.thinned_below().max(self.kept.lock().floor);
+        let (end, runtime) = (slots.end.min(old_below), Handle::current());
         off_runtime(move || {
             let (mut found, mut read, mut listed) = (Vec::new(), 0, 0);
-            let mut rest = Duration::ZERO;
+            let began = Instant::now();
             for slot in (slots.start.0..end.0).map(Slot) {
-                let Some((it, bytes)) = read_old(&log, slot, &topic, &mut rest) else { break };
+                let Some((it, bytes)) = read_old(&log, way, slot, &topic) else { break };
                 metrics.topic_indexed_bytes.inc_by(bytes as u64);
                 read += SLOT_BYTES + bytes;
                 listed += SLOT_BYTES + it.payments(slot).map(|(_, it)| it.len()).sum::<usize>();
@@ -175,6 +201,7 @@ impl TopicIndexes {
                     break;
                 }
             }
+            let rest = began.elapsed();
             runtime.spawn(async move {
                 tokio::time::sleep(rest).await;
                 drop(turn);
@@ -185,22 +212,13 @@ impl TopicIndexes {
     }
 }
 
-/// What `slot` lists under `topic` and how many bytes were read for it, if it is at hand. The work adds to
-/// the `rest` that the thread must take.
-fn read_old(
-    log: &Reader,
-    slot: Slot,
-    topic: &[u8],
-    rest: &mut Duration,
-) -> Option<(TopicSlot, usize)> {
-    let began = Instant::now();
-    if let Some(found) = log.stores().store().log().topic(slot, topic) {
-        *rest += began.elapsed();
-        return Some(found);
+/// What `slot` lists under `topic` and how many bytes were read for it, if it is at hand in that `way` or a cheaper one.
+fn read_old(log: &Reader, way: Way, slot: Slot, topic: &[u8]) -> Option<(TopicSlot, usize)> {
+    let by_outline = log.stores().store().log().topic(slot, topic);
+    if by_outline.is_some() || way == Way::Outlines {
+        return by_outline;
     }
     let entry = log.at_hand(slot, 1).pop()?;
     let bytes = entry.bytes();
-    let found = Indexed::of(entry).slot(topic);
-    *rest += REST_AFTER_INDEXING * began.elapsed();
-    Some((found, bytes))
+    Some((Indexed::of(entry).slot(topic), bytes))
 }

@@ -1,7 +1,6 @@
 //! Rule K1 on the real threads, which the simulator replaces with a loop of its own.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +9,10 @@ use tidelog_core::{BatchId, ValidatorId};
 use tidelog_node::Hooks;
 use tidelog_protocol::wire::{DispersalMessage, Message};
 use tidelog_protocol::{Input, Ordering, Step, Summary};
-use tidelog_store::Disk;
 use tokio::sync::RwLock;
 
 use crate::cluster::{Cluster, eventually};
+use crate::slow_disk::{Access, before_each};
 
 const VOTER: ValidatorId = ValidatorId(2);
 
@@ -49,8 +48,14 @@ fn listening(votes: Arc<Mutex<BTreeSet<BatchId>>>) -> Hooks {
     }
 }
 
+/// Syncs of chunks wait while the gate is held. Holding all syncs would stop the validator at some earlier
+/// commit, before it has a vote to let out.
 fn gated(gate: Arc<RwLock<()>>) -> Hooks {
-    Hooks { disk: Some(Box::new(|disk| Arc::new(Gated(disk, gate)))), ..Hooks::default() }
+    before_each(move |access, path| {
+        if access == Access::Sync && path.starts_with("chunks/") {
+            drop(futures::executor::block_on(gate.read()));
+        }
+    })
 }
 
 /// Notes the batches that [`VOTER`] has voted for.
@@ -78,50 +83,5 @@ impl Ordering for Listener {
 
     fn summary(&self) -> Summary {
         self.0.summary()
-    }
-}
-
-/// A disk whose syncs of chunks wait while the gate is held. Holding all syncs would stop the
-/// validator at some earlier commit, before it has a vote to let out.
-struct Gated(Arc<dyn Disk>, Arc<RwLock<()>>);
-
-impl Disk for Gated {
-    fn sync(&self, path: &str) -> io::Result<()> {
-        if path.starts_with("chunks/") {
-            drop(futures::executor::block_on(self.1.read()));
-        }
-        self.0.sync(path)
-    }
-
-    fn read(&self, path: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.0.read(path, offset, length)
-    }
-
-    fn size(&self, path: &str) -> io::Result<u64> {
-        self.0.size(path)
-    }
-
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        self.0.list(folder)
-    }
-
-    fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write(path, offset, bytes)
-    }
-
-    fn truncate(&self, path: &str, size: u64) -> io::Result<()> {
-        self.0.truncate(path, size)
-    }
-
-    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, path: &str) -> io::Result<()> {
-        self.0.remove(path)
-    }
-
-    fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        self.0.sync_folder(folder)
     }
 }

@@ -4,3 +4,4 @@ mod cluster;
 mod commits;
 mod config;
 mod port;
+mod slow_disk;
