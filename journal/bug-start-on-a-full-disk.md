@@ -17,6 +17,9 @@ takes the reserve back before it votes. So starts that can free nothing, as with
 At first the reserve took whatever room there was. An independent review showed that this halted a validator that had run well with little to spare, after an
 upgrade or a copy, and swallowed the room that was then made for it. Now it grows only while as much again stays free, and a start takes back only what it has found.
 
+That left a disk that was full before it had a reserve. Such a start now opens the stores on a view whose changes stay in memory, thins the oldest segment
+to the real archive, deletes its file, and only then writes the manifest. It deletes nothing if it has met damage, since it could not write that down.
+
 ## Test
 
 `store/tests/store/full_disk.rs`, and the runbook for a full disk on a real one of 200 MB.
@@ -25,3 +28,4 @@ upgrade or a copy, and swallowed the room that was then made for it. Now it grow
 
 Up to 50 MB of the disk. A start on a disk that is short of room waits for its archive. A folder has no reserve until this release has run on it with room to spare.
 On a tight disk, a start that fails or is killed before it has taken the reserve back leaves that room free for any use.
+Without a reserve, a crash between the deletion and the manifest, or a deletion that frees no room, has one segment repaired from peers, though the archive has its chunks.

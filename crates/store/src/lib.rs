@@ -35,6 +35,7 @@ mod health;
 mod inherited;
 mod log;
 mod losses;
+mod no_room;
 mod owner;
 mod rebuild;
 mod record_log;

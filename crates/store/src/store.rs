@@ -21,6 +21,7 @@ use crate::{
     foreign::own_frames,
     format::note,
     losses::{Loss, Losses, Lost},
+    no_room::thin_without_room,
     release::Release,
     reserve::Reserve,
     restored::Restored,
@@ -81,6 +82,21 @@ impl Store {
     /// budget and not to the length of the log, and waits for the archive only if it must
     /// make room on the disk. After an [`Error::Disk`] nothing is lost, and it can be tried again.
     pub fn open(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        settings: Settings,
+    ) -> Result<(Self, Found)> {
+        // Whatever stops the thinning, the want of room is what the operator must hear of.
+        let has_made_room = || thin_without_room(&disk, &archive, settings).unwrap_or(false);
+        loop {
+            match Self::open_once(disk.clone(), archive.clone(), settings) {
+                Err(error) if error.is_for_want_of_room() && has_made_room() => {}
+                opened => return opened,
+            }
+        }
+    }
+
+    pub(crate) fn open_once(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
         settings: Settings,

@@ -9,7 +9,8 @@ use tidelog_core::{Leaf, Recoding, Slot};
 use super::{Archived, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge};
 use crate::{
     Error, Result,
-    format::{Draft, Location, Series, segment_path},
+    disk::Files,
+    format::{Draft, Location, Manifest, Series, segment_path},
     losses::Loss,
 };
 
@@ -23,6 +24,18 @@ pub(crate) struct Closed {
     /// The size of the segments before the last.
     bytes: u64,
     thinned_below: Slot,
+}
+
+impl Manifest<Closed> {
+    /// Counts the first segment as moved to the archive. Its file must still be there.
+    pub fn note_thinning(&mut self, files: &Files, thinned_below: Slot) -> Result<()> {
+        let size = files.size(&segment_path(FOLDER, self.first))?;
+        // A damaged file may have another size than was counted; that is forgotten in the end.
+        let is_only = self.first + 1 == self.last;
+        self.state.bytes = if is_only { 0 } else { self.state.bytes.saturating_sub(size) };
+        self.state.thinned_below = thinned_below;
+        Ok(())
+    }
 }
 
 pub(super) struct Appender {
@@ -213,11 +226,7 @@ impl Appender {
     /// Deletes the oldest segment, whose content is in the archive.
     pub fn delete_first(&mut self, log: &WholeLog, thinned_below: Slot) -> Result<()> {
         let manifest = &mut self.series.manifest;
-        let size = log.files.size(&segment_path(FOLDER, manifest.first))?;
-        // A damaged file may have another size than was counted; that is forgotten in the end.
-        let is_only = manifest.first + 1 == manifest.last;
-        manifest.state.bytes = if is_only { 0 } else { manifest.state.bytes.saturating_sub(size) };
-        manifest.state.thinned_below = thinned_below;
+        manifest.note_thinning(&log.files, thinned_below)?;
         log.extent.lock().first_segment = manifest.first + 1;
         self.series.delete_first()?;
         self.publish(log)

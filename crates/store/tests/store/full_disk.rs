@@ -81,14 +81,57 @@ fn a_power_cut_at_any_write_of_such_a_start_loses_nothing() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
-    let (machine, _) = filled();
+fn filled_without_a_reserve() -> (Machine, History) {
+    let (machine, history) = filled();
     machine.disk.free_reserve().unwrap();
     machine.disk.leave_room(0);
-    let refusal = start_with_a_budget(&machine, Machine::new(settings()).archive).err();
-    assert!(refusal.is_none(), "known issue: it needs room before it can make any: {refusal:?}");
+    (machine, history)
+}
+
+#[test]
+fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
+    let (machine, history) = filled_without_a_reserve();
+    let store = start_with_a_budget(&machine, Machine::new(settings()).archive).unwrap();
+    assert_goes_on(&store, &history);
+    assert_eq!(store.health().damaged_files, [""; 0]);
+}
+
+#[test]
+fn it_deletes_nothing_for_that_if_the_archive_fails_or_the_segment_is_damaged() {
+    for is_damaged in [false, true] {
+        let ((machine, history), bucket) =
+            (filled_without_a_reserve(), Machine::new(settings()).archive);
+        bucket.set_down(!is_damaged);
+        if is_damaged {
+            machine.corrupt("log/0", &history.slots[0].bytes);
+        }
+        let before = machine.files_in("log/0");
+        let refusal = start_with_a_budget(&machine, bucket).err().unwrap();
+        assert!(refusal.to_string().contains("make room on the disk"), "{refusal}");
+        assert_eq!(machine.files_in("log/0"), before);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_a_start_without_a_reserve_loses_no_chunk() {
+    let (filled, history) = filled_without_a_reserve();
+    for changes in 0.. {
+        let (machine, bucket) = (filled.snapshot(), Machine::new(settings()).archive);
+        let before = machine.disk.changes();
+        machine.disk.cut_power_after(changes);
+        start_with_a_budget(&machine, bucket.clone()).ok();
+        let has_ended = machine.disk.changes() <= before + changes;
+        machine.disk.power_cut();
+        machine.disk.leave_room(LITTLE_ROOM);
+        let store = start_with_a_budget(&machine, bucket).unwrap();
+        for (slot, batch) in (0..60).zip(&history.slots) {
+            let chunk = produce(&store, batch, slot);
+            assert_eq!(chunk.as_ref(), Some(&batch.chunk), "slot {slot}, write {changes}");
+        }
+        if has_ended {
+            break;
+        }
+    }
 }
 
 #[test]
