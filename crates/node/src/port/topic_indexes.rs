@@ -8,7 +8,7 @@
 //! - Of an older slot, only its outline and the topic's own payments are read. A few more threads do
 //!   that, and clients take turns at them.
 //! - An older slot without an outline is indexed anew, on one more thread. So is a slot in the archive, on
-//!   yet another. Each kind has its own queue, so a costly batch or a hung bucket holds up no cheaper read.
+//!   yet another. Each kind has its own queue, so a costly batch or a hung bucket holds up no other client's cheaper read.
 //!
 //! The threads for old slots rest for as long as they have worked, and leave that time to the writes that saving waits for.
 
