@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
 use self::budget::Budget;
-pub(crate) use self::recover::Sizes;
+pub(crate) use self::recover::Footprint;
 use crate::{
     Result, Settings,
     disk::Files,
@@ -64,9 +64,12 @@ pub(crate) struct Progress {
     /// The edition of the [catalogue](crate::archive::spills) that lists all that was evicted.
     #[serde(deserialize_with = "zero_if_absent")]
     edition: u64,
+    /// The highest [`Stored::unordered_at`] that it has ever held.
+    #[serde(deserialize_with = "zero_if_absent")]
+    newest_block: u64,
 }
 
-/// A manifest from before the catalogue ends early.
+/// What earlier releases have written ends early.
 fn zero_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<u64, D::Error> {
     Ok(u64::deserialize(rest).unwrap_or(0))
 }
@@ -86,7 +89,7 @@ struct Index {
     locations: BTreeMap<Digest, Location>,
     /// What each segment costs of the budget: never less than its size.
     charges: BTreeMap<u32, u64>,
-    sizes: Sizes,
+    sizes: BTreeMap<u32, u64>,
     /// What a refused commit is waiting for.
     wanted: u64,
     progress: Progress,
@@ -95,6 +98,10 @@ struct Index {
 impl Index {
     fn used(&self) -> u64 {
         self.charges.values().sum()
+    }
+
+    fn note_block(&mut self, stored: &Stored) {
+        self.progress.newest_block = self.progress.newest_block.max(stored.unordered_at.0);
     }
 
     fn remove_segment(&mut self, segment: u32) {
@@ -206,6 +213,7 @@ impl Chunks {
         }
         series.sync()?;
         let mut index = self.index.lock();
+        chunks.iter().for_each(|stored| index.note_block(stored));
         for (digest, location) in locations {
             *index.charges.entry(location.segment).or_default() +=
                 self.budget.charge(location.size.into());

@@ -2,17 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::{Deserialize, Serialize};
 use tidelog_core::Digest;
 
-use super::{Chunks, FOLDER, Progress, Stored};
+use super::{Chunks, FOLDER, Progress, Stored, zero_if_absent};
 use crate::{
     Result,
     format::{Location, Manifest, Segment, Series, segment_path},
     losses::Loss,
 };
 
-/// How many bytes of each segment were synced, by its number.
-pub(crate) type Sizes = BTreeMap<u32, u64>;
+/// What the journal keeps of the chunk store, so that an old copy of that shows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    /// How many bytes of each segment were synced, by its number.
+    pub sizes: BTreeMap<u32, u64>,
+    /// The newest block as of which it has held a chunk. That is lower in the chunk store of an earlier disk,
+    /// however many and long its segments are.
+    #[serde(deserialize_with = "zero_if_absent")]
+    pub newest_block: u64,
+}
 
 impl Chunks {
     pub fn reopen(&self) -> Result<()> {
@@ -27,8 +36,12 @@ impl Chunks {
         let series =
             Series::<Progress>::open_forgetful(&self.files, FOLDER, self.budget.segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
+        if known.is_none() {
+            self.index.lock().progress = series.manifest.state;
+        }
         for segment in known.unwrap_or(0).clamp(first, last)..=last {
             let frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
+            let frames = frames.inspect(|(_, stored)| self.index.lock().note_block(stored));
             let found: Vec<_> = frames.map(|(at, stored)| (stored.header.digest(), at)).collect();
             let charges =
                 found.iter().map(|(_, location)| self.budget.charge(location.size.into()));
@@ -48,11 +61,10 @@ impl Chunks {
             self.forget_all_but(gone, BTreeSet::new());
             self.index.lock().remove_segment(gone);
         }
-        if known.is_none() {
-            self.index.lock().progress = series.manifest.state;
-            if let Some(path) = self.damaged_segment().filter(|_| self.losses.chunk_losses() == 0) {
-                self.losses.add(Loss::Chunks(path));
-            }
+        if known.is_none()
+            && let Some(path) = self.damaged_segment().filter(|_| self.losses.chunk_losses() == 0)
+        {
+            self.losses.add(Loss::Chunks(path));
         }
         self.losses.save()?;
         Ok(series)
@@ -93,18 +105,21 @@ impl Chunks {
         self.losses.add(Loss::Chunks(path));
     }
 
-    /// The sizes of the segments from `first` on, for the journal to keep.
-    pub fn sizes(&self, first: u32) -> Sizes {
-        self.index.lock().sizes.range(first..).map(|(segment, size)| (*segment, *size)).collect()
+    /// Its footprint, with the sizes of the segments from `first` on.
+    pub fn footprint(&self, first: u32) -> Footprint {
+        let index = self.index.lock();
+        let sizes = index.sizes.range(first..).map(|(segment, size)| (*segment, *size)).collect();
+        Footprint { sizes, newest_block: index.progress.newest_block }
     }
 
-    /// Lists a loss if a segment is shorter than the journal says. An old copy of a segment or of the
+    /// Lists a loss if a segment is shorter or the store older than the journal says. An old copy of a segment or of the
     /// manifest is flawless by itself, so nothing else can tell that one has been put back.
-    pub fn compare_sizes(&self, journaled: &Sizes) -> Result<()> {
-        let sizes = self.sizes(0);
+    pub fn compare_footprint(&self, journaled: &Footprint) -> Result<()> {
+        let Footprint { sizes, newest_block } = self.footprint(0);
         let first = sizes.keys().next().copied().unwrap_or(0);
-        let mut journaled = journaled.range(first..);
-        if let Some((segment, _)) = journaled.find(|(it, size)| sizes.get(it) < Some(size)) {
+        let shorter = journaled.sizes.range(first..).find(|(it, size)| sizes.get(it) < Some(size));
+        let older = sizes.last_key_value().filter(|_| newest_block < journaled.newest_block);
+        if let Some((segment, _)) = shorter.or(older) {
             if self.losses.look(|lost| lost.chunks.is_none()) {
                 self.lose(*segment);
             }

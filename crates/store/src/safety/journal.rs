@@ -19,7 +19,7 @@ use tidelog_core::{BlockNumber, Digest, Slot};
 
 use crate::{
     Owner, Result,
-    chunks::Sizes,
+    chunks::Footprint,
     disk::Files,
     format::{Draft, Frame, Location, Scan, Segment},
 };
@@ -60,9 +60,9 @@ pub(crate) struct State {
     pub log_length: Slot,
     pub records: BTreeMap<Vec<u8>, Bytes>,
     pub own: BTreeMap<Digest, Kept>,
-    /// How long the segments of the chunk store have been. See [`group`] for where that is written.
+    /// How far the chunk store has got. See [`group`] for where that is written.
     #[serde(skip)]
-    pub chunk_sizes: Sizes,
+    pub chunks: Footprint,
 }
 
 /// The first group of a journal is its whole state. The others are lists of these.
@@ -74,16 +74,18 @@ pub(crate) enum Change {
     LogLength(Slot),
 }
 
-/// The content of a group, and the sizes of chunk segments that follow it in the same frame. Earlier
+/// The content of a group, and the footprint of the chunk store that follows it in the same frame. Earlier
 /// releases write none and overlook them, so either can read the other's journal.
-fn group<T: DeserializeOwned>(copies: &[Frame]) -> Option<(T, Sizes)> {
-    copies.iter().find_map(|copy| copy.value().or_else(|| Some((copy.value()?, Sizes::new()))))
+fn group<T: DeserializeOwned>(copies: &[Frame]) -> Option<(T, Footprint)> {
+    copies
+        .iter()
+        .find_map(|copy| copy.value().or_else(|| Some((copy.value()?, Footprint::default()))))
 }
 
 impl State {
     pub fn new(owner: Owner, loss: Option<Loss>) -> Self {
-        let (newest_block, log_length, records, own, chunk_sizes) = Default::default();
-        Self { owner, was_opened: false, loss, newest_block, log_length, records, own, chunk_sizes }
+        let (newest_block, log_length, records, own, chunks) = Default::default();
+        Self { owner, was_opened: false, loss, newest_block, log_length, records, own, chunks }
     }
 
     /// Reads the journal, and changes nothing.
@@ -99,8 +101,8 @@ impl State {
 
     fn replay(scan: &Scan) -> Option<Self> {
         let mut groups = scan.frames.chunks(2);
-        let (state, chunk_sizes) = group(groups.next()?)?;
-        let mut state = Self { chunk_sizes, ..state };
+        let (state, chunks) = group(groups.next()?)?;
+        let mut state = Self { chunks, ..state };
         for copies in groups {
             match group(copies) {
                 Some((changes, grown)) => state.apply(changes, grown),
@@ -111,8 +113,9 @@ impl State {
         (!scan.is_cut_short()).then_some(state)
     }
 
-    pub fn apply(&mut self, changes: Vec<Change>, grown: Sizes) {
-        self.chunk_sizes.extend(grown);
+    pub fn apply(&mut self, changes: Vec<Change>, grown: Footprint) {
+        self.chunks.sizes.extend(grown.sizes);
+        self.chunks.newest_block = grown.newest_block;
         for change in changes {
             match change {
                 Change::Record(key, Some(value)) => {
@@ -140,14 +143,14 @@ impl Journal {
     /// bad copy, and leaves nothing that only the page cache remembers.
     pub fn rewrite(files: &Files, state: &State, segment_bytes: u64) -> Result<Self> {
         let mut draft = Draft::new(PATH);
-        draft.push(&(state, &state.chunk_sizes));
-        draft.push(&(state, &state.chunk_sizes));
+        draft.push(&(state, &state.chunks));
+        draft.push(&(state, &state.chunks));
         let compact_at = (GROWTH * draft.end()).max(LEAST_WORTH_COMPACTING.min(segment_bytes));
         Ok(Self { segment: Segment::replace(files, draft)?, compact_at })
     }
 
     /// Makes the changes durable, all or none.
-    pub fn append(&mut self, changes: &[Change], grown: &Sizes) -> Result<()> {
+    pub fn append(&mut self, changes: &[Change], grown: &Footprint) -> Result<()> {
         self.segment.push(&(changes, grown));
         self.segment.push(&(changes, grown));
         self.segment.sync()

@@ -107,8 +107,8 @@ impl Safety {
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
-            self.chunks.compare_sizes(&state.chunk_sizes)?;
-            let mut state = State { was_opened: true, chunk_sizes: self.chunks.sizes(0), ..state };
+            self.chunks.compare_footprint(&state.chunks)?;
+            let mut state = State { was_opened: true, chunks: self.chunks.footprint(0), ..state };
             if log_length < state.log_length {
                 // The log may have grown after the last commit, as far as the blocks go.
                 let ordered = blocks.newest()?.map(|newest| newest.block.end_slot());
@@ -194,14 +194,14 @@ impl Safety {
         if changes.is_empty() {
             return Ok(());
         }
-        let newest = self.state.read().chunk_sizes.last_key_value().map(|(it, size)| (*it, *size));
-        let mut grown = self.chunks.sizes(newest.map_or(0, |(segment, _)| segment));
-        grown.retain(|segment, size| newest != Some((*segment, *size)));
+        let newest = self.state.read().chunks.sizes.last_key_value().map(|(it, size)| (*it, *size));
+        let mut grown = self.chunks.footprint(newest.map_or(0, |(segment, _)| segment));
+        grown.sizes.retain(|segment, size| newest != Some((*segment, *size)));
         writing.journal.append(&changes, &grown)?;
         self.state.write().apply(changes, grown);
         if writing.journal.is_overgrown() {
             let first = self.chunks.segments().start;
-            self.state.write().chunk_sizes.retain(|segment, _| u64::from(*segment) >= first);
+            self.state.write().chunks.sizes.retain(|segment, _| u64::from(*segment) >= first);
             writing.journal = self.rewrite(&self.state.read())?;
         }
         Ok(())

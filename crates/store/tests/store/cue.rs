@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_store::{Disk, Settings, rebuild};
+use tidelog_store::{Disk, MemoryDisk, Settings, rebuild};
 
 use crate::{
     history::{History, settings},
@@ -285,4 +285,33 @@ fn nor_does_a_note_that_is_put_back_after_an_eviction_was_tried_twice() {
         let validator = Validator::start(&machine, &history, role, decided);
         assert_eq!(await_the_cue(validator), Ok(()), "sync {failing_sync} failed");
     }
+}
+
+/// The disk is replaced, and later gets `files` from a backup of the one before. That lived longer, so none is
+/// shorter than the journal says.
+fn put_back_from_an_earlier_disk(segment_bytes: u32, files: &str) -> Result<(), String> {
+    let (history, role) = (clean(), Role::OnlyVotes);
+    let settings = Settings { segment_bytes, ..settings() };
+    let (earlier, machine) = (Machine::new(settings), Machine::with(MemoryDisk::new(0), settings));
+    for (machine, decided, blocks) in [(&earlier, 0, BLOCKS), (&machine, BLOCKS, 20)] {
+        let mut validator = Validator::start(machine, &history, role, decided);
+        (0..blocks).for_each(|_| validator.take_part_in_a_block());
+        await_the_cue(validator).unwrap();
+    }
+    put_back(&machine, &earlier, &[files]);
+    let validator = Validator::start(&machine, &history, role, BLOCKS + 20);
+    validator.first_unserved();
+    await_the_cue(validator)
+}
+
+#[test]
+fn the_chunks_of_an_earlier_disk_do_not_pass_for_those_of_its_successor() {
+    put_back_from_an_earlier_disk(1_000_000, "chunks/").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_one_closed_segment_of_an_earlier_disk() {
+    let outcome = put_back_from_an_earlier_disk(2000, "chunks/0000000001");
+    assert_eq!(outcome, Ok(()), "known issue: the chunks that it has replaced are not missed");
 }
