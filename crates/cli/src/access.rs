@@ -27,6 +27,8 @@ pub struct Access {
     #[arg(long, env = "TIDELOG_VIA", value_name = "VALIDATOR")]
     via: Option<String>,
     /// Print JSON
+    // Gains output that a program can parse. Off because people read the default. Turn it on in scripts. Its
+    // gain was not measured, and it has no journal entry.
     #[arg(long)]
     pub json: bool,
     /// A file that holds the token for the validator that --via or --node names

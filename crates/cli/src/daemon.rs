@@ -12,6 +12,9 @@ pub struct Daemon {
     #[arg(long, env = "TIDELOG_LOG", default_value = "info", value_name = "FILTER")]
     log: String,
     /// Stop when standard input closes, so as not to outlive a parent that is killed
+    // Gains that no process is left behind. Off because a service's input is closed from the start, so it
+    // would stop at once. `tidelog dev` and tests turn it on for their children. Its gain was not measured,
+    // and it has no journal entry.
     #[arg(long, hide = true)]
     stop_with_input: bool,
 }

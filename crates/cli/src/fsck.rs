@@ -18,9 +18,15 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
+    // Gains that a validator knows its losses at its next start, and need not wait for its scrub to meet
+    // them; the time saved was not measured. Off because a plain check promises to write nothing. Turn it on
+    // when a plain check has found damage. See journal/bug-forgotten-losses.md and
+    // journal/bug-plain-fsck-tells-nobody.md.
     #[arg(long)]
     rebuild: bool,
     /// Print the result as JSON
+    // Gains output that a program can parse. Off because people read the default. Turn it on in scripts. Its
+    // gain was not measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
 }

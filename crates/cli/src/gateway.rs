@@ -35,12 +35,22 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// Make an outbox if there is none. Only for the first start: a new outbox knows no key
+    // Gains an empty outbox, so there is nothing to measure. Off because a gateway whose disk is not mounted
+    // would forget every key and pay it again. Turn it on for the first start, and never in a service file.
+    // See journal/bug-old-and-copied-outboxes.md.
     #[arg(long)]
     new: bool,
     /// Vouch that an earlier release last ran on this very folder, and not on a copy. Only for one start
+    // Spares a converted outbox 32,768 slots without new payments, which took 18 minutes in one run of four
+    // idle validators. Off because on a backup it can pay a key twice. Turn it on for the one start that
+    // upgrades the folder in use. See journal/bug-backup-from-before-seals.md.
     #[arg(long, conflicts_with = "new")]
     upgrade: bool,
     /// Vouch also that the payments in its name which it does not know are a stranger's
+    // Lets a converted outbox pay although a stranger has imitated it; there is nothing to measure. Off
+    // because those payments may be its original's, and would be made again. Turn it on only when the gateway
+    // has stopped for them, and your own records show that they are not yours. See
+    // journal/bug-backup-from-before-seals.md.
     #[arg(long, requires = "upgrade")]
     ignore_imitations: bool,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS

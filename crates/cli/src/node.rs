@@ -13,6 +13,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// Log a JSON object a line
+    // Gains output that a program can parse. Off because people read the default. Turn it on for a collector
+    // of logs. Its gain was not measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
     #[command(flatten)]

@@ -23,18 +23,28 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
     /// Wait for more at the end
+    // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
+    // on for a reader that stays running. See journal/bug-followers-that-ended.md.
     #[arg(long)]
     follow: bool,
     /// Cover all that was saved before now, or fail
+    // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
+    // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
+    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
     #[arg(long)]
     current: bool,
     /// Download only the payments of this topic, with proof that none is missing
     #[arg(long, value_name = "T", conflicts_with_all = ["copies", "mark_repeats"])]
     topic: Option<String>,
     /// Print the log as it is: every copy of a payment, in its envelope, whether it counts or not
+    // Gains the raw log, with no look back for earlier copies; the time saved was not measured. Off because a
+    // payee would count a resent payment twice. Turn it on to audit the log. See journal/exactly-once.md.
     #[arg(long)]
     copies: bool,
     /// The same, and mark each entry whose bytes are also in the SLOTS slots before it
+    // Gains a view of plain bytes that were saved twice, which was not measured. Off because it reads and
+    // remembers the earlier slots too, and misses a replay after them. Turn it on to audit retries; what must
+    // count once should be a payment. See journal/exactly-once.md.
     #[arg(long, value_name = "SLOTS")]
     mark_repeats: Option<u64>,
     #[command(flatten)]

@@ -16,6 +16,10 @@ pub enum Receipts {
     Pages,
     /// Compact receipts: two Merkle paths, which show no other transaction. They wait until f + 1
     /// validators have downloaded the batch.
+    // Gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off because it waits for
+    // f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were saved. Turn it on for
+    // receipts that are archived or shown to outsiders, while validators keep up. See journal/receipts.md and
+    // journal/page-receipts.md.
     Compact,
 }
 
@@ -41,6 +45,9 @@ pub struct Options {
     pub remembered_payments: usize,
     /// A folder in which those readers keep what a long look back has found, so that a restart does not begin it
     /// anew. It holds up to 1.2 GB, must hold nothing else, and may be shared or deleted at any time.
+    // Gains a look back over up to 32,768 slots that outlasts restarts; the time saved was not measured. Off
+    // because a library should write nowhere unasked. Turn it on for a reader that may be restarted often.
+    // See journal/bug-look-back-begins-anew.md.
     pub memos: Option<PathBuf>,
 }
 

@@ -18,9 +18,16 @@ struct Arguments {
     #[arg(long, global = true, value_parser = committee_size)]
     nodes: Option<usize>,
     /// Plays the histories in which one validator is damaged while it runs, and gets results late.
+    // Finds faults that 100,000 ordinary seeds had passed: a late task in 3 of 1,200 seeds, and a late answer
+    // in 20 of 293. Off because it replaces the ordinary histories, and has only 4 or 7 validators. Turn it
+    // on after a change to the stores or to retrieval. See
+    // journal/bug-simulator-spared-running-validators.md.
     #[arg(long, global = true, conflicts_with = "nodes")]
     ailing: bool,
     /// Plays the histories in which disks are lost and their archives are kept.
+    // Tries how a new disk takes over an old archive; how often that finds a fault was not measured. Off
+    // because it replaces the ordinary histories. Turn it on after a change to the archive. See
+    // journal/bug-kept-bucket-restored.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing"])]
     kept_archives: bool,
 }

@@ -65,6 +65,10 @@ class Client:
         addresses = [cluster.addresses[it] for it in nodes]
         self._servers = Servers(addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose)
 
+    # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
+    # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were
+    # saved. Turn it on for receipts that are archived or shown to outsiders, while validators keep
+    # up. See journal/receipts.md and journal/page-receipts.md.
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
 
@@ -81,6 +85,8 @@ class Client:
         kind = "compact" if compact else "pages"
         return self._servers.ask(f"/v1/transactions?receipt={kind}", check, transaction)
 
+    # `compact` is off, and worth turning on, for the same reasons as in `submit`. See
+    # journal/receipts.md.
     def stream(self, transactions: Iterable[bytes], *, compact: bool = False) -> Iterator[Saved]:
         """Submits all `transactions`, many at a time, and yields each once it is saved.
 
@@ -113,6 +119,9 @@ class Client:
             for entries in page:
                 yield from entries
 
+    # `memos` gains a look back over up to 32,768 slots that outlasts restarts; the time saved was
+    # not measured. Off because a library should write nowhere unasked. Turn it on for a reader that
+    # may be restarted often. See journal/bug-look-back-begins-anew.md.
     def entries(
         self,
         slot: int = 0,

@@ -37,6 +37,9 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Only write the files
+    // Gains a cluster's files without its processes. Off so that one command gives a running cluster. Turn it
+    // on to edit the settings first, or to start each validator yourself. Its gain was not measured, and it
+    // has no journal entry.
     #[arg(long)]
     no_run: bool,
 }

@@ -50,6 +50,9 @@ pub struct Args {
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
     /// Go on for ever and outlast failures, instead of ending with all that was saved before now
+    // Gains a table that keeps up with the log, which was not measured against repeated runs. Off so that a
+    // run ends, with an exit code that says whether the table is complete. Turn it on for a service. See
+    // journal/exporting-once.md and journal/bug-followers-that-ended.md.
     #[arg(long)]
     follow: bool,
     /// Where it keeps the progress of a long look back for earlier copies, which a restart would lose

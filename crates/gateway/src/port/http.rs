@@ -153,6 +153,9 @@ async fn read(
 ) -> Result<Json<Entries>, Refusal> {
     let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
+    // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
+    // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
+    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
     let must_be_current = query.one("current")?.unwrap_or(false);
     let select = Select {
         from: Slot(query.one("from")?.unwrap_or(0)),

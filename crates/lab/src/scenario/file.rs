@@ -76,6 +76,9 @@ pub struct Load {
     pub zipf: Option<Amount>,
     pub clients_per_node: Option<Spanned<u32>>,
     pub failover: Option<bool>,
+    // Gains a load that competes for its validator's link; that was not measured by itself. Off so that a
+    // scenario's links carry only the validators' traffic. Turn it on for clients outside the member's
+    // network. See journal/receipts.md.
     pub remote: Option<bool>,
     pub place: Option<Place>,
     pub mbps: Option<Spanned<Amount>>,
@@ -137,6 +140,8 @@ pub struct Event {
     pub up_mbps: Option<Spanned<Amount>>,
     pub down_mbps: Option<Spanned<Amount>>,
     pub ms: Option<Spanned<Amount>>,
+    // Gains a cut whose nodes still hear the rest. Off because the usual cut is in both directions. Turn it
+    // on to rehearse a dead uplink. Its gain was not measured, and it has no journal entry.
     pub one_way: Option<Spanned<bool>>,
     pub to: Option<Spanned<Amount>>,
     pub files: Option<Spanned<usize>>,

@@ -44,9 +44,15 @@ pub struct Range {
     #[param(nullable = false)]
     limit: Option<u64>,
     /// Whether to retrieve all that was saved before this request first, or else answer 503.
+    // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
+    // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
+    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
     #[param(nullable = false)]
     current: Option<bool>,
     /// Whether to send `proofs` instead of `entries`.
+    // Gains a read that needs no trust in this validator. Off because the reader must run the verifier, and f
+    // peers must answer: on loopback old slots came at 2.5 to 2.6 Gbps verified, and 5.7 to 6.7 raw. Turn it
+    // on unless the validator is your own; the client libraries do. See journal/reads-by-order-acks.md.
     #[param(nullable = false)]
     proofs: Option<bool>,
     /// Sends only the payments of this topic: every copy, in its envelope. With `proofs` they come as
