@@ -218,6 +218,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Members with twins of an honest key kept its peers from connecting](bug-twin-keys.md)
 - [The owner of a stolen key was not always told](bug-stolen-key-unreported.md)
 - [A long round trip kept validators from connecting](bug-long-round-trips.md)
+- [Delays that kept growing stopped downloads for good (partly open)](bug-growing-delays.md)
 - [A short pause of the machine collapsed its uplink](bug-paused-machine.md)
 - [A low estimate of a downlink held itself down, and reading stood still](bug-estimate-holds-itself-down.md)
 - [A slowed socket slept for a minute, and reading stood still](bug-socket-that-slept.md)
@@ -232,7 +233,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 - [Tests had been loosened until they passed](bug-loosened-tests.md)
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
-- [Four limits that were reported as bugs, and are unchanged](bug-reported-and-left.md)
+- [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)
 - [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)

@@ -13,7 +13,8 @@ No socket is slowed below 64 KB/s if its path's first round trip was under 10 ms
 Later round trips do not count: a queue that stood for 1.7 to 3.4 s had made a near path seem far, and a clock that jumped by a round trip a far one near.
 
 That rule cannot see a proxy on a near machine, the lab's modelled links, or a path whose round trip is not yet known. So before it sets a low limit, a validator asks the kernel for the socket's
-own segment size and least round trip. From those the kernel sizes its bursts, and no limit is so low that one burst takes over 1.5 s. This assumes the default `net.ipv4.tcp_tso_rtt_log`.
+own segment size and least round trip. From those the kernel sizes its bursts, and no limit is so low that one burst takes over 1.5 s. This assumes the default `net.ipv4.tcp_tso_rtt_log`, and BBR:
+without it a burst has at least two segments, so a far socket can wait twice as long. The first rule stays, since its bound is tighter and rests on neither.
 
 ## Test
 `net/src/tcp/tests.rs` has the real kernel, with the segments of loopback, of a wire and of the lab. With the first rule and a floor for loopback's large segments alone, the last two still waited after 30 s.

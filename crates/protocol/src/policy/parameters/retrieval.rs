@@ -18,6 +18,9 @@ pub mod sources {
     pub const TIMEOUT_DISTANCES: f64 = 2.0;
     /// A request whose timeout has grown beyond this is sent again after each silence of this length.
     pub const REPEAT: Duration = Duration::from_secs(20);
+    /// A late request whose timeout was doubled so often may stay open. Before that, all are cancelled, since
+    /// others can probably answer sooner, and a second answer would only take up the link.
+    pub const OVERDUE_PATIENCE: u32 = 3;
     /// In seconds: how long a source's rate is remembered, and for how much of that the guess counts
     /// that it has an even share of the pace.
     pub const MEMORY: (f64, f64) = (4.0, 0.05);

@@ -65,9 +65,16 @@ impl RetrievalPolicy {
         self.recent.is_urgent(question)
     }
 
-    /// Begins a poll: times requests out.
+    /// Begins a poll: times requests out, and cancels overdue ones that are no longer wanted.
     pub fn advance(&mut self, now: Duration) {
         self.sources.advance(now);
+        self.sources.cancel_overdue(|_, question| match question {
+            Question::Batches { slots, .. } => {
+                !slots.iter().any(|it| self.downloads.searches.contains_key(it))
+            }
+            Question::Leaf { slot, .. } => !self.leaves.is_wanted(*slot),
+            Question::Blocks { .. } | Question::BlockHash(_) => false,
+        });
     }
 
     /// Ends a poll: sets the timer for the next timeout.
@@ -172,6 +179,10 @@ impl RetrievalPolicy {
     pub fn next_answer(&mut self) -> Option<(ValidatorId, RequestId)> {
         loop {
             let Report { id, peer, question, end } = self.sources.reports.pop_front()?;
+            // Its search has gone on, and may be waiting for another answer of the same peer.
+            if end == End::Overdue {
+                return Some((peer, id));
+            }
             match &question {
                 Question::Batches { slots, .. } => self.downloads.report(peer, slots, end),
                 Question::Blocks { last, .. } => self.blocks.report(peer, *last, end),
@@ -192,5 +203,6 @@ impl RetrievalPolicy {
     /// An answer had blocks that were wanted. It `is_full` if they were all that fit.
     pub fn handle_blocks(&mut self, now: Duration, from: ValidatorId, is_full: bool) {
         self.blocks.got_blocks(now, from, is_full);
+        self.sources.cancel_overdue(|_, question| matches!(question, Question::Blocks { .. }));
     }
 }

@@ -134,6 +134,10 @@ impl LeafFetches {
         }
     }
 
+    pub fn is_wanted(&self, slot: Slot) -> bool {
+        self.0.contains_key(&slot)
+    }
+
     /// The request to `peer` for the leaf of `slot` has ended.
     pub fn report(&mut self, peer: ValidatorId, slot: Slot, end: End) {
         if let Some(fetch) = self.0.get_mut(&slot) {

@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `interface`, `facade` | are all that the rest of the crate sees |
 //! | `sources` | knows what each peer has been asked and how soon it answers, and times requests out |
+//! | `overdue` | keeps the few late requests whose answers still count |
 //! | `downloads`, `search`, `plan` | choose when to ask for each batch, and whom |
 //! | `fetches` | chooses whom to ask for blocks and leaves |
 //! | `readers` | says which peers to serve first |
@@ -17,6 +18,7 @@ mod downloads;
 mod facade;
 mod fetches;
 mod interface;
+mod overdue;
 mod plan;
 mod readers;
 mod search;

@@ -16,6 +16,7 @@ use std::time::Duration;
 use tidelog_core::{Slot, Thresholds, ValidatorId};
 
 use super::interface::{Action, Reply};
+use super::overdue::Overdue;
 use crate::policy::parameters::retrieval::sources::*;
 use crate::wire::retrieval::{OPEN_REQUESTS, PART_BYTES, Question, Request, RequestId};
 
@@ -34,6 +35,8 @@ pub(super) enum End {
     Late(u32),
     /// Its connection broke, or its answer was malformed.
     Lost,
+    /// It was reported as late before, and has now been answered.
+    Overdue,
 }
 
 struct Open {
@@ -118,6 +121,7 @@ pub(super) struct Sources {
     me: ValidatorId,
     thresholds: Thresholds,
     sources: Vec<Source>,
+    overdue: Overdue,
     next_id: RequestId,
     /// In bytes a second: what the downlink has for downloads.
     pub budget: f64,
@@ -135,6 +139,7 @@ impl Sources {
             me,
             thresholds,
             sources: thresholds.validators().map(|_| Source::default()).collect(),
+            overdue: Overdue::default(),
             next_id: RequestId(0),
             budget: f64::INFINITY,
             rate: 0.0,
@@ -177,7 +182,7 @@ impl Sources {
                 is_due_for_trial: source.is_suspect
                     && now >= source.rest_until
                     && source.open.is_empty(),
-                room: OPEN_REQUESTS - source.open.len(),
+                room: OPEN_REQUESTS - source.open.len() - usize::from(self.overdue.has(peer)),
             }
         };
         peers.map(forecast).collect()
@@ -230,9 +235,31 @@ impl Sources {
         }
     }
 
+    /// Cancels the overdue requests that are `meant`.
+    pub fn cancel_overdue(&mut self, meant: impl Fn(ValidatorId, &Question) -> bool) {
+        let cancelled = self.overdue.take(|peer, _, question| meant(peer, question));
+        self.actions.extend(cancelled.into_iter().map(|(peer, id, _)| Action::Cancel(peer, id)));
+    }
+
+    /// Such a reply says nothing of a source's rate or distance, and does not make it trusted again.
+    fn handle_overdue_reply(&mut self, from: ValidatorId, of: RequestId, reply: Reply) {
+        if matches!(reply, Reply::Part(_)) {
+            return;
+        }
+        for (peer, id, question) in self.overdue.take(|peer, id, _| (peer, id) == (from, of)) {
+            // It may have been repeated.
+            self.actions.push(Action::Cancel(peer, id));
+            if matches!(reply, Reply::Last(_)) {
+                self.reports.push_back(Report { id, peer, question, end: End::Overdue });
+            }
+        }
+    }
+
     pub fn handle_reply(&mut self, now: Duration, peer: ValidatorId, id: RequestId, reply: Reply) {
         let source = &mut self.sources[peer.index()];
-        let Some(open) = source.open.iter_mut().find(|open| open.id == id) else { return };
+        let Some(open) = source.open.iter_mut().find(|open| open.id == id) else {
+            return self.handle_overdue_reply(peer, id, reply);
+        };
         let (Reply::Part(bytes) | Reply::Last(bytes)) = reply else {
             self.lied(now, peer);
             self.actions.push(Action::Cancel(peer, id));
@@ -262,6 +289,7 @@ impl Sources {
 
     /// All that was under way with `peer` is lost.
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
+        self.cancel_overdue(|of, _| of == peer);
         self.give_up(now, peer, |_| Some(End::Lost));
     }
 
@@ -343,12 +371,18 @@ impl Sources {
     /// Ends the requests to `peer` for which there is an `end`.
     fn give_up(&mut self, now: Duration, peer: ValidatorId, end: impl Fn(&Open) -> Option<End>) {
         let source = &mut self.sources[peer.index()];
-        let ended: Vec<_> = source.open.iter().filter_map(|it| Some((it.id, end(it)?))).collect();
+        let mut ended = Vec::new();
+        for (open, end) in source.open.iter().filter_map(|it| Some((it, end(it)?))) {
+            let may_stay = matches!(end, End::Late(OVERDUE_PATIENCE..));
+            if !(may_stay && self.overdue.keep(peer, open.id, &open.question)) {
+                self.actions.push(Action::Cancel(peer, open.id));
+            }
+            ended.push((open.id, end));
+        }
         if !ended.is_empty() {
             source.fail(now);
         }
         for (id, end) in ended {
-            self.actions.push(Action::Cancel(peer, id));
             self.end(now, peer, id, end);
         }
     }

@@ -1,0 +1,102 @@
+//! Delays that grow without end, and faster than any timeout. Each message still arrives (rule R4).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_protocol::wire::retrieval::{Message, Question};
+use tidelog_sim::Cluster;
+
+use crate::listening::Listen;
+use crate::{FIRST, MOMENT, SECOND};
+
+/// Enough for ten round trips, each of which more than doubles the time that has passed.
+const LONG_ENOUGH: Duration = Duration::from_secs(40_000);
+
+/// Lets validator 3's round trip be as long as all the time so far. `false` if it is never `done`.
+fn drift_away(cluster: &mut Cluster, done: impl Fn(&mut Cluster) -> bool) -> bool {
+    let start = cluster.release().now();
+    while !done(cluster) && cluster.now() - start < LONG_ENOUGH {
+        let round_trip = (10 * SECOND + (cluster.now() - start)).as_millis() as u64;
+        let (near, far) = ([0, 0, 0, round_trip], [round_trip, round_trip, round_trip, 0]);
+        cluster.set_regions([near, near, near, far]).run_for(SECOND);
+    }
+    done(cluster)
+}
+
+/// Validator 3 has heard nothing of so many `blocks`.
+fn having_missed(blocks: u64) -> Cluster {
+    let mut cluster = Cluster::new(4);
+    cluster.run_until_quiet().lose(|it| it.to.0 == 3).run_for_blocks(0, blocks);
+    cluster
+}
+
+/// Validator 3 has fast-forwarded, and has not yet fetched the blocks that it skipped.
+fn with_a_gap() -> Cluster {
+    let mut cluster = having_missed(40);
+    cluster.release().lose(|it| it.is_bulk()).run_for_blocks(3, 1);
+    assert!(has_a_gap(&cluster));
+    cluster
+}
+
+fn has_a_gap(cluster: &Cluster) -> bool {
+    cluster.stores(3).store().blocks().get(FIRST.plus(10)).unwrap().is_none()
+}
+
+fn has_everything(cluster: &mut Cluster) -> bool {
+    cluster.retrieved(3) == cluster.ordered()
+}
+
+#[test]
+fn a_validator_whose_delays_keep_growing_gets_the_blocks_that_it_has_missed() {
+    let mut cluster = having_missed(40);
+    let missed = cluster.newest_block();
+    // The log goes on, so that each attempt to fast-forward has another target.
+    assert!(drift_away(&mut cluster, |it| {
+        it.submit_any(0, 100);
+        it.summary(3).block >= missed
+    }));
+}
+
+#[test]
+fn it_downloads_their_batches() {
+    assert!(drift_away(&mut having_missed(3), has_everything));
+}
+
+#[test]
+fn it_does_so_beside_a_peer_that_never_answers() {
+    for silent in 0..3 {
+        let mut cluster = having_missed(3);
+        assert!(drift_away(cluster.run_for(SECOND).kill(silent), has_everything), "{silent}");
+    }
+}
+
+#[test]
+fn it_fills_the_gap_that_a_fast_forward_has_left() {
+    assert!(drift_away(&mut with_a_gap(), has_everything));
+}
+
+/// All that validator 3 is owed arrives each time that it has given up on the last of its three peers.
+#[test]
+#[should_panic(expected = "known issue")]
+fn it_does_so_though_each_late_answer_comes_at_the_worst_moment() {
+    let mut cluster = with_a_gap();
+    let is_answer = |it: &tidelog_sim::Packet| it.to.0 == 3 && it.is_bulk();
+    cluster.kill(3).release().hold(is_answer).overhear();
+    let (start, mut asked, mut deliveries) = (cluster.start(3).now(), BTreeSet::new(), 0);
+    while has_a_gap(&cluster) && cluster.now() - start < LONG_ENOUGH {
+        for packet in cluster.run_for(2 * MOMENT).overhear().iter().filter(|it| it.from.0 == 3) {
+            match packet.envelope().map(|it| &it.message) {
+                Some(Message::Request(it)) if matches!(it.question, Question::Blocks { .. }) => {
+                    asked.insert(it.id);
+                }
+                Some(Message::Cancel(id)) if asked.len() % 3 == 0 && asked.last() == Some(id) => {
+                    cluster.release().run_for(MOMENT).hold(is_answer);
+                    deliveries += 1;
+                }
+                _ => {}
+            }
+        }
+    }
+    assert!(deliveries >= 5 || !has_a_gap(&cluster), "its answers were held for good");
+    assert!(!has_a_gap(&cluster), "known issue: {deliveries} deliveries have not filled the gap");
+}

@@ -1,0 +1,24 @@
+# Delays that kept growing stopped downloads for good (partly open)
+
+## How it showed
+An independent review reasoned it. In the simulator, a validator whose round trip was as long as all the time so far had not downloaded three small batches after 40,000 s, and had not
+filled a gap among its blocks. Every message had been delivered or was on its way. It did get new blocks, since a request for decisions is never given up (O4).
+
+## Cause
+A late request was cancelled and its answer dropped. The next round had twice the time, but by then the delay had more than doubled.
+
+## Fix
+Once a request's time has been doubled three times, being late does not cancel it, if it is the only such request to that peer. Its search goes on as before, so a silent peer holds nobody up.
+The answer still has to name that request and its question (R10), and is checked like any other. It ends no other request, and does not make its source trusted again.
+
+## Test
+`sim/tests/stories/growing_delays.rs`. The batches now come within 142 s, and the gap and its batches within 182 s. Both stories failed without the fix.
+
+## What is left
+A scheduler that also picks the moment of each late answer can still make it useless. One for blocks is dropped in the pause between two rounds, as
+`it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows, which is expected to fail. By reasoning, the one open request can also be spent, each time, on what that peer does not have.
+To close that, each peer needs a fair queue of all late questions, in bounded memory, which was not built. A fast-forward also drops the answers to an earlier attempt with another target,
+which matters only if no peer still has the decisions. And real connections end after a long silence, with all that was under way.
+
+## Cost
+Each peer may hold one of its 16 requests, with the credit for it, until it answers, reconnects or is no longer needed. That answer may be a duplicate. The wire is unchanged.
