@@ -12,6 +12,8 @@ use std::{
     path::Path,
 };
 
+use super::if_present;
+
 /// The most files and folders that are synced one by one. A larger tree has its whole file system
 /// synced, which may wait for other programs' writes, but takes no longer for a long log.
 const SYNCED_SINGLY: usize = 1000;
@@ -33,7 +35,7 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     create_folders(folder)?;
     let draft = folder.join(OsString::from_iter([".".as_ref(), name, ".draft".as_ref()]));
     // A draft that a crash left behind may have other permissions.
-    super::if_present(fs::remove_file(&draft))?;
+    if_present(fs::remove_file(&draft))?;
     let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
     file.write_all(bytes)?;
     file.sync_all()?;
@@ -41,13 +43,15 @@ pub fn write_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
     sync(&Path::new(".").join(folder))
 }
 
-/// Makes all that is in `root` durable, at any depth.
+/// Makes all that is in `root` durable, at any depth. What is deleted meanwhile is passed over, and is
+/// missed by whoever needs it.
 pub(super) fn sync_tree(root: &Path) -> io::Result<()> {
     let (mut found, mut folders) = (Vec::new(), VecDeque::from([root.to_owned()]));
     // A folder on each device that the tree touches: the archive may be a volume of its own.
     let mut devices = BTreeMap::from([(fs::metadata(root)?.dev(), root.to_owned())]);
     while let Some(folder) = folders.pop_front() {
-        for entry in if_ours(fs::read_dir(&folder))?.into_iter().flatten() {
+        let entries = if_present(if_ours(fs::read_dir(&folder)))?.flatten();
+        for entry in entries.into_iter().flatten() {
             let path = entry?.path();
             // What cannot even be looked at is named by whoever needs to read it.
             let Ok(metadata) = fs::metadata(&path) else { continue };
@@ -63,14 +67,14 @@ pub(super) fn sync_tree(root: &Path) -> io::Result<()> {
         }
         found.push(folder);
     }
-    found.iter().try_for_each(|path| sync_if_ours(path))
+    found.iter().try_for_each(|path| if_present(sync_if_ours(path)).map(drop))
 }
 
 /// Makes the content of a file, or the names in a folder, durable.
 pub(super) fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()?;
     #[cfg(test)]
-    tests::SYNCED.with_borrow_mut(|synced| synced.push(path.to_owned()));
+    tests::after_sync(path);
     Ok(())
 }
 
@@ -82,7 +86,7 @@ fn sync_if_ours(path: &Path) -> io::Result<()> {
 fn sync_file_system(folder: &Path) -> io::Result<()> {
     if_ours(File::open(folder).and_then(|it| Ok(rustix::fs::syncfs(it)?)))?;
     #[cfg(test)]
-    tests::SYNCED.with_borrow_mut(|synced| synced.push(folder.join(tests::FILE_SYSTEM)));
+    tests::after_sync(&folder.join(tests::FILE_SYSTEM));
     Ok(())
 }
 
@@ -112,7 +116,16 @@ mod tests {
     /// What is noted below a folder when all of its file system has been synced.
     pub const FILE_SYSTEM: &str = "..";
 
-    thread_local!(pub static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default());
+    thread_local! {
+        static SYNCED: RefCell<Vec<PathBuf>> = RefCell::default();
+        /// A folder that somebody else deletes after the next sync.
+        static DOOMED: RefCell<Option<PathBuf>> = RefCell::default();
+    }
+
+    pub fn after_sync(path: &Path) {
+        SYNCED.with_borrow_mut(|synced| synced.push(path.to_owned()));
+        DOOMED.take().inspect(|folder| fs::remove_dir_all(folder).unwrap());
+    }
 
     #[track_caller]
     fn assert_synced(root: &Path, paths: &[&str]) {
@@ -131,6 +144,19 @@ mod tests {
         FolderDisk::open(root.path().join("new/data")).unwrap();
         let folders = ["", "new", "new/data", "new/data/archive", "new/data/archive/log"];
         assert_synced(root.path(), &[&files[..], &folders].concat());
+    }
+
+    #[test]
+    fn what_is_deleted_during_the_walk_is_passed_over_and_the_rest_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        for file in ["owner", "chunks/0", "archive/log/pack"] {
+            write_file(&root.path().join(file), b"copied", 0o600).unwrap();
+        }
+        SYNCED.take();
+        DOOMED.set(Some(root.path().join("chunks")));
+        sync_tree(root.path()).unwrap();
+        assert!(!root.path().join("chunks").exists());
+        assert_synced(root.path(), &["", "owner", "archive/log", "archive/log/pack"]);
     }
 
     #[test]
