@@ -45,8 +45,8 @@ impl Chunks {
         }
         let segment = self.writer.with(|| self.recover(), Series::close_first)?;
         let is_indexed = |(location, stored): &(Location, Stored)| {
-            let digest = stored.header.digest();
-            self.index.lock().locations.get(&digest) == Some(location)
+            let (digest, index) = (stored.header.digest(), self.index.lock());
+            index.locations.get(&digest) == Some(location) && index.has_written(*location, stored)
         };
         let frames = Location::scan(&self.files, FOLDER, segment)?.filter(is_indexed);
         let chunks: Vec<_> = frames.map(|(_, stored)| stored).collect();
@@ -103,7 +103,8 @@ impl Chunks {
         self.losses.save()?;
         let mut index = self.index.lock();
         index.locations.retain(|_, location| location.segment != segment);
-        series.manifest.state = index.progress;
+        let evicted = index.written.get(&segment).map(|it| it.size_and_sum());
+        series.manifest.state = Progress { evicted, ..index.progress };
         drop(index);
         series.delete_first()?;
         self.index.lock().remove_segment(segment);

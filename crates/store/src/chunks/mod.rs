@@ -6,6 +6,7 @@
 mod budget;
 mod evict;
 mod fate;
+mod footprint;
 mod recover;
 mod spilled;
 
@@ -19,8 +20,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
-use self::budget::Budget;
-pub(crate) use self::recover::Footprint;
+pub(crate) use self::footprint::Footprint;
+use self::{budget::Budget, footprint::Written};
 use crate::{
     Result, Settings,
     disk::Files,
@@ -62,20 +63,28 @@ pub(crate) struct Progress {
     /// The archive has no spilled chunks in the folders below.
     swept: Slot,
     /// The edition of the [catalogue](crate::archive::spills) that lists all that was evicted.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     edition: u64,
     /// The highest [`Stored::unordered_at`] that it has ever held.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     newest_block: u64,
+    /// The size and the [sum](footprint) of the segment before the first.
+    #[serde(deserialize_with = "default_if_absent")]
+    evicted: Option<(u64, u32)>,
 }
 
 /// What earlier releases have written ends early.
-fn zero_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(rest).unwrap_or(0))
+fn default_if_absent<'de, D, T>(rest: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Default + Deserialize<'de>,
+{
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 pub(crate) struct Chunks {
     files: Files,
+    settings: Settings,
     budget: Budget,
     losses: Arc<Losses>,
     index: Mutex<Index>,
@@ -89,7 +98,7 @@ struct Index {
     locations: BTreeMap<Digest, Location>,
     /// What each segment costs of the budget: never less than its size.
     charges: BTreeMap<u32, u64>,
-    sizes: BTreeMap<u32, u64>,
+    written: BTreeMap<u32, Written>,
     /// What a refused commit is waiting for.
     wanted: u64,
     progress: Progress,
@@ -106,7 +115,12 @@ impl Index {
 
     fn remove_segment(&mut self, segment: u32) {
         self.charges.remove(&segment);
-        self.sizes.remove(&segment);
+        self.progress.evicted = self.written.remove(&segment).map(|it| it.size_and_sum());
+    }
+
+    /// Whether `stored` is what was written `at` that place. The file may have been swapped since.
+    fn has_written(&self, at: Location, stored: &Stored) -> bool {
+        self.written.get(&at.segment).is_some_and(|written| written.has(at, stored))
     }
 }
 
@@ -114,6 +128,7 @@ impl Chunks {
     pub fn new(files: &Files, settings: &Settings, losses: Arc<Losses>) -> Self {
         Self {
             files: files.clone(),
+            settings: *settings,
             budget: Budget::of(settings),
             losses,
             index: Mutex::default(),
@@ -213,13 +228,11 @@ impl Chunks {
         }
         series.sync()?;
         let mut index = self.index.lock();
-        chunks.iter().for_each(|stored| index.note_block(stored));
-        for (digest, location) in locations {
+        for ((digest, location), stored) in locations.into_iter().zip(chunks) {
+            index.note_block(stored);
             *index.charges.entry(location.segment).or_default() +=
                 self.budget.charge(location.size.into());
-            index
-                .sizes
-                .insert(location.segment, u64::from(location.offset) + u64::from(location.size));
+            index.written.entry(location.segment).or_default().push(location, stored);
             index.locations.insert(digest, location);
         }
         Ok(())
@@ -232,12 +245,13 @@ impl Chunks {
                 return Ok(None);
             };
             let stored = location.read::<Stored>(&self.files, FOLDER)?;
-            if let Some(stored) = stored.filter(|stored| stored.header.digest() == *digest) {
+            let stored = stored.filter(|stored| stored.header.digest() == *digest);
+            let mut index = self.index.lock();
+            if let Some(stored) = stored.filter(|stored| index.has_written(location, stored)) {
                 return Ok(Some(stored.chunk));
             }
             // Unless an eviction has moved it meanwhile, it is damaged. It then comes back, as part
             // of the whole log, when its batch is retrieved.
-            let mut index = self.index.lock();
             if index.locations.get(digest) == Some(&location) {
                 index.locations.remove(digest);
                 self.lose(location.segment);

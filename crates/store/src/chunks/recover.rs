@@ -1,27 +1,18 @@
 //! Finding out what the chunk store holds, and listing what it should hold and does not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
 use tidelog_core::Digest;
 
-use super::{Chunks, FOLDER, Progress, Stored, zero_if_absent};
+use super::{Chunks, FOLDER, Progress, Stored, Written};
 use crate::{
-    Result,
+    Result, Settings,
     format::{Location, Manifest, Segment, Series, segment_path},
     losses::Loss,
 };
 
-/// What the journal keeps of the chunk store, so that an old copy of that shows.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Footprint {
-    /// How many bytes of each segment were synced, by its number.
-    pub sizes: BTreeMap<u32, u64>,
-    /// The newest block as of which it has held a chunk. That is lower in the chunk store of an earlier disk,
-    /// however many and long its segments are.
-    #[serde(deserialize_with = "zero_if_absent")]
-    pub newest_block: u64,
-}
+/// How many chunks of a segment a start verifies. One validator has written it, so a few tell which.
+const SAMPLED_CHUNKS: usize = 4;
 
 impl Chunks {
     pub fn reopen(&self) -> Result<()> {
@@ -40,19 +31,22 @@ impl Chunks {
             self.index.lock().progress = series.manifest.state;
         }
         for segment in known.unwrap_or(0).clamp(first, last)..=last {
-            let frames = Location::scan::<Stored>(&self.files, FOLDER, segment)?;
-            let frames = frames.inspect(|(_, stored)| self.index.lock().note_block(stored));
-            let found: Vec<_> = frames.map(|(at, stored)| (stored.header.digest(), at)).collect();
+            let (mut found, mut written) = (Vec::new(), Written::default());
+            for (at, stored) in self.own_frames(segment)? {
+                self.index.lock().note_block(&stored);
+                written.push(at, &stored);
+                found.push((stored.header.digest(), at));
+            }
             let charges =
                 found.iter().map(|(_, location)| self.budget.charge(location.size.into()));
-            let size = self.files.size(&segment_path(FOLDER, segment))?;
-            let charge = charges.sum::<u64>().max(size);
+            written.size = self.files.size(&segment_path(FOLDER, segment))?;
+            let charge = charges.sum::<u64>().max(written.size);
             if known.is_some() {
                 self.forget_all_but(segment, found.iter().map(|(digest, _)| *digest).collect());
             }
             let mut index = self.index.lock();
             index.charges.insert(segment, charge);
-            index.sizes.insert(segment, size);
+            index.written.insert(segment, written);
             index.locations.extend(found);
         }
         let indexed = Vec::from_iter(self.index.lock().charges.keys().copied());
@@ -68,6 +62,21 @@ impl Chunks {
         }
         self.losses.save()?;
         Ok(series)
+    }
+
+    /// The good frames of a segment, without the chunks of other validators. Those count as damage.
+    fn own_frames(&self, segment: u32) -> Result<Vec<(Location, Stored)>> {
+        let Settings { thresholds, me, .. } = self.settings;
+        let is_own = |(_, it): &(Location, Stored)| {
+            it.chunk.clone().verify(thresholds, &it.header, me).is_some()
+        };
+        let mut frames = Vec::from_iter(Location::scan::<Stored>(&self.files, FOLDER, segment)?);
+        // An empty batch has the same chunk for everybody.
+        if !frames.iter().filter(|(_, it)| it.header.length > 0).take(SAMPLED_CHUNKS).all(is_own) {
+            self.files.report_damage(&segment_path(FOLDER, segment));
+            frames.retain(is_own);
+        }
+        Ok(frames)
     }
 
     /// Opening the series writes a last segment anew that has lost its end, and so it does a lost
@@ -103,28 +112,5 @@ impl Chunks {
         let path = segment_path(FOLDER, segment);
         self.files.report_damage(&path);
         self.losses.add(Loss::Chunks(path));
-    }
-
-    /// Its footprint, with the sizes of the segments from `first` on.
-    pub fn footprint(&self, first: u32) -> Footprint {
-        let index = self.index.lock();
-        let sizes = index.sizes.range(first..).map(|(segment, size)| (*segment, *size)).collect();
-        Footprint { sizes, newest_block: index.progress.newest_block }
-    }
-
-    /// Lists a loss if a segment is shorter or the store older than the journal says. An old copy of a segment or of the
-    /// manifest is flawless by itself, so nothing else can tell that one has been put back.
-    pub fn compare_footprint(&self, journaled: &Footprint) -> Result<()> {
-        let Footprint { sizes, newest_block } = self.footprint(0);
-        let first = sizes.keys().next().copied().unwrap_or(0);
-        let shorter = journaled.sizes.range(first..).find(|(it, size)| sizes.get(it) < Some(size));
-        let older = sizes.last_key_value().filter(|_| newest_block < journaled.newest_block);
-        if let Some((segment, _)) = shorter.or(older) {
-            if self.losses.look(|lost| lost.chunks.is_none()) {
-                self.lose(*segment);
-            }
-            self.files.report_damage(&segment_path(FOLDER, *segment));
-        }
-        self.losses.save()
     }
 }

@@ -114,8 +114,7 @@ impl State {
     }
 
     pub fn apply(&mut self, changes: Vec<Change>, grown: Footprint) {
-        self.chunks.sizes.extend(grown.sizes);
-        self.chunks.newest_block = grown.newest_block;
+        self.chunks.extend(grown);
         for change in changes {
             match change {
                 Change::Record(key, Some(value)) => {

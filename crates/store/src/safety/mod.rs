@@ -107,7 +107,7 @@ impl Safety {
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
-            self.chunks.compare_footprint(&state.chunks)?;
+            self.chunks.compare_footprint(&state.chunks, state.newest_block)?;
             let mut state = State { was_opened: true, chunks: self.chunks.footprint(0), ..state };
             if log_length < state.log_length {
                 // The log may have grown after the last commit, as far as the blocks go.
@@ -196,12 +196,12 @@ impl Safety {
         }
         let newest = self.state.read().chunks.sizes.last_key_value().map(|(it, size)| (*it, *size));
         let mut grown = self.chunks.footprint(newest.map_or(0, |(segment, _)| segment));
-        grown.sizes.retain(|segment, size| newest != Some((*segment, *size)));
+        grown.retain(|segment, size| newest != Some((segment, size)));
         writing.journal.append(&changes, &grown)?;
         self.state.write().apply(changes, grown);
         if writing.journal.is_overgrown() {
             let first = self.chunks.segments().start;
-            self.state.write().chunks.sizes.retain(|segment, _| u64::from(*segment) >= first);
+            self.state.write().chunks.retain(|segment, _| u64::from(segment) >= first);
             writing.journal = self.rewrite(&self.state.read())?;
         }
         Ok(())

@@ -3,9 +3,9 @@
 //! It checks one thing. Once the damage has been met, the validator gives the cue to replace the next
 //! disk only when it can serve every chunk that it owes, and it does come to give it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_store::{Disk, MemoryDisk, Settings, rebuild};
+use tidelog_store::{Disk, Settings, rebuild};
 
 use crate::{
     history::{History, settings},
@@ -15,7 +15,7 @@ use crate::{
 
 const BLOCKS: usize = 56;
 /// More steps of maintenance than the longest rest of the scrub and a pass take for so small a store.
-const STEPS_TO_SCRUB: usize = 620;
+pub const STEPS_TO_SCRUB: usize = 620;
 const STEPS_TO_RESTORE: usize = 100;
 
 #[derive(Clone, Debug)]
@@ -107,9 +107,12 @@ fn tell(
         Story::RunningAndAsked | Story::StoppedAndAsked | Story::StoppedAndRebuilt => {}
     }
     let has_read_all = matches!(story, Story::RunningAndScrubbed | Story::StoppedAndRebuilt);
-    // Old blocks may be in their cache, until the peers' first round has pushed them out.
-    let rounds = if path.starts_with("blocks/") { 2 } else { 1 };
-    let is_met = has_read_all || (0..rounds).any(|_| validator.first_unserved().is_some());
+    let is_refused = || validator.first_unserved().is_some();
+    // Old blocks may be in their cache, until the peers' first round has pushed them out. If a read has
+    // seen the damage, that round must be enough.
+    let was_cached =
+        || path.starts_with("blocks/") && validator.store.health().damaged_files.is_empty();
+    let is_met = has_read_all || is_refused() || was_cached() && is_refused();
     if restarts {
         validator = validator.restart();
         if !is_met {
@@ -120,7 +123,7 @@ fn tell(
     await_the_cue(validator)
 }
 
-fn await_the_cue(mut validator: Validator) -> Result<(), String> {
+pub fn await_the_cue(mut validator: Validator) -> Result<(), String> {
     // It looks between the two, since peers may be quicker than the scrub.
     for work in [Validator::restore, Validator::maintain].repeat(STEPS_TO_RESTORE) {
         if validator.gives_the_cue() {
@@ -237,8 +240,9 @@ fn a_power_cut_at_any_write_of_a_restoration_does_not_falsify_the_cue() {
 }
 
 /// Each of those files is flawless by itself, and together they agree.
-fn put_back(machine: &Machine, backup: &Machine, folders: &[&str]) {
-    for path in folders.iter().flat_map(|folder| machine.files_in(folder)) {
+pub fn put_back(machine: &Machine, backup: &Machine, folders: &[&str]) {
+    let files = |of: &Machine| Vec::from_iter(folders.iter().flat_map(|it| of.files_in(it)));
+    for path in BTreeSet::from_iter([files(machine), files(backup)].concat()) {
         let content = backup.disk.read(&path, 0, usize::MAX);
         inflict(machine, &path, &content.map_or(Harm::Deleted, Harm::PutBack));
     }
@@ -285,33 +289,4 @@ fn nor_does_a_note_that_is_put_back_after_an_eviction_was_tried_twice() {
         let validator = Validator::start(&machine, &history, role, decided);
         assert_eq!(await_the_cue(validator), Ok(()), "sync {failing_sync} failed");
     }
-}
-
-/// The disk is replaced, and later gets `files` from a backup of the one before. That lived longer, so none is
-/// shorter than the journal says.
-fn put_back_from_an_earlier_disk(segment_bytes: u32, files: &str) -> Result<(), String> {
-    let (history, role) = (clean(), Role::OnlyVotes);
-    let settings = Settings { segment_bytes, ..settings() };
-    let (earlier, machine) = (Machine::new(settings), Machine::with(MemoryDisk::new(0), settings));
-    for (machine, decided, blocks) in [(&earlier, 0, BLOCKS), (&machine, BLOCKS, 20)] {
-        let mut validator = Validator::start(machine, &history, role, decided);
-        (0..blocks).for_each(|_| validator.take_part_in_a_block());
-        await_the_cue(validator).unwrap();
-    }
-    put_back(&machine, &earlier, &[files]);
-    let validator = Validator::start(&machine, &history, role, BLOCKS + 20);
-    validator.first_unserved();
-    await_the_cue(validator)
-}
-
-#[test]
-fn the_chunks_of_an_earlier_disk_do_not_pass_for_those_of_its_successor() {
-    put_back_from_an_earlier_disk(1_000_000, "chunks/").unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn nor_does_one_closed_segment_of_an_earlier_disk() {
-    let outcome = put_back_from_an_earlier_disk(2000, "chunks/0000000001");
-    assert_eq!(outcome, Ok(()), "known issue: the chunks that it has replaced are not missed");
 }
