@@ -156,6 +156,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Chunks were deleted for a release that a crash could forget](bug-release-used-before-it-was-saved.md)
 - [What a plain `fsck` has found was not known to the validator](bug-plain-fsck-tells-nobody.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
+- [A file that was deleted during a start ended it](bug-file-deleted-during-a-start.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)
 - [An older `submit --lines` that was still running could have a line paid again](bug-older-submit-still-running.md)
 - [A large receipt never arrived on a thin link](bug-large-receipts-on-a-thin-link.md)
@@ -168,6 +169,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Forged buckets could mislead the reader of an old mended batch](bug-forged-recodings.md)
 - [A forged pack could hide a loss behind a true leaf or a matching CRC](bug-forged-forms-and-sums.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
+- [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)

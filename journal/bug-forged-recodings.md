@@ -14,12 +14,13 @@ The reader believed a root that k validators gave, and each of those believed it
 The leaf is on every validator's own disk. So a recoding now travels with the leaf's hash, k must agree on both, and the rebuilt batch must give that leaf (R6). If it does not, the reader passes over that root and asks on.
 That makes an untagged recoding safe to serve. It might still be a loss that nobody sees, so it is also listed for repair when it is met, and comes back with a tag (S10).
 Validators that upgrade together repair from each other's untagged chunks.
-Bytes that belong to no transaction are under no leaf (P1). A forger of k buckets can change those until the repair, which changes no answer, and can destroy the batch in any case.
+**Still open:** bytes that belong to no transaction are under no leaf (P1). A forger of k buckets can change those before the repair, which then keeps them. That changes no transaction, and such a forger can destroy the batch in any case.
 
 ## Test
 
 `a_forged_recoding_misleads_nobody_however_many_give_it` and `k_forged_archives_mislead_no_new_disk_and_are_repaired` fail without the check of the leaf.
 `a_forged_recoding_in_the_place_of_one_that_never_had_a_tag_is_repaired_once_and_for_all` fails without the repair. `untagged_archives.rs` also upgrades a whole cluster at once.
+`nor_do_they_change_the_bytes_that_belong_to_no_transaction` shows what is open.
 
 ## Cost
 

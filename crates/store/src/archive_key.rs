@@ -20,27 +20,32 @@ impl ArchiveKey {
     }
 
     pub(crate) fn tag(&self, archived: &Archived) -> Digest {
-        Digest(self.mac(archived, archived.is_whole()).finalize().into_bytes().into())
+        Digest(self.mac(archived, form(archived)).finalize().into_bytes().into())
     }
 
     pub(crate) fn has_made(&self, tag: &Digest, archived: &Archived) -> bool {
-        let fits = |as_whole| self.mac(archived, as_whole).verify_slice(&tag.0).is_ok();
-        // A whole batch may stand for its chunk, as it did in the first tags, but not the other way round.
-        fits(false) || archived.is_whole() && fits(true)
+        self.mac(archived, form(archived)).verify_slice(&tag.0).is_ok()
+    }
+
+    /// Whether it is a tag of an earlier release, which was the same for a whole batch and for its chunk.
+    pub(crate) fn has_made_formless(&self, tag: &Digest, archived: &Archived) -> bool {
+        self.mac(archived, b"").verify_slice(&tag.0).is_ok()
     }
 
     /// The leaf names the slot and the header. These and the recoding's root decide all other bytes.
-    fn mac(&self, archived: &Archived, as_whole: bool) -> Hmac<Sha256> {
+    fn mac(&self, archived: &Archived, form: &[u8]) -> Hmac<Sha256> {
         let mut mac = Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length");
         mac.update(&archived.leaf().hash().0);
         if let Some(recoding) = archived.recoding() {
             mac.update(&recoding.root.0);
         }
-        if as_whole {
-            mac.update(b"whole");
-        }
+        mac.update(form);
         mac
     }
+}
+
+fn form(archived: &Archived) -> &'static [u8] {
+    if archived.is_whole() { b"whole" } else { b"chunk" }
 }
 
 impl fmt::Debug for ArchiveKey {

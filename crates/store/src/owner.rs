@@ -1,7 +1,7 @@
 //! Whose data folder it is.
 //!
 //! The file `owner` names the cluster and the validator. It is the first thing that is written to
-//! a folder, at its founding or after a wipe, and it never changes. The journal names them too, so
+//! a folder, at its founding or after a wipe, and its content never changes. The journal names them too, so
 //! either file alone is enough to refuse another validator.
 
 use std::fmt;
@@ -67,6 +67,14 @@ impl Owner {
             files.report_damage(PATH);
         }
         if named.is_none() || files.has_damage(PATH) {
+            note::write(files, PATH, &self)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the name in a claimed folder this release's version, so that earlier ones refuse the folder.
+    pub(crate) fn renew(self, files: &Files) -> Result<()> {
+        if files.read_whole(PATH)? != Some(note::encode(PATH, &self)) {
             note::write(files, PATH, &self)?;
         }
         Ok(())

@@ -104,6 +104,7 @@ impl Store {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
         let reserve = Reserve::give_up(&files)?;
+        settings.owner().renew(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
         let own_frames = own_frames(settings, blocks.clone());

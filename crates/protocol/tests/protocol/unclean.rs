@@ -1,7 +1,7 @@
 //! Batches that no bytes code to: mended or invalid, from chunks or on the word of those who have
 //! judged them (rules F6, R2 and R6).
 
-use tidelog_core::{Header, Leaf, Recoding, Slot, ValidatorId};
+use tidelog_core::{Batch, Header, Leaf, Recoding, Slot, ValidatorId};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Message, Recoded};
 
 use crate::harness::*;
@@ -154,6 +154,35 @@ fn a_forged_recoding_misleads_nobody_however_many_give_it() {
         reader.run(60 * SECOND, holding(|peer, form| recoded(&forged, leaf(peer), peer, form)));
         assert_eq!(reader.entry(), None);
     }
+}
+
+/// What a reader makes of a liar's batch that ends with bytes of no transaction, once archives have others there.
+fn with_forged_filler() -> (Stored, Batch) {
+    let plain = Stored::of(PAYMENT);
+    let ending_with = |filler: &[u8]| {
+        let bytes = [plain.batch.bytes(), filler].concat();
+        let header = Header { length: bytes.len() as u32, ..plain.header };
+        Stored::of_batch(Batch::framed(&header, bytes.into()).unwrap())
+    };
+    let (stored, forged) = (ending_with(b"filler").spoilt(true), ending_with(b"forged"));
+    let mut reader = Reader::new(stored.header);
+    reader.run(60 * SECOND, holding(|peer, form| recoded(&forged, stored.leaf(), peer, form)));
+    let entry = reader.entry().unwrap();
+    assert_eq!(entry.leaf, stored.leaf());
+    let batch = entry.batch.clone().unwrap();
+    (stored, batch)
+}
+
+#[test]
+fn forged_recodings_that_give_the_true_leaf_change_no_transaction() {
+    assert_eq!(Vec::from_iter(with_forged_filler().1.transactions()), [PAYMENT]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_do_they_change_the_bytes_that_belong_to_no_transaction() {
+    let (stored, read) = with_forged_filler();
+    assert_eq!(read, stored.batch, "known issue: no leaf covers those bytes");
 }
 
 #[test]

@@ -105,3 +105,20 @@ fn k_forged_archives_mislead_no_new_disk_and_are_repaired() {
     assert_eq!(recoded_roots(&cluster, slot), before);
     cluster.run_until_quiet().read_everything();
 }
+
+#[test]
+fn their_repair_outlasts_power_cuts_while_f_are_down() {
+    let (mut cluster, mended) = thinned_without_tags();
+    let before = recoded_roots(&cluster, mended[0]);
+    upgrade(&mut cluster).kill(6);
+    for moments in 1..20 {
+        cluster.run_for(moments * MOMENT);
+        (1..6).for_each(|id| _ = cluster.kill(id));
+        (1..6).for_each(|id| _ = cluster.start(id));
+    }
+    cluster.run_until("five to be restored", |it| (1..6).all(|id| it.is_restored(id)));
+    cluster.start(6).run_until("the last to be restored", |it| it.is_restored(6));
+
+    assert_eq!(recoded_roots(upgrade(&mut cluster), mended[0]), before);
+    assert!((1..7).all(|id| cluster.stores(id).store().log().first_damaged().is_none()));
+}

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{VERSION, strip_checksum, with_checksum};
+use super::{VERSION, strip_checksum, version_of, with_checksum};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 8] = b"tidelog\0";
@@ -28,7 +28,7 @@ pub(super) fn mark(path: &str, which: usize, synced: u64) -> (u64, Vec<u8>) {
 
 /// All that comes before the first frame. The preamble is the same in every version to come.
 pub(super) fn opening(path: &str, synced: u64) -> Vec<u8> {
-    let preamble = with_checksum("", 0, &[&MAGIC[..], &VERSION.to_le_bytes()].concat());
+    let preamble = with_checksum("", 0, &[&MAGIC[..], &version_of(path).to_le_bytes()].concat());
     [preamble, mark(path, 0, synced).1, mark(path, 1, synced).1].concat()
 }
 
@@ -122,8 +122,10 @@ impl Scan {
     pub fn new(path: &str, file: &Bytes) -> Result<Self> {
         let preamble = file.get(..PREAMBLE).and_then(|stored| strip_checksum("", 0, stored));
         let version = preamble.and_then(|bytes| bytes.strip_prefix(MAGIC)?.try_into().ok());
-        if let Some(found) = version.map(u32::from_le_bytes).filter(|found| *found != VERSION) {
-            return Err(Error::Version { path: path.to_owned(), found, expected: VERSION });
+        let expected = version_of(path);
+        let is_unknown = |found: &u32| !(VERSION..=expected).contains(found);
+        if let Some(found) = version.map(u32::from_le_bytes).filter(is_unknown) {
+            return Err(Error::Version { path: path.to_owned(), found, expected });
         }
         let marks = [PREAMBLE, PREAMBLE + MARK].map(|at| {
             let bytes = strip_checksum(path, at as u64, file.get(at..at + MARK)?)?;

@@ -19,8 +19,14 @@ pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path};
 pub(crate) use table::Table;
 
-/// The version of everything that this crate writes.
+/// The version of everything that this crate writes, but for the name of the owner.
 const VERSION: u32 = 2;
+
+/// The version that the file at `path` is written with. Every release reads the owner's name first, so a higher
+/// one there keeps out those that would take today's packs for lost.
+fn version_of(path: &str) -> u32 {
+    if path == "owner" { 3 } else { VERSION }
+}
 
 /// A checksum that also covers where the bytes belong, so that a write or a file in the wrong place
 /// counts as damage.

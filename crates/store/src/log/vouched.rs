@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tidelog_core::{Digest, Slot};
 
 use super::{Archived, Row, WholeLog};
-use crate::{Result, archive::packs::Section};
+use crate::{ArchiveKey, Result, Retention, archive::packs::Section};
 
 impl WholeLog {
     /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
@@ -25,10 +25,27 @@ impl WholeLog {
         slot: Slot,
         fits: impl Fn(&Archived) -> bool,
     ) -> Result<Option<Archived>> {
+        self.find_tagged(slot, |key, tag, archived| {
+            let is_formless = || key.has_made_formless(tag, archived) && self.is_enough(archived);
+            (key.has_made(tag, archived) || is_formless()) && fits(archived)
+        })
+    }
+
+    fn find_tagged(
+        &self,
+        slot: Slot,
+        accepts: impl Fn(&ArchiveKey, &Digest, &Archived) -> bool,
+    ) -> Result<Option<Archived>> {
         let Some(key) = self.settings.archive_key else { return Ok(None) };
         self.packs.find_map(Section::Log, slot, |(archived, tag): (Archived, Option<Digest>)| {
-            (key.has_made(&tag?, &archived) && fits(&archived)).then_some(archived)
+            accepts(&key, &tag?, &archived).then_some(archived)
         })
+    }
+
+    /// Whether it is all that this validator is to keep. Earlier releases did not note whether they archived a
+    /// slot whole, so a forger may have left a chunk in the place of the batch.
+    fn is_enough(&self, archived: &Archived) -> bool {
+        archived.is_whole() || self.settings.retention == Retention::Thin
     }
 
     /// What can be believed of all that the archive has of `slot`.
@@ -47,23 +64,28 @@ impl WholeLog {
                 && row.is_none_or(|row| row.mended == archived.recoding().is_some())
         };
         let tagged = self.tagged_copy(slot, fits)?;
-        if tagged.is_some() || hash.is_none() {
+        if tagged.is_some() {
             return Ok(tagged);
         }
-        // Only a whole batch under its header's root shows by itself what it is. One chunk shows neither
-        // that its batch is clean nor that no more was archived, and no leaf tells the root of a recoding.
-        let never_had_tag = row.is_some_and(|row| !row.is_tagged);
-        let untagged = self.packs.find_map(Section::Log, slot, |archived: Archived| {
-            let is_evident = archived.is_whole() && archived.recoding().is_none();
-            ((is_evident || never_had_tag) && fits(&archived)).then_some(archived)
+        // A recoding may be all that is left of its batch, so one that is in doubt is served until it is repaired.
+        // Whoever rebuilds the batch holds it against the leaf (rule R6).
+        let is_recoding = |archived: &Archived| archived.recoding().is_some();
+        let mut copy = self.find_tagged(slot, |key, tag, archived| {
+            is_recoding(archived) && key.has_made_formless(tag, archived) && fits(archived)
         })?;
-        // Such a recoding may be forged, so it is repaired, which gives it a tag. It may also be all that is
-        // left of its batch, so it is served until then. Whoever rebuilds that holds it against the leaf (rule R6).
-        if self.settings.archive_key.is_some()
-            && untagged.as_ref().is_some_and(|it| it.recoding().is_some())
-        {
+        if copy.is_none() && hash.is_some() {
+            // Only a whole batch under its header's root shows by itself what it is. One chunk shows neither
+            // that its batch is clean nor that no more was archived, and no leaf tells the root of a recoding.
+            let never_had_tag = row.is_some_and(|row| !row.is_tagged);
+            copy = self.packs.find_map(Section::Log, slot, |archived: Archived| {
+                let is_evident = archived.is_whole() && !is_recoding(&archived);
+                let is_old = never_had_tag && (self.is_enough(&archived) || is_recoding(&archived));
+                ((is_evident || is_old) && fits(&archived)).then_some(archived)
+            })?;
+        }
+        if self.settings.archive_key.is_some() && copy.as_ref().is_some_and(is_recoding) {
             self.damaged(slot);
         }
-        Ok(untagged)
+        Ok(copy)
     }
 }

@@ -1,12 +1,14 @@
 //! Whoever can write to a bucket can take data away, but cannot make its validator say anything false (rule S10).
 
-use tidelog_core::{Contents, Digest, Leaf, Recoding, Slot, codec};
+use hmac::{Hmac, KeyInit, Mac as _};
+use sha2::Sha256;
+use tidelog_core::{Contents, Digest, Hasher, Leaf, Recoding, Slot, codec};
 use tidelog_store::{ArchiveKey, Disk, Held, LogEntry, Retention, Settings};
 
 use crate::{
     adoption::{assert_complete, lose_all_but_the_archive, retrieve},
     forgery::forge_pack,
-    history::{History, ME, settings, thresholds},
+    history::{History, ME, SECRET, settings, thresholds},
     machine::{Machine, tidy},
 };
 
@@ -243,15 +245,58 @@ fn a_whole_batch_that_is_swapped_for_its_chunk_is_a_loss_with_its_tag_or_without
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_is_one_that_an_earlier_release_has_archived() {
-    let (entries, untagged) =
-        (history().entries(0..SLOTS), Settings { archive_key: None, ..settings() });
+    let (history, untagged) = (history(), Settings { archive_key: None, ..settings() });
+    let entries = history.entries(0..SLOTS);
     let old = archiving(&entries, Settings { retention: Retention::Whole, ..untagged });
     replace_pack(&old, &archiving(&entries, untagged), Slot(1));
-    let held = upgraded(&old).open().log().read(Slot(1)).unwrap();
-    assert!(
-        held == Some(Held::Damaged),
-        "known issue: it takes the slot for one that it has thinned"
-    );
+    let store = upgraded(&old).open();
+    assert_eq!(store.log().read(Slot(1)).unwrap(), Some(Held::Damaged));
+    assert_eq!(retrieve(&store, &history), [1, MENDED]);
+    assert_eq!(store.log().read(Slot(1)).unwrap(), Some(Held::Whole(history.entry(1))));
+}
+
+/// Gives each slot the tag of 9fda282, which was the same for a whole batch and for its chunk.
+fn give_first_tags(machine: &Machine, history: &History) {
+    let key = Hasher::new(b"tidelog/archive/").bytes(&SECRET).bytes(&settings().cluster.0).finish();
+    for (path, entry) in machine.files_in("archive/log/").iter().zip(history.entries(0..SLOTS)) {
+        let mut mac = Hmac::<Sha256>::new_from_slice(&key.0).unwrap();
+        mac.update(&entry.leaf.hash().0);
+        entry.recoding.inspect(|recoding| mac.update(&recoding.root.0));
+        let tag: [u8; 32] = mac.finalize().into_bytes().into();
+        forge_pack(machine, (path, path), |frames| *frames[0].last_chunk_mut().unwrap() = tag);
+    }
+}
+
+/// A forger may have swapped them. But all validators may also have changed `keep`, so it serves what it has.
+#[test]
+fn a_validator_that_keeps_batches_whole_repairs_the_chunks_that_have_its_first_tags() {
+    let history = history();
+    let thinned = archiving(&history.entries(0..SLOTS), settings());
+    give_first_tags(&thinned, &history);
+    for loses_its_disk in [false, true] {
+        let whole = Settings { retention: Retention::Whole, ..thinned.settings };
+        let machine = Machine::with(thinned.disk.snapshot(), whole);
+        let store = machine.open();
+        assert!(store.chunk(&history.slots[0].header, Slot(0)).unwrap().is_some());
+        assert_eq!(store.log().recoding(Slot(MENDED)).unwrap(), history.entry(MENDED).recoding);
+        drop(store);
+        if loses_its_disk {
+            lose_all_but_the_archive(&machine);
+        }
+        assert_eq!(retrieve(&machine.open(), &history), Vec::from_iter(0..SLOTS));
+        assert_eq!(retrieve(&machine.open(), &history), [0; 0]);
+    }
+}
+
+#[test]
+fn the_first_tags_are_good_for_what_is_kept_as_it_was_archived() {
+    let history = history();
+    for retention in [Retention::Thin, Retention::Whole] {
+        let machine = archiving(&history.entries(0..SLOTS), Settings { retention, ..settings() });
+        give_first_tags(&machine, &history);
+        assert_eq!(retrieve(&machine.open(), &history), [0; 0]);
+        lose_all_but_the_archive(&machine);
+        assert_eq!(retrieve(&machine.open(), &history), [0; 0]);
+    }
 }

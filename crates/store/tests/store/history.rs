@@ -10,6 +10,8 @@ use tidelog_core::{
 use tidelog_store::{ArchiveKey, Commit, Judged, LogEntry, Settings};
 
 pub const ME: ValidatorId = ValidatorId(2);
+/// What the key of its archive is derived from.
+pub const SECRET: [u8; 32] = [7; 32];
 
 pub fn thresholds() -> Thresholds {
     Thresholds::of(4)
@@ -18,7 +20,7 @@ pub fn thresholds() -> Thresholds {
 /// Segments so small that a few batches fill one.
 pub fn settings() -> Settings {
     let cluster = Digest::of(b"cluster");
-    let archive_key = Some(ArchiveKey::derive(&[7; 32], cluster));
+    let archive_key = Some(ArchiveKey::derive(&SECRET, cluster));
     Settings { archive_key, segment_bytes: 2000, ..Settings::new(cluster, ME, thresholds()) }
 }
 

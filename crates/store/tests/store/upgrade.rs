@@ -47,6 +47,7 @@ fn it_opens_with_nothing_lost_wherever_the_power_fails_in_its_upgrade() {
         let mended = workload.history.entry(THINNED_MENDED.0);
         assert_eq!(store.log().recoding(THINNED_MENDED).unwrap(), mended.recoding);
         assert_eq!(store.log().first_damaged(), Some(THINNED_MENDED..THINNED_MENDED.next()));
+        assert_eq!(store.health().lost_slots(store.log().len()), 1);
         store.log().repair(&[mended]).unwrap();
         (0..SEARCH_STEPS).for_each(|_| tidy(&store).unwrap());
         let health = store.health();
@@ -62,4 +63,20 @@ fn spilled_chunks_that_it_lost_before_its_upgrade_are_missed() {
     let store = machine.open();
     tidy(&store).unwrap();
     assert!(store.health().lost_spilled > 0);
+}
+
+/// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.
+#[test]
+fn earlier_releases_refuse_a_folder_that_this_one_has_founded_or_opened() {
+    // Each of them reads this file first, and stops unless it has format 2.
+    let format = |machine: &Machine| machine.disk.read("owner", 8, 4).unwrap()[0];
+    assert_eq!(format(&Machine::new(Workload::settings())), 3);
+
+    let machine = old_machine(0);
+    machine.fsck();
+    assert_eq!(format(&machine), 2);
+    machine.open();
+    machine.disk.power_cut();
+    assert_eq!(format(&machine), 3);
+    assert!(machine.fsck().is_clean());
 }

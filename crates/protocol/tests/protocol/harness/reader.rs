@@ -26,7 +26,10 @@ pub struct Stored {
 
 impl Stored {
     pub fn of(transaction: &[u8]) -> Self {
-        let batch = Batch::of([transaction]).unwrap();
+        Self::of_batch(Batch::of([transaction]).unwrap())
+    }
+
+    pub fn of_batch(batch: Batch) -> Self {
         let encoding = Encoding::of(THRESHOLDS, batch.bytes());
         let header =
             Header::after(&opening(1, 1).tip(), &batch, encoding.commitment(), Digest::ZERO);
@@ -37,7 +40,12 @@ impl Stored {
     /// A batch in which garbage stands for the chunk of validator 0. It is mended if the row for that
     /// chunk is still the codeword's, and otherwise invalid.
     pub fn unclean(transaction: &[u8], mended: bool) -> Self {
-        let Self { header, batch, chunks: codeword } = Self::of(transaction);
+        Self::of(transaction).spoilt(mended)
+    }
+
+    /// Makes any batch [unclean](Self::unclean).
+    pub fn spoilt(self, mended: bool) -> Self {
+        let Self { header, batch, chunks: codeword } = self;
         let mut data = Vec::from_iter(codeword.iter().map(|chunk| chunk.data.clone()));
         data[0] = data[0].iter().map(|byte| !byte).collect();
         let layout = Layout::new(THRESHOLDS, header.length);
