@@ -18,7 +18,7 @@ At first the reserve took whatever room there was. An independent review showed 
 upgrade or a copy, and swallowed the room that was then made for it. Now it grows only while as much again stays free, and a start takes back only what it has found.
 
 That left a disk that was full before it had a reserve. Such a start now opens the stores on a view whose changes stay in memory, thins the oldest segment
-to the real archive, deletes its file, and only then writes the manifest. It deletes nothing if it has met damage, since it could not write that down.
+to the real archive, [overwrites the manifest in place](bug-segment-deleted-before-its-manifest.md), and deletes the file. It deletes nothing if it has met damage, since it could not write that down.
 
 ## Test
 
@@ -28,4 +28,3 @@ to the real archive, deletes its file, and only then writes the manifest. It del
 
 Up to 50 MB of the disk. A start on a disk that is short of room waits for its archive. A folder has no reserve until this release has run on it with room to spare.
 On a tight disk, a start that fails or is killed before it has taken the reserve back leaves that room free for any use.
-Without a reserve, a crash between the deletion and the manifest, or a deletion that frees no room, has one segment repaired from peers, though the archive has its chunks.

@@ -1,12 +1,13 @@
 //! Making room for a start on a full disk that has no [reserve](crate::reserve) to give up (rule S6).
 //!
 //! The stores are opened on a view of the disk whose changes stay in memory, and there the oldest segment
-//! of the log is thinned as usual, to the real archive. Only then is its file deleted, which makes room for
-//! the manifest that says so. If that is not written, its slots count as lost and are repaired,
-//! although the archive has all that was owed of them.
+//! of the log is thinned as usual, to the real archive. The real manifest is then overwritten in place, which
+//! takes no room, and only then is the segment deleted. If a power cut tears the manifest, it is made
+//! anew from the segments, which are all still there.
 
 use std::sync::Arc;
 
+use tidelog_core::Slot;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::{
@@ -24,21 +25,40 @@ pub(crate) fn thin_without_room(
 ) -> Result<bool> {
     let files = Files::new(disk.clone());
     let (mut manifest, is_found) = Manifest::<Closed>::read(&files, FOLDER)?;
-    if settings.log_budget.is_none() || !is_found || manifest.first == manifest.last {
+    if settings.log_budget.is_none() || !is_found {
         return Ok(false);
     }
+    let last_thinned = |manifest: &Manifest<Closed>| segment_path(FOLDER, manifest.first - 1);
+    // A crash can come between the change of the manifest and the removal that goes with it.
+    let is_half_done = manifest.first > 0 && files.size(&last_thinned(&manifest))? > 0;
+    if !is_half_done {
+        if manifest.first == manifest.last {
+            return Ok(false);
+        }
+        let Some(below) = thin_in_a_view(disk, archive, settings)? else { return Ok(false) };
+        manifest.note_thinning(&files, below)?;
+        manifest.first += 1;
+    }
+    // Even a manifest that was found like this may never have been synced.
+    note::overwrite(&files, &Manifest::<Closed>::path(FOLDER), &manifest)?;
+    files.remove(&last_thinned(&manifest))?;
+    // Otherwise a power cut could bring it back and not a later one, which would then count as lost.
+    files.sync_folder(FOLDER)?;
+    Ok(true)
+}
+
+/// Returns the first slot of the next segment, if the oldest is now in the archive and may go.
+fn thin_in_a_view(
+    disk: &Arc<dyn Disk>,
+    archive: &Arc<dyn Archive>,
+    settings: Settings,
+) -> Result<Option<Slot>> {
     // A start that waits for room comes here twice a second, and has already said why it waits.
-    let thinned_below = with_default(NoSubscriber::new(), || -> Result<_> {
+    with_default(NoSubscriber::new(), || {
         let view = Arc::new(ScratchDisk::over(disk.clone()));
         let (store, _) = Store::open_once(view, archive.clone(), settings)?;
         // A loss must be durable before anything is deleted, and the view's list of them is not.
         let is_done = store.log().thin()? && store.losses.search_wanted().is_none();
         Ok(is_done.then(|| store.log().thinned_below()))
-    })?;
-    let Some(thinned_below) = thinned_below else { return Ok(false) };
-    manifest.note_thinning(&files, thinned_below)?;
-    files.remove(&segment_path(FOLDER, manifest.first))?;
-    manifest.first += 1;
-    note::write(&files, &Manifest::<Closed>::path(FOLDER), &manifest)?;
-    Ok(true)
+    })
 }

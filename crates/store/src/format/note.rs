@@ -25,6 +25,14 @@ pub(crate) fn write(files: &Files, path: &str, value: &impl Serialize) -> Result
     files.replace(path, &encode(path, value))
 }
 
+/// Like [`write()`], but needs no room for a second file. A power cut can damage both copies.
+pub(crate) fn overwrite(files: &Files, path: &str, value: &impl Serialize) -> Result<()> {
+    let file = encode(path, value);
+    files.write(path, 0, &file)?;
+    files.truncate(path, file.len() as u64)?;
+    files.sync(path)
+}
+
 /// The value at `path`, unless the file is missing or both copies are damaged.
 pub(crate) fn read<T: DeserializeOwned>(files: &Files, path: &str) -> Result<Option<T>> {
     let Some(file) = files.read_whole(path)? else { return Ok(None) };

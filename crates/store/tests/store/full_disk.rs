@@ -13,8 +13,12 @@ use crate::{
 
 /// A validator with a log of 6 MB and no budget, which was killed after a write had found its disk full.
 fn filled() -> (Machine, History) {
+    filled_with(History::of(31, 100_000))
+}
+
+fn filled_with(history: History) -> (Machine, History) {
     let machine = Machine::new(Settings { segment_bytes: 500_000, ..settings() });
-    let (store, history) = (machine.open(), History::of(31, 100_000));
+    let store = machine.open();
     store.log().append(&history.entries(0..60)).unwrap();
     tidy(&store).unwrap();
     machine.disk.leave_room(0);
@@ -81,8 +85,7 @@ fn a_power_cut_at_any_write_of_such_a_start_loses_nothing() {
     }
 }
 
-fn filled_without_a_reserve() -> (Machine, History) {
-    let (machine, history) = filled();
+fn without_a_reserve((machine, history): (Machine, History)) -> (Machine, History) {
     machine.disk.free_reserve().unwrap();
     machine.disk.leave_room(0);
     (machine, history)
@@ -90,7 +93,7 @@ fn filled_without_a_reserve() -> (Machine, History) {
 
 #[test]
 fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
-    let (machine, history) = filled_without_a_reserve();
+    let (machine, history) = without_a_reserve(filled());
     let store = start_with_a_budget(&machine, Machine::new(settings()).archive).unwrap();
     assert_goes_on(&store, &history);
     assert_eq!(store.health().damaged_files, [""; 0]);
@@ -100,7 +103,7 @@ fn a_start_gets_out_of_a_disk_that_was_full_before_it_had_a_reserve() {
 fn it_deletes_nothing_for_that_if_the_archive_fails_or_the_segment_is_damaged() {
     for is_damaged in [false, true] {
         let ((machine, history), bucket) =
-            (filled_without_a_reserve(), Machine::new(settings()).archive);
+            (without_a_reserve(filled()), Machine::new(settings()).archive);
         bucket.set_down(!is_damaged);
         if is_damaged {
             machine.corrupt("log/0", &history.slots[0].bytes);
@@ -114,7 +117,7 @@ fn it_deletes_nothing_for_that_if_the_archive_fails_or_the_segment_is_damaged() 
 
 #[test]
 fn a_power_cut_at_any_write_of_a_start_without_a_reserve_loses_no_chunk() {
-    let (filled, history) = filled_without_a_reserve();
+    let (filled, history) = without_a_reserve(filled());
     for changes in 0.. {
         let (machine, bucket) = (filled.snapshot(), Machine::new(settings()).archive);
         let before = machine.disk.changes();
@@ -132,6 +135,60 @@ fn a_power_cut_at_any_write_of_a_start_without_a_reserve_loses_no_chunk() {
             break;
         }
     }
+}
+
+/// All validators may fill their disks at the same slot, so none may count on a repair by the others.
+#[test]
+fn nor_does_it_leave_a_slot_to_repair_if_the_operator_then_makes_room_and_lifts_the_budget() {
+    let (filled, history) = without_a_reserve(filled_with(History::partly_unclean(31, 100_000)));
+    for changes in 0.. {
+        let (machine, bucket) = (filled.snapshot(), Machine::new(settings()).archive);
+        let before = machine.disk.changes();
+        machine.disk.cut_power_after(changes);
+        start_with_a_budget(&machine, bucket.clone()).ok();
+        let has_ended = machine.disk.changes() <= before + changes;
+        machine.disk.power_cut();
+        machine.disk.leave_room(100_000_000);
+        let (store, _) = Store::open(machine.disk.clone(), bucket, machine.settings).unwrap();
+        for slot in 0..60 {
+            let recoding = store.log().recoding(Slot(slot)).unwrap();
+            assert!(recoding == history.entry(slot).recoding, "slot {slot}, write {changes}");
+        }
+        assert_eq!(store.log().first_damaged(), None, "write {changes}");
+        if has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
+fn nor_if_the_power_cut_tears_both_copies_of_the_manifest_that_it_overwrites() {
+    let (filled, history) = without_a_reserve(filled_with(History::partly_unclean(31, 100_000)));
+    let manifest = |machine: &Machine| machine.disk.read("log/manifest", 0, 1000).unwrap();
+    let has_overwritten = |changes| {
+        let (machine, bucket) = (filled.snapshot(), Machine::new(settings()).archive);
+        machine.disk.cut_power_after(changes);
+        start_with_a_budget(&machine, bucket.clone()).ok();
+        (manifest(&machine) != manifest(&filled)).then_some((machine, bucket))
+    };
+    let (machine, bucket) = (0..).find_map(has_overwritten).unwrap();
+    machine.disk.power_cut();
+    machine.disk.write("log/manifest", 0, &vec![0xa5; manifest(&machine).len()]).unwrap();
+    machine.disk.leave_room(LITTLE_ROOM);
+    let store = start_with_a_budget(&machine, bucket).unwrap();
+    for slot in 0..60 {
+        assert!(store.log().recoding(Slot(slot)).unwrap() == history.entry(slot).recoding);
+    }
+    assert_eq!(store.log().first_damaged(), None);
+}
+
+#[test]
+fn it_deletes_nothing_on_a_disk_where_that_would_free_no_room() {
+    let (machine, _) = without_a_reserve(filled());
+    machine.disk.set_full(true);
+    let before = machine.files_in("log/0");
+    assert!(start_with_a_budget(&machine, Machine::new(settings()).archive).is_err());
+    assert_eq!(machine.files_in("log/0"), before);
 }
 
 #[test]
