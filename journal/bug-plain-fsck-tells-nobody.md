@@ -8,7 +8,7 @@ then gave the cue until its scrub reached that slot.
 A plain `fsck` promises to write nothing. So the disk is the same, bit for bit, whether or not it has run.
 
 ## Fix
-Every start withholds the cue until the first pass of the scrub has read everything. A pass that could not read something is repeated. The only other way is
+Every start withholds the cue until the first pass of the scrub has read everything. What it could not read is [tried again](bug-pass-that-never-ends.md). The only other way is
 to have `fsck` write, which breaks its promise. At first we argued that this way breaks G10. It does not: a validator votes and serves during the pass, and no promise gives the cue a deadline.
 
 A whole search after each start would end ten times sooner, but take 160 Mbps from the bucket for days on a large log. So the pass has that pace for a minute only.

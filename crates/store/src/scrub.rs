@@ -10,11 +10,11 @@
 //! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
 //! validator is not sound either until the **first pass** after each start has read everything.
 
-use std::ops::Range;
+use std::{mem, ops::Range};
 
 use tidelog_core::{BlockNumber, Slot};
 
-use crate::{Result, Store};
+use crate::{Result, Store, format::Runs};
 
 /// How much of one store on the disk a step reads. With a step every 100 ms, that is 10 MB a second.
 const DISK_BYTES: u64 = 1_000_000;
@@ -51,10 +51,15 @@ pub(crate) struct Scrub {
 #[derive(Default)]
 struct Pass {
     /// What is left to read, while a pass is under way.
-    left: Option<Range<u64>>,
+    left: Option<Runs>,
+    /// What could not be read, and is tried again once nothing is left.
+    failed: Runs,
+    /// How many parts were last tried again.
+    retried: Option<u64>,
     /// What earlier steps have read beyond their share.
     ahead: u64,
     steps: u64,
+    /// Whether it has given up on some part.
     has_skipped: bool,
     /// Whether no pass since the start has read all of the store.
     is_first: bool,
@@ -146,23 +151,41 @@ impl Pass {
         if self.rest > 0 {
             return;
         }
-        let left = self.left.get_or_insert_with(everything);
-        while self.ahead < share && !left.is_empty() {
+        let left = self.left.get_or_insert_with(|| vec![everything()].into());
+        while self.ahead < share
+            && let Some(run) = left.last().cloned()
+        {
+            let mut unread = run.clone();
+            let outcome = read(&mut unread);
+            let taken = unread.end.max(run.start)..run.end;
+            left.remove(taken.clone());
             // A failed read ends the step, and the next goes on after it: a bad sector must not end
             // the pass.
-            let Ok(bytes) = read(left) else {
-                self.has_skipped = true;
+            let Ok(bytes) = outcome else {
+                self.failed.insert(taken);
                 break;
             };
             self.ahead += bytes.max(READ_BYTES);
         }
         self.ahead = self.ahead.saturating_sub(share);
         self.steps += 1;
-        if left.is_empty() && self.is_first && self.has_skipped {
+        if left.is_empty() {
+            self.retry_or_end();
+        }
+    }
+
+    /// Tries the failed reads again for as long as they get fewer. Over days some read is sure to fail,
+    /// so a pass that began afresh for each would never be complete.
+    fn retry_or_end(&mut self) {
+        let failed = self.failed.count();
+        let has_skipped = failed > 0;
+        if has_skipped && self.retried.is_none_or(|retried| failed < retried) {
+            (self.left, self.retried) = (Some(mem::take(&mut self.failed)), Some(failed));
+        } else if has_skipped && self.is_first {
             *self = Self::first();
-        } else if left.is_empty() {
+        } else {
             let rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
-            *self = Self { rest, has_skipped: self.has_skipped, ..Self::default() };
+            *self = Self { rest, has_skipped, ..Self::default() };
         }
     }
 }

@@ -6,7 +6,7 @@ use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings,
 use crate::{
     faults::aged,
     history::{Dispersed, History, record, settings, vote},
-    machine::Machine,
+    machine::{Machine, tidy},
     survey::{is_sound, maintain, restore},
     whole_log::{BUDGET, thinned},
     workload::Workload,
@@ -261,6 +261,33 @@ fn a_first_pass_that_could_not_read_everything_is_repeated() {
             maintain(&store, 1);
         }
         assert_eq!(store.log().first_damaged(), Some(Slot(0)..Slot(1)));
+    }
+}
+
+/// The pass over a large archive takes days, and no bucket answers every request for so long.
+#[test]
+fn reads_that_fail_now_and_then_do_not_keep_a_first_pass_or_a_search_from_ending() {
+    let history = History::of(500, 100);
+    for (log_budget, prefix) in [(None, "log/0"), (Some(0), "archive/log/000000/000/")] {
+        for is_search in [false, true] {
+            let machine =
+                Machine::new(Settings { log_budget, segment_bytes: 20_000, ..settings() });
+            let store = machine.open();
+            store.log().append(&history.entries(0..1000)).unwrap();
+            tidy(&store).unwrap();
+            if is_search {
+                machine.disk.flip_bit("log/manifest", 0);
+            }
+            let (store, mut steps) = (machine.open(), 0);
+            while !gives_cue(&store) {
+                assert!(steps < 5000, "no cue with faults in {prefix}: {:?}", store.health());
+                // A few reads work, and the next fails.
+                let fault = ReadFault::Passing { prefix: prefix.into(), good: 5, bad: 1 };
+                machine.disk.fail_reads(Some(fault));
+                maintain(&store, 1);
+                steps += 1;
+            }
+        }
     }
 }
 
