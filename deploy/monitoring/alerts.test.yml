@@ -57,12 +57,23 @@ tests:
         exp_alerts:
           - exp_labels: { instance: often, severity: page }
             exp_annotations:
-              summary: "often has halted again within a day"
+              summary: "often has halted again"
               description: "Its disk fails some writes, and it stops voting each time. Its log says why."
           - exp_labels: { instance: seldom, severity: page }
             exp_annotations:
-              summary: "seldom has halted again within a day"
+              summary: "seldom has halted again"
               description: "Its disk fails some writes, and it stops voting each time. Its log says why."
+
+  - name: halts that are days apart
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_halts_total{instance="quota"}', values: 0x10 1x4307 2x2 }
+      - { series: 'tidelog_halts_total{instance="once"}', values: 0x10 1x4310 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[3d]))
+        eval_time: 3d
+        exp_samples:
+          - { labels: '{alertname="TidelogHaltsAgain", instance="quota"}', value: 1 }
 
   - name: no block for minutes, but not for seconds
     interval: 1m

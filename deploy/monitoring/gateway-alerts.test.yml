@@ -71,3 +71,14 @@ tests:
         exp_samples:
           - { labels: '{alertname="GatewayDiskFull", instance="idle"}', value: 1 }
           - { labels: '{alertname="GatewayHaltsAgain", instance="seldom"}', value: 1 }
+
+  # A quota, at a firm that pays only every few days.
+  - input_series:
+      - { series: 'tidelog_gateway_halts_total{instance="quota"}', values: 0x10 1x4307 2x2 }
+      - { series: 'tidelog_gateway_halts_total{instance="once"}', values: 0x10 1x4310 }
+    interval: 1m
+    promql_expr_test:
+      - expr: group by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[3d]))
+        eval_time: 3d
+        exp_samples:
+          - { labels: '{alertname="GatewayHaltsAgain", instance="quota"}', value: 1 }

@@ -33,11 +33,12 @@ groups:
           description: It refuses each payment that does not fit. Make room, but delete nothing in its folder.
 
       - alert: GatewayHaltsAgain
-        # A quota or a failing disk. The gap between the two ranges keeps one passing error out of both.
-        expr: increase(tidelog_gateway_halts_total[5m]) > 0 and increase(tidelog_gateway_halts_total[1d] offset 10m) > 0
+        # A quota or a failing disk. Any earlier halt of this process counts, or of one that ran within a day.
+        # The gap between the two ranges keeps one passing error out of both.
+        expr: increase(tidelog_gateway_halts_total[5m]) > 0 and max_over_time(tidelog_gateway_halts_total[1d] offset 10m) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} has halted again within a day"
+          summary: "{{ $labels.instance }} has halted again"
           description: Its disk fails some writes, and it refuses those payments. Its log says why.
 
       - alert: GatewayOutdated
