@@ -35,8 +35,9 @@ use crate::{Config, Error, Hooks, observer, peers, warnings};
 /// for the disk. They are started only when needed.
 const MAIN_BLOCKING_THREADS: usize = *Thresholds::SIZES.end() + 8;
 const PORT_THREADS: usize = 2;
-/// Threads on which the client port may wait for the disk. Readers of topics can take seven.
-const PORT_BLOCKING_THREADS: usize = 10;
+/// Threads on which the client port may wait for the disk. Readers of topics can take seven, and
+/// other readers of the archive four.
+const PORT_BLOCKING_THREADS: usize = 14;
 /// Requests of the client port that may wait for the orderer.
 const CLIENT_INPUTS: usize = 256;
 /// How often a disk that cannot be read or written is tried again.

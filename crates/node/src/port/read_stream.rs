@@ -10,6 +10,7 @@
 //! Nothing is fetched before the client's budget for answers has room for it. So a client that does
 //! not take its pages makes only its own reads wait.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -69,6 +70,8 @@ pub struct ReadStream {
     chained: Slot,
     /// That chain, until it is sent.
     unsent: Option<Span>,
+    /// Tells whether the validator is ready, if the read is to end rather than wait for one that is not.
+    impatient: Option<Arc<Shared>>,
 }
 
 impl ReadStream {
@@ -103,9 +106,16 @@ impl ReadStream {
             barrier,
             chained: Slot(0),
             unsent: None,
+            impatient: None,
             services,
             permit,
         })
+    }
+
+    /// Has the read fail if it waits long for a slot while the validator is not ready. Then the peers that
+    /// a thinned slot needs may be gone for good. The rebuilding goes on, so a retry can still get it.
+    pub fn impatient(self, shared: Arc<Shared>) -> Self {
+        Self { impatient: Some(shared), ..self }
     }
 
     /// The next page, with the charge for building an answer from it. Only the first may be empty.
@@ -165,7 +175,8 @@ impl ReadStream {
         let range = self.next..self.retrieved_until().await?;
         let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
         let (services, permit) = (&self.services, &self.permit);
-        let found = Found::gather(services, permit, topic, range.clone(), self.remaining).await?;
+        let gather = Found::gather(services, permit, topic, range.clone(), self.remaining);
+        let found = self.unless_deserted(gather).await??;
         charge.shrink_to(3 * found.bytes);
         let (end, payments) = (found.end(), found.payments);
         if end == range.end {
@@ -194,7 +205,8 @@ impl ReadStream {
         let mut allowed = FETCH_BYTES;
         loop {
             let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
-            let mut entries = self.services.log.read(self.next, PAGE_BYTES).await?;
+            let read = self.services.log.read(self.next, PAGE_BYTES);
+            let mut entries = self.unless_deserted(read).await??;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
             let needed = entries.iter().map(weight).sum::<usize>() + LISTED_BYTES * listed as usize;
@@ -256,6 +268,21 @@ impl ReadStream {
             (self.chained, self.unsent) = (span.end(), Some(span));
         }
         Ok(until.min(self.chained))
+    }
+
+    /// Waits for slots that may have to come from peers.
+    async fn unless_deserted<T>(&self, read: impl Future<Output = T>) -> Result<T, Rejection> {
+        let Some(shared) = &self.impatient else { return Ok(read.await) };
+        let mut read = pin!(read);
+        loop {
+            if let Ok(slots) = timeout(TIMEOUT, &mut read).await {
+                return Ok(slots);
+            }
+            if shared.readiness().is_err() {
+                let why = "is not at hand, and too few validators may be left to rebuild it";
+                return Err(Rejection::Unavailable(format!("slot {} {why}", self.next)));
+            }
+        }
     }
 
     /// Waits for a proof that other validators must sign.

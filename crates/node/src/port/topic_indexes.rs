@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidelog_core::{Leaf, Slot, TopicIndex, TopicSlot};
@@ -33,6 +33,8 @@ use crate::reading::Reader;
 const KEPT_BYTES: usize = 64 << 20;
 /// How many threads read by outlines. A disk serves several small reads at once.
 const OUTLINE_THREADS: usize = 4;
+/// A turn that took longer was held up, and its readers should not wait for as long again.
+const LONGEST_REST: Duration = Duration::from_secs(1);
 /// How much of the log is read in one turn, or else one batch.
 const TURN_BYTES: usize = 1 << 20;
 /// What a slot weighs beyond its batch and its index.
@@ -119,10 +121,11 @@ impl TopicIndexes {
     ) -> Result<Vec<TopicSlot>, Rejection> {
         let from = slots.start;
         let find_old = |way| self.find_old(way, topic, slots.clone(), enough, permit);
+        let mut is_archived = from < self.thinned_below();
         loop {
             let found = match self.look_up(from) {
                 (Some(kept), _) => vec![kept.slot(topic)],
-                (None, _) if from < self.thinned_below() => find_old(Way::Archive).await?,
+                (None, _) if is_archived => find_old(Way::Archive).await?,
                 (None, true) => match find_old(Way::Outlines).await? {
                     found if found.is_empty() => find_old(Way::WholeBatches).await?,
                     found => found,
@@ -139,6 +142,8 @@ impl TopicIndexes {
             }
             // It is thinned or damaged here. Nobody else should wait while peers send it.
             self.log.read(from, 1).await?;
+            // `thinned_below` can be too low, as after the loss of the log's manifest.
+            is_archived = self.log.needs_archive(from).await?;
         }
     }
 
@@ -186,7 +191,7 @@ impl TopicIndexes {
             threads.clone().acquire_owned().await.map_err(|_| Rejection::away())?
         };
         let (log, metrics, topic) = (self.log.clone(), self.metrics.clone(), topic.to_vec());
-        let old_below = self.thinned_below().max(self.kept.lock().floor);
+        let old_below = self.thinned_below().max(self.kept.lock().floor).max(slots.start.next());
         let (end, runtime) = (slots.end.min(old_below), Handle::current());
         off_runtime(move || {
             let (mut found, mut read, mut listed) = (Vec::new(), 0, 0);
@@ -201,7 +206,7 @@ impl TopicIndexes {
                     break;
                 }
             }
-            let rest = began.elapsed();
+            let rest = began.elapsed().min(LONGEST_REST);
             runtime.spawn(async move {
                 tokio::time::sleep(rest).await;
                 drop(turn);
@@ -218,7 +223,8 @@ fn read_old(log: &Reader, way: Way, slot: Slot, topic: &[u8]) -> Option<(TopicSl
     if by_outline.is_some() || way == Way::Outlines {
         return by_outline;
     }
-    let entry = log.at_hand(slot, 1).pop()?;
+    let read = if way == Way::Archive { Reader::at_hand_or_archived } else { Reader::at_hand };
+    let entry = read(log, slot, 1).pop()?;
     let bytes = entry.bytes();
     Some((Indexed::of(entry).slot(topic), bytes))
 }

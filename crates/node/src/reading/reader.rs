@@ -1,6 +1,6 @@
 //! The retrieved log as the client port sees it.
 //!
-//! A reader first looks in memory and on the local disk. What is not there it requests from the
+//! A reader first looks in memory, on the local disk and in the archive. What is not there it requests from the
 //! state machine, and looks again whenever there is news. It repeats its request while it waits,
 //! so a request may be dropped anywhere, and a reader that goes away leaves nothing behind.
 
@@ -13,7 +13,7 @@ use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
 use tidelog_core::{Body, CheckpointProof, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{Certified, Entry, Event, Input};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::log_stores::LogStores;
@@ -28,6 +28,8 @@ const EVIDENCE_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
 const ENTRY_BYTES: usize = 1024;
 /// How many proofs from peers are kept.
 const PROOFS: NonZero<usize> = NonZero::new(1024).unwrap();
+/// How many threads may wait for the archive. A bucket that hangs leaves all others to those who do not need it.
+const ARCHIVE_THREADS: usize = 4;
 /// How often a request is repeated.
 const REPEAT: Duration = Duration::from_millis(250);
 
@@ -86,6 +88,7 @@ pub(super) struct Shared {
     /// Changes when a request may have been met.
     news: watch::Sender<()>,
     state: Mutex<State>,
+    archive_turns: Arc<Semaphore>,
 }
 
 impl Shared {
@@ -103,7 +106,9 @@ impl Shared {
             accused: stores.store().accused(),
         };
         let retrieved = watch::Sender::new(stores.store().log().len());
-        Self { stores, requests, retrieved, news: watch::Sender::new(()), state: Mutex::new(state) }
+        let (news, state) = (watch::Sender::new(()), Mutex::new(state));
+        let archive_turns = Arc::new(Semaphore::new(ARCHIVE_THREADS));
+        Self { stores, requests, retrieved, news, state, archive_turns }
     }
 
     pub fn publish(&self, event: Event) {
@@ -194,6 +199,16 @@ impl Reader {
                 let reader = self.clone();
                 entries = self.on_disk(move |_| reader.at_hand(from, max_bytes)).await?;
             }
+            if entries.is_empty() && self.needs_archive(from).await? {
+                let turn = self.0.archive_turns.clone().acquire_owned().await;
+                let reader = self.clone();
+                let look = move |_: &_| {
+                    // The thread holds the turn, since it goes on waiting if its reader hangs up.
+                    let _turn = turn;
+                    reader.at_hand_or_archived(from, max_bytes)
+                };
+                entries = self.on_disk(look).await?;
+            }
             if !entries.is_empty() {
                 return Ok(entries);
             }
@@ -204,10 +219,24 @@ impl Reader {
 
     /// As many of those as are in memory or on the local disk, which may be none. It blocks.
     pub fn at_hand(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
+        self.stored(from, max_bytes, |slot| !self.0.stores.store().log().needs_archive(slot))
+    }
+
+    /// The same with what the archive has whole. It blocks for as long as that hangs.
+    pub fn at_hand_or_archived(&self, from: Slot, max_bytes: usize) -> Vec<Entry> {
+        self.stored(from, max_bytes, |_| true)
+    }
+
+    /// Whether `slot` has left the local disk.
+    pub async fn needs_archive(&self, slot: Slot) -> Result<bool, Stopped> {
+        self.on_disk(move |stores| stores.store().log().needs_archive(slot)).await
+    }
+
+    fn stored(&self, from: Slot, max_bytes: usize, may_read: impl Fn(Slot) -> bool) -> Vec<Entry> {
         let end = *self.0.retrieved.borrow();
         run(from..end, max_bytes, |slot| {
             let in_memory = self.0.state.lock().entry(slot);
-            in_memory.or_else(|| self.0.stores.read(slot))
+            in_memory.or_else(|| may_read(slot).then(|| self.0.stores.read(slot))?)
         })
     }
 

@@ -20,6 +20,12 @@ impl WholeLog {
         held.map(Some)
     }
 
+    /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time. This does not.
+    pub fn needs_archive(&self, slot: Slot) -> bool {
+        let is_local = |row: Row| self.is_local(&row.location);
+        slot < self.len() && self.row(slot).is_ok_and(|row| !row.is_some_and(is_local))
+    }
+
     fn find(&self, slot: Slot, row: Option<Row>) -> Result<Held> {
         if let Some(location) = row.as_ref().map(|row| row.location).filter(|at| self.is_local(at))
         {

@@ -114,7 +114,7 @@ pub async fn read(
     let proofs = range.proofs.unwrap_or(false);
     let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
     let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
-    let mut read_stream = ReadStream::open(&shared, permit, &request).await?;
+    let mut read_stream = ReadStream::open(&shared, permit, &request).await?.impatient(shared);
 
     let mut answer = Entries {
         entries: Vec::new(),

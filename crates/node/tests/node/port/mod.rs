@@ -1,6 +1,7 @@
 //! The client port and the client library together, on four validators inside this process.
 
 mod access;
+mod archive;
 mod behind;
 mod browsers;
 mod cheats;

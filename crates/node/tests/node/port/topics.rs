@@ -1,30 +1,21 @@
 //! What reads by topic cost the reader and the validator, and how they look over HTTP (rule E7).
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::thread;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures::future::join_all;
 use serde_json::{Value, from_value};
-use tidelog_api::Status;
 use tidelog_client::{Client, Select};
 use tidelog_core::{
-    Digest, OrderProof, Payment, Position, Slot, TopicPage, ValidatorId, Validity, merkle,
-    verify_acks,
+    Digest, OrderProof, Payment, Position, Slot, TopicPage, Validity, merkle, verify_acks,
 };
-use tokio::sync::RwLock;
-use tokio::time::timeout;
 
 use super::http::{get, json};
 use super::metrics::scrape;
 use super::payments::{copy, counted, make};
-use crate::cluster::{Cluster, LONG, eventually};
-use crate::slow_disk::{Access, before_each};
+use crate::cluster::Cluster;
 
 /// Saves `count` payments of about `bytes`, which go round the topics 0 to 99.
-async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
+pub async fn pay(client: &Client, count: usize, bytes: usize) -> Vec<Position> {
     let validity = Validity::after(client.head().await.unwrap(), Validity::LONGEST);
     let payment = |number: usize| {
         let (key, topic) = (rand::random::<[u8; 16]>(), (number % 100).to_string());
@@ -44,7 +35,7 @@ async fn pay_without_outlines(client: &Client, count: usize) -> Vec<Position> {
     copy(client, &Vec::from_iter((0..count).map(payment))).await
 }
 
-fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
+pub fn of_topic(saved: &[Position], topic: usize) -> Vec<Position> {
     let mut positions = Vec::from_iter(saved.iter().copied().skip(topic).step_by(100));
     positions.sort();
     positions
@@ -144,43 +135,6 @@ async fn sixteen_late_readers_get_all_their_payments_for_less_than_one_pass_over
     join_all("0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15".split(' ').map(read)).await;
     let cost = indexed().await - before;
     assert!((5e6..30e6).contains(&cost), "{cost}");
-}
-
-#[tokio::test]
-async fn readers_of_an_archive_that_hangs_hold_up_no_reader_of_the_disk() {
-    let mut cluster = Cluster::start();
-    cluster.restart_with_log_budget(0, 16);
-    let client = cluster.pinned(0);
-    let old = pay(&client, 2000, 10_000).await;
-    let end = old.iter().max().unwrap().slot;
-    let is_thinned = |it: &Status| it.retrieved > end.0 && it.whole_log_bytes < 12_000_000;
-    eventually(async || client.status(ValidatorId(0)).await.ok().filter(is_thinned)).await;
-
-    cluster.stop(0);
-    let (gate, is_hung) = (Arc::<RwLock<()>>::default(), Arc::<AtomicBool>::default());
-    let (held, hangs) = (gate.clone().write_owned().await, is_hung.clone());
-    let hooks = before_each(move |access, path| {
-        if access == Access::Read && path.starts_with("archive/log/") {
-            hangs.fetch_or(thread::current().name() != Some("maintenance"), SeqCst);
-            drop(futures::executor::block_on(gate.read()));
-        }
-    });
-    cluster.run_with(0, hooks);
-    cluster.wait_until_ready().await;
-    let late = join_all((0..2).map(|_| counted(&client, Slot(0), Some("4"))));
-    let punctual = async {
-        eventually(async || is_hung.load(SeqCst).then_some(())).await;
-        // The first client remembers an old head, as far as which a reader would have to look back.
-        let new = pay(&cluster.pinned(0), 100, 100).await;
-        let from = new.iter().min().unwrap().slot;
-        assert_eq!(counted(&client, from, Some("5")).await.unwrap(), of_topic(&new, 5));
-    };
-    tokio::select! {
-        _ = late => panic!("the archive does not hang"),
-        outcome = timeout(LONG, punctual) => outcome.expect("it waits for the archive"),
-    }
-    drop(held);
-    assert!(counted(&client, Slot(0), Some("4")).await.unwrap().starts_with(&of_topic(&old, 4)));
 }
 
 #[tokio::test]
