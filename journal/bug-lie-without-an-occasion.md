@@ -16,6 +16,9 @@ In this one it never did, while it told eight other lies, `flood` 31,860 times.
 With all lies at once, the check waits for each of the three that a liar tells by its own clock: `flood`, `miscode` and `bad-encoding`.
 Every lie is still told alone first, and waited for there. The lies, the faults and the limits are the same.
 
+At first it no longer waited for `equivocate` there, which an independent review found to be less strict. Now it does again, and makes the occasion: a liar that has had none
+keeps the rules until its peers hear it again, and then tells all lies anew, up to five times. Only what it tells beside all the others is counted.
+
 ## Test
 
 `checks/outside/run --nodes 4 --seed 8110 --faults hog cut_off_home kill_all pause fill_disks wipe storm corrupt lie`

@@ -17,6 +17,8 @@ IGNORED_S = 20
 # The lies that a liar tells by its own clock. The others need an occasion, and beside these may
 # never get one: its clients are refused and its peers ignore it, so it has nothing to fork.
 UNPROMPTED_LIES = ["flood", "miscode", "bad-encoding"]
+# How often liars begin anew with all lies at once, if the first has met no occasion.
+OCCASIONS = 5
 
 
 class Ordeal(Expectations):
@@ -340,21 +342,35 @@ class Ordeal(Expectations):
         self.it.kill(*liars)
 
     def _tell(self, liars: list[int], lies: list):
-        """The log must go on. A lie that is told alone is waited for, until it meets an occasion.
-        Of all lies at once, so is each that needs none."""
+        """The log must go on. The first lie is waited for, until it meets an occasion. Of all lies
+        at once, so is each that needs none."""
 
         def told(name: str) -> int:
             return sum(self.it.told(node)[name] for node in liars)
 
-        awaited = [_name_of(lies[0])] if len(lies) == 1 else UNPROMPTED_LIES
+        first = _name_of(lies[0])
+        awaited = [first] if len(lies) == 1 else [first, *UNPROMPTED_LIES]
         before = {name: told(name) for name in awaited}
         for node in liars:
             self.it.lie(node, lies)
         self.goes_on_without(liars, seconds=3)
         if "CheatClients" in lies:
             self.gateways_go_on()
+        if len(lies) > 1:
+            self._give_occasions(liars, lies, lambda: told(first) > before[first])
         for name in awaited:
             self.until(0, f"nobody has told the lie {name}", lambda _: told(name) > before[name])
+
+    def _give_occasions(self, liars: list[int], lies: list, is_told):
+        """Liars that are ignored have no proposal or lock to equivocate with. So they keep the rules
+        until they are heard again, and then tell all their lies anew."""
+        for _ in range(OCCASIONS):
+            if is_told():
+                return
+            for told, seconds in ([], IGNORED_S), (lies, 3):
+                for node in liars:
+                    self.it.lie(node, told)
+                self.goes_on_without(liars, seconds=seconds)
 
 
 def _name_of(lie: str | dict) -> str:
