@@ -136,6 +136,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One liar could hold up a reader by giving the same chunk for ever](bug-repeated-stand-in-chunk.md)
 - [A lost request was waited for as long as the outage had lasted](bug-lost-request-waited-for.md)
 - [Late readers of a topic never caught up (partly open)](bug-late-readers-of-a-topic.md)
+- [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
 
 **Disks and archives**
 
@@ -172,6 +173,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
+- [A start on a full disk deleted a segment before its manifest said so](bug-segment-deleted-before-its-manifest.md)
+- [Reads that failed now and then kept the cue away for good](bug-pass-that-never-ends.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)
 - [The size of the archive begins at 0 after each start (open)](bug-archive-size-after-a-restart.md)
 
