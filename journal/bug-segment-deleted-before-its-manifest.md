@@ -13,6 +13,7 @@ Such a start overwrites the manifest in place, which takes no room, syncs it, an
 
 ## Test
 `nor_does_it_leave_a_slot_to_repair_…` cuts the power at every write, and `it_deletes_nothing_on_a_disk_where_that_would_free_no_room`. Both are in `store/tests/store/full_disk.rs`, and failed without the fix.
+Another there tears both copies of the manifest, and `so_it_does_without_a_reserve_…` starts a real process on a real full disk.
 
 ## Cost
 After a torn manifest, and on a file system that copies on write, the start waits for room, and says so.

@@ -55,6 +55,23 @@ impl Drop for SmallDisk {
 #[test]
 #[ignore = "needs root and mount, for a small disk"]
 fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
+    gets_out_of_a_full_disk(|_| {});
+}
+
+#[test]
+#[ignore = "needs root and mount, for a small disk"]
+fn so_it_does_without_a_reserve_if_its_archive_is_elsewhere() {
+    gets_out_of_a_full_disk(|cluster| {
+        let (data, archive) = (cluster.data(3), cluster.path("archive"));
+        fs::remove_file(data.join("reserve")).unwrap();
+        fs::create_dir(&archive).unwrap();
+        fs::remove_dir_all(data.join("archive")).ok();
+        symlink(archive, data.join("archive")).unwrap();
+    });
+}
+
+/// `while_stopped` may change the data folder of validator 3, whose disk is then filled again.
+fn gets_out_of_a_full_disk(while_stopped: impl FnOnce(&Cluster)) {
     let mut cluster = Cluster::created(4);
     let disk = cluster.path("small");
     let _mounted = SmallDisk::at(&disk);
@@ -80,6 +97,7 @@ fn a_budget_gets_a_validator_out_of_a_disk_with_no_room_at_all() {
 
     says(OPERATIONS, "Never delete files in the data folder to make some. Set `whole_log_mb`");
     assert!(cluster.terminate(3).success());
+    while_stopped(&cluster);
     fill();
     cluster.edit(&config(3), "[limits]", "[limits]\nwhole_log_mb = 16");
     cluster.start(3);
