@@ -145,6 +145,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Losses were forgotten, and `status` gave the cue too early](bug-forgotten-losses.md)
 - [Segments of the chunk store vanished without a trace](bug-chunk-segments-that-vanish.md)
 - [A rebuild hid one loss and caused another](bug-a-rebuild-that-hid-losses.md)
+- [`fsck` passed a disk whose newest blocks were gone](bug-fsck-and-the-newest-blocks.md)
+- [A peer passed on a cue that was old, or incomplete](bug-cue-heard-from-a-peer.md)
 - [After `fsck --rebuild` as root, the validator could not start](bug-rebuild-by-root.md)
 - [A chunk that was stored after its block was taken for void](bug-chunk-stored-after-its-block.md)
 - [Old copies of several files hid a loss from each other](bug-old-copies-that-agree.md)
@@ -159,9 +161,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [A file that was deleted during a start ended it](bug-file-deleted-during-a-start.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)
-- [An older `submit --lines` that was still running could have a line paid again](bug-older-submit-still-running.md)
-- [A large receipt never arrived on a thin link](bug-large-receipts-on-a-thin-link.md)
-- [A liar that trickled a receipt could hold a client for ever](bug-liar-that-trickles.md)
+- [A large receipt never arrived on a thin link](bug-receipts-on-a-thin-link.md)
 - [A second gateway on an outbox was slow to be refused](bug-slow-refusal-of-a-held-outbox.md)
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)

@@ -18,6 +18,8 @@ pub struct Bulletin {
     pub bytes: Bytes,
     /// When it arrived.
     pub received: Instant,
+    /// Whether a newer connection has begun since. Another process may be at its other end.
+    pub is_outdated: bool,
 }
 
 #[derive(Default)]

@@ -59,6 +59,9 @@ pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Es
     *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
+    if let Some(bulletin) = &mut *link.bulletins.newest.lock() {
+        bulletin.is_outdated = true;
+    }
     link.queue.open();
     repeat_bulletin(link);
     let connection = Connection { link, paused: AtomicBool::new(false) };
@@ -138,7 +141,7 @@ impl Connection<'_> {
                     }
                 }
                 Kind::Bulletin => {
-                    let bulletin = Bulletin { bytes, received: Instant::now() };
+                    let bulletin = Bulletin { bytes, received: Instant::now(), is_outdated: false };
                     *self.link.bulletins.newest.lock() = Some(bulletin);
                 }
             }

@@ -21,14 +21,23 @@ const MOST_LISTED: usize = 32;
 
 /// What the mesh has heard from `peer`, whom `operator` runs.
 pub(crate) fn member(mesh: &Mesh, peer: ValidatorId, operator: Operator) -> Member {
-    let bulletin = mesh.bulletin(peer);
+    // In this order, so that a new connection never vouches for what an earlier process has said.
+    let connected = mesh.is_connected(peer, Channel::Control);
+    let bulletin = mesh.bulletin(peer).filter(|it| !(connected && it.is_outdated));
     Member {
         name: operator.name,
         contact: operator.contact,
-        connected: mesh.is_connected(peer, Channel::Control),
+        connected,
         age_ms: bulletin.as_ref().map_or(0, |it| it.received.elapsed().as_millis() as u64),
         status: bulletin.and_then(|it| Status::decode(it.bytes).ok()).map(figures),
     }
+}
+
+/// The keys that the last bulletin of `peer` lists as used twice, on whichever connection it came: two
+/// processes with one key take that from each other all the time.
+pub(crate) fn keys_used_twice(mesh: &Mesh, peer: ValidatorId) -> Vec<u32> {
+    let status = mesh.bulletin(peer).and_then(|it| Status::decode(it.bytes).ok());
+    status.map(figures).unwrap_or_default().keys_used_twice
 }
 
 /// The status as peers get it.

@@ -179,15 +179,14 @@ impl StatusBoard {
     /// Tells its peers how it is doing, for ever.
     pub async fn publish(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(overview::POST_EVERY).await;
             self.mesh.post(overview::bulletin(self.status()));
+            tokio::time::sleep(overview::POST_EVERY).await;
         }
     }
 
     /// Whether the last bulletin of `peer` lists this validator's key. A liar's may, falsely.
     fn says_key_is_used_twice(&self, peer: ValidatorId) -> bool {
-        let status = overview::member(&self.mesh, peer, Operator::default()).status;
-        status.is_some_and(|it| it.keys_used_twice.contains(&self.me.0.into()))
+        overview::keys_used_twice(&self.mesh, peer).contains(&self.me.0.into())
     }
 
     pub fn overview(&self) -> Overview {
@@ -255,18 +254,22 @@ impl StatusBoard {
             describe_ordering(summary, &mut status, &mut details);
             stalls.extend((!summary.stalled.is_zero()).then(|| summary.stalled + posted.elapsed()));
         }
+        let mut repairs = 0;
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
+            repairs = describe_repairs(store, &mut details);
         }
         if let Some(((summary, _), (store, reader))) = notes.summary.as_ref().zip(self.stores.get())
         {
             // This comes first, since the pass lists what it has found before it ends.
             let is_in_first_pass = store.health().is_in_first_pass;
             let unrestored = reader.stores().unrestored(summary, Slot(status.retrieved));
-            status.unrestored_slots = unrestored.max(is_in_first_pass.into());
-            status.first_pass = is_in_first_pass && unrestored == 0;
             let lost = reader.stores().lost_recent_block(summary);
             details.extend(lost.map(|number| format!("it is repairing block {number}")));
+            // Peers get the figures and not the text, so a figure must show whatever withholds the cue.
+            let unrestored = unrestored.max(repairs).max(lost.is_some().into());
+            status.unrestored_slots = unrestored.max(is_in_first_pass.into());
+            status.first_pass = is_in_first_pass && unrestored == 0;
         }
         if halted.is_some() {
             status.set_state(State::Halted);
@@ -344,12 +347,6 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     details.extend(health.archive_alarm);
     // A validator that has halted for it has said so already.
     details.extend(health.read_alarm.filter(|alarm| !details.contains(alarm)));
-    if let Some(gap) = store.blocks().first_gap() {
-        details.push(format!("it is fetching blocks {} to {}", gap.start, gap.end.minus(1)));
-    }
-    if let Some(run) = store.log().first_damaged() {
-        details.push(format!("it is repairing slots {} to {}", run.start, run.end.minus(1)));
-    }
     if health.is_searching {
         details.push("it is searching its disk and archive for what it must restore".into());
     }
@@ -357,4 +354,18 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     if !store.has_room_for_chunks() {
         details.push("its chunk store is too full to vote for new batches".into());
     }
+}
+
+/// Names the blocks and slots that it is getting from peers, and counts them. A block counts as one slot.
+fn describe_repairs(store: &Store, details: &mut Vec<String>) -> u64 {
+    let mut count = 0;
+    if let Some(gap) = store.blocks().first_gap() {
+        details.push(format!("it is fetching blocks {} to {}", gap.start, gap.end.minus(1)));
+        count += gap.end.0 - gap.start.0;
+    }
+    if let Some(run) = store.log().first_damaged() {
+        details.push(format!("it is repairing slots {} to {}", run.start, run.end.minus(1)));
+        count += run.end.0 - run.start.0;
+    }
+    count
 }

@@ -31,7 +31,7 @@ pub struct Inspection {
     pub records_intact: bool,
     /// The number of the newest block.
     pub newest_block: BlockNumber,
-    /// The blocks before it that are not held. Damage leaves such gaps, and so does a fast-forward
+    /// The blocks that are not held, before it or among those that the journal knows. Damage leaves such gaps, and so does a fast-forward
     /// that is not yet backfilled.
     pub missing_blocks: Vec<Range<BlockNumber>>,
     /// How many chunks the chunk store holds.
@@ -213,6 +213,8 @@ impl Inspector<'_> {
             (last, hash) = (number, full.map(|full| full.block.hash()));
         }
         report.newest_block = last;
+        let committed = self.store.safety.newest_block();
+        report.missing_blocks.extend((last < committed).then(|| last.next()..committed.next()));
         Ok(())
     }
 

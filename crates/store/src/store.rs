@@ -37,7 +37,7 @@ const EVIDENCE_FOLDER: &str = "evidence";
 pub struct Store {
     pub(crate) files: Files,
     settings: Settings,
-    safety: Safety,
+    pub(crate) safety: Safety,
     pub(crate) losses: Arc<Losses>,
     pub(crate) chunks: Arc<Chunks>,
     blocks: Arc<Blocks>,

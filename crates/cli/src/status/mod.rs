@@ -1,12 +1,13 @@
 //! `tidelog status`: a row for each validator, with what it reports, which cannot be verified.
 //!
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
-//! that it last sent to one that does answer. The command fails if there is no quorum.
+//! that it next sends to one that does answer. The command fails if there is no quorum.
 
 mod quorum;
 mod table;
 
 use std::io::{self, Write};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
@@ -19,6 +20,9 @@ use crate::access::{Access, with_remedy};
 
 /// Connections open at once, well within the usual limit of 1,024 descriptors.
 const AT_ONCE: usize = 256;
+/// Validators send each other their figures every two seconds, and after this one counts as silent.
+const LONGEST_WAIT: Duration = Duration::from_secs(7);
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -95,16 +99,30 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     }
 }
 
-/// Puts what `witness` has heard in the rows that have no status.
+/// Puts in the rows that have no status what `witness` has heard since this began. Anything older
+/// may be from before a validator was stopped, and an operator would take it for the cue to stop the next.
 async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
-    let Ok(overview) = client.overview(witness).await else { return };
-    for row in rows.iter_mut().filter(|row| row.status.is_err()) {
-        let Some(member) = overview.members.get(row.id.index()) else { continue };
-        row.heard_by = member.fresh_status().map(|_| witness);
-        row.status = member.fresh_status().cloned().ok_or_else(|| {
-            let what = if member.connected { "hears nothing from" } else { "has no connection to" };
-            format!("validator {witness} {what} it")
+    let began = Instant::now();
+    let mut awaited: Vec<_> = rows.iter_mut().filter(|row| row.status.is_err()).collect();
+    loop {
+        let waited = began.elapsed();
+        let Ok(overview) = client.overview(witness).await else { return };
+        awaited.retain_mut(|row| {
+            let Some(member) = overview.members.get(row.id.index()) else { return false };
+            let news =
+                member.fresh_status().filter(|_| Duration::from_millis(member.age_ms) <= waited);
+            row.heard_by = news.map(|_| witness);
+            row.status = news.cloned().ok_or_else(|| {
+                let what =
+                    if member.connected { "hears nothing from" } else { "has no connection to" };
+                format!("validator {witness} {what} it")
+            });
+            news.is_none() && member.fresh_status().is_some()
         });
+        if awaited.is_empty() || waited >= LONGEST_WAIT {
+            return;
+        }
+        tokio::time::sleep(ASK_AGAIN).await;
     }
 }
 

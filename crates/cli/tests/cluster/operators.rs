@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tidelog_core::Digest;
+use tidelog_node::Config;
+use tidelog_store::{FolderArchive, FolderDisk, Store};
 
 use crate::harness::{Cluster, Process, until};
 
@@ -74,6 +77,44 @@ fn a_token_for_one_validator_is_enough_to_submit_read_and_see_them_all() {
     until("it is missed", || {
         row(&cluster, &["--via", "5", "--token-file", "token"], 2).contains("unreachable")
     });
+}
+
+#[test]
+fn status_passes_on_nothing_that_a_validator_said_before_it_was_stopped() {
+    let cluster = Cluster::running(4);
+    until("it is heard to vote", || row(&cluster, &["--via", "0"], 1).contains("voting"));
+    // Like a machine that is switched off, a frozen process closes no connection.
+    cluster.signal(1, Signal::STOP);
+    cluster.submit(0, "by now, all that it has sent has arrived");
+    let row = row(&cluster, &["--via", "0"], 1);
+    assert!(row.contains("unreachable"), "{row}");
+}
+
+#[test]
+fn a_validator_that_lacks_old_blocks_says_so_in_the_figures_that_its_peers_get() {
+    let mut cluster = Cluster::running(4);
+    for payment in 0..5 {
+        cluster.submit(3, &format!("payment {payment}"));
+    }
+    assert_eq!(cluster.log(3).len(), 5);
+    (0..4).for_each(|node| cluster.kill(node));
+    let open = |node| {
+        let config = Config::load(&cluster.path(&format!(".tidelog/node-{node}/node.toml")));
+        let disk = Arc::new(FolderDisk::open(cluster.data(node)).unwrap());
+        let archive = Arc::new(FolderArchive::new(disk.clone()));
+        Store::open(disk, archive, config.unwrap().store_settings()).unwrap().0
+    };
+    // It has lost its blocks, and has been given only the newest, as by a fast-forward.
+    let newest = (0..4).filter_map(|node| open(node).blocks().newest().unwrap());
+    let newest = newest.max_by_key(|full| full.block.number).unwrap();
+    let missing = newest.block.number.0 - 1;
+    fs::remove_dir_all(cluster.data(3).join("blocks")).unwrap();
+    cluster.refusal(&["fsck", "--rebuild", "--config", ".tidelog/node-3/node.toml"]);
+    open(3).blocks().backfill(&[newest]).unwrap();
+
+    cluster.start(3);
+    until("it counts them", || cluster.known_losses(3) == Some(missing));
+    assert!(cluster.detail(3).contains(&format!("it is fetching blocks 1 to {missing}")));
 }
 
 #[test]

@@ -146,3 +146,17 @@ async fn a_new_connection_begins_with_the_last_bulletin() {
     assert_eq!(next_message(&mut moved.ordering).await, "vote");
     assert_eq!(moved.mesh.bulletin(DIALER).expect("no bulletin came").bytes, "voting");
 }
+
+#[tokio::test]
+async fn a_bulletin_is_outdated_once_another_process_has_connected() {
+    let (socket, address) = listen().await;
+    let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
+    for (news, is_outdated) in [(Some("voting"), false), (None, true), (Some("starting"), false)] {
+        let mut dialer = End::dialing(config(DIALER, address, GENEROUS)).await;
+        tokio::join!(dialer.connected(), listener.connected());
+        news.into_iter().for_each(|news| dialer.mesh.post(news.into()));
+        dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
+        assert_eq!(next_message(&mut listener.ordering).await, "vote");
+        assert_eq!(listener.mesh.bulletin(DIALER).unwrap().is_outdated, is_outdated);
+    }
+}

@@ -141,6 +141,11 @@ impl Safety {
         Ok(newest >= state.newest_block || log_length >= state.log_length)
     }
 
+    /// The newest block that a commit has made durable.
+    pub fn newest_block(&self) -> BlockNumber {
+        self.state.read().newest_block
+    }
+
     /// Sets the journal aside, and returns the state that takes its place.
     fn give_up(&self) -> Result<State> {
         let journal = self.files.read_whole(journal::PATH)?.unwrap_or_default();

@@ -5,7 +5,7 @@ use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings,
 
 use crate::{
     faults::aged,
-    history::{Dispersed, History, record, settings, vote},
+    history::{Dispersed, History, decide, record, settings, vote},
     machine::{Machine, tidy},
     survey::{is_sound, maintain, restore},
     whole_log::{BUDGET, thinned},
@@ -89,6 +89,26 @@ fn a_gap_among_the_blocks_is_a_loss() {
     assert!(machine.fsck().has_losses());
     machine.open().blocks().backfill(&history.blocks[1..2]).unwrap();
     assert!(machine.fsck().is_clean());
+}
+
+#[test]
+fn so_is_the_end_of_the_blocks() {
+    let (sound, history) = (Machine::new(settings()), History::of(3, 100));
+    let store = sound.open();
+    for block in &history.blocks[1..] {
+        store.commit(&decide(block)).unwrap();
+    }
+    assert!(sound.fsck().is_clean());
+    for is_rebuilt in [false, true] {
+        let machine = sound.snapshot();
+        machine.disk.remove(machine.files_in("blocks/0").last().unwrap()).unwrap();
+        let inspection = match is_rebuilt {
+            true => rebuild(machine.disk.clone(), machine.archive.clone(), settings()).unwrap(),
+            false => machine.fsck(),
+        };
+        assert_eq!(inspection.missing_blocks.last().map(|run| run.end), Some(BlockNumber(4)));
+        assert!(inspection.repaired_files.is_empty());
+    }
 }
 
 #[test]

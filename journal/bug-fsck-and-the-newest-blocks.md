@@ -1,0 +1,17 @@
+# `fsck` passed a disk whose newest blocks were gone
+
+## How it showed
+Two testers found it independently, on real processes. With the last segment of `blocks/` deleted, cut short or damaged at its end, `fsck` exited with 0 and called the file repaired, also with `--rebuild`.
+A start did notice, so nothing was lost. But a backup with that damage passed for sound.
+
+## Cause
+Only gaps between the blocks that were held counted as missing. With none, a damaged segment was taken for one whose blocks had been fetched again.
+
+## Fix
+The blocks up to the newest that the journal has recorded must be there too. The journal is written after the blocks, so a power cut cannot put it ahead.
+
+## Test
+`so_is_the_end_of_the_blocks`, in the store's `fsck.rs`.
+
+## Cost
+None.
