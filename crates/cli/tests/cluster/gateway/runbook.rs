@@ -11,6 +11,7 @@ use super::harness::*;
 use crate::harness::Cluster;
 
 const PAGE: &str = include_str!("../../../../../docs/gateway.md");
+const PROVE_THE_HEAD: &str = "submit --file /proc/sys/kernel/random/uuid --json";
 const LIFETIME: u16 = 200;
 
 /// Runs a command, which the page must give in these words.
@@ -23,6 +24,8 @@ fn run(cluster: &Cluster, command: &str) -> Vec<Value> {
 #[tokio::test(flavor = "multi_thread")]
 async fn after_the_loss_of_an_outbox_each_payment_in_doubt_is_made_exactly_once() {
     let cluster = Cluster::running(4);
+    // Somebody has rehearsed the runbook before.
+    run(&cluster, PROVE_THE_HEAD);
     // Another firm has the same key and data as one of those in doubt.
     let (_other_firm, other) = start_in(&cluster, "other", 1, &["--node", "1"]);
     other.pay("never-sent", "", "never-sent").await;
@@ -51,7 +54,8 @@ async fn after_the_loss_of_an_outbox_each_payment_in_doubt_is_made_exactly_once(
     // 3. A new gateway takes new payments.
     let (_new, app) = start_in(&cluster, "new", 0, &[]);
     // 4. and 5. A proven head, and a lifetime after it. What was on its way arrives meanwhile.
-    let head = run(&cluster, "submit lost-outbox --json")[0]["slot"].as_u64().unwrap();
+    let head = run(&cluster, PROVE_THE_HEAD)[0]["slot"].as_u64().unwrap();
+    assert!(Slot(head) >= validity.first(), "slot {head} is an old one");
     direct(&cluster, 1).pay(&sent[1]).await.unwrap();
     pass(&cluster, Slot(head + u64::from(LIFETIME))).await;
     // 6. The whole log.
