@@ -191,6 +191,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One pending payment filled the outbox, and a full one called itself ready](bug-pending-fills-the-outbox.md)
 - [A current page that was cut short](bug-current-page-cut-short.md)
 - [A payment that somebody foresaw](bug-foreseen-payment.md)
+- [The same runbook took an old slot for the head, and paid twice](bug-runbook-with-a-fixed-text.md)
+- [A stranger's denial kept a search from reading whole slots](bug-denial-that-ended-a-search.md)
 - [Resent payments stalled the gateway](bug-resent-payments-stall.md)
 - [Many payees at a home that is cut off](bug-many-payees-at-a-cut-off-home.md)
 - [A gateway that may not read](bug-a-gateway-that-may-not-read.md)

@@ -130,8 +130,9 @@ impl Scan {
         let began = Instant::now();
         if self.topic.is_some() && self.whole_since.is_none() {
             match self.read(self.topic.clone(), ATTEMPT_TIMEOUT).await {
-                Err(Error::Unavailable { .. }) => self.whole_since = Some(Instant::now()),
-                page_or_refusal => return page_or_refusal,
+                Ok(page) => return Ok(page),
+                // The error is only the last validator's. One before it may have waited for the proof.
+                Err(_) => self.whole_since = Some(Instant::now()),
             }
         }
         let page = self.read(None, self.validators.options.timeout).await;
@@ -159,7 +160,7 @@ impl Scan {
             }
         };
         self.reader = page.is_ok().then_some(reader);
-        if matches!(page, Err(Error::Unavailable { .. })) {
+        if page.is_err() {
             self.witness = far_enough(&self.validators, self.until).await.unwrap_or(witness);
         }
         page

@@ -201,6 +201,21 @@ async fn a_slow_stranger_does_not_hold_a_reader_whom_all_others_deny() {
 }
 
 #[tokio::test]
+async fn a_search_reads_whole_slots_at_home_though_a_stranger_has_denied_it_the_topic() {
+    let home = |request: ReadRequest| match request.topic {
+        Some(_) => vec![Err(Status::unavailable("too few have downloaded it"))],
+        None => vec![Ok(Log::new(&[]).page(0))],
+    };
+    let mut addresses = vec![locked_port(); 4];
+    addresses[0] = Script::Read(Box::new(home)).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let validity = Validity { expiry: Slot(1), lifetime: 2 };
+    let payment = Payment::new(validity, b"rent", ["alice"], b"10").unwrap();
+    let mut search = client.search(&[payment], Slot(1), ValidatorId(0));
+    assert!(timeout(DEADLINE, search.next()).await.unwrap().unwrap().is_some());
+}
+
+#[tokio::test]
 async fn a_search_waits_for_a_page_that_is_arriving() {
     let search = async |failover| {
         let addresses = vec![slow_port(Log::new(&[]).page(0), 12).await; 4];
