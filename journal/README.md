@@ -161,7 +161,9 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
 - [A file that was deleted during a start ended it](bug-file-deleted-during-a-start.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](bug-garbage-among-sent-lines.md)
-- [A large receipt never arrived on a thin link](bug-receipts-on-a-thin-link.md)
+- [An older `submit --lines` that was still running could have a line paid again](bug-older-submit-still-running.md)
+- [A large receipt never arrived on a thin link](bug-large-receipts-on-a-thin-link.md)
+- [A liar that trickled a receipt could hold a client for ever](bug-liar-that-trickles.md)
 - [A second gateway on an outbox was slow to be refused](bug-slow-refusal-of-a-held-outbox.md)
 - [The status named a sound pack when the archive's owner could not be read](bug-unreadable-owner-unnamed.md)
 - [A verdict that was found missing was not listed as a loss](bug-missing-verdict-was-no-loss.md)

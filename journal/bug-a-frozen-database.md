@@ -21,11 +21,12 @@ Another review found that a pooler with no connection to spare looks frozen too,
 An exporter now waits twice as long after each time that no server has answered. For that a run without `--follow` tries again too, if it can connect.
 At first it did so only if its patience was longer than when it had connected, and so ended at a second long write.
 Then a pooler that lost every write held it for seven tries, which is two hours. So the next connection now asks whether a session that was given up is still at work, and the run ends if twice in a row none is.
+An independent review showed that this also ended a run whose rows took over 90 s to upload. So each row that the connection takes now begins the wait anew.
 
 ## Test
-`export/hangs.rs` among the cluster's tests, and the test in `watch.rs`.
+`export/hangs.rs` among the cluster's tests, and the tests in `watch.rs`.
 
 ## Cost
 That second connection. A `COPY` of which no row arrives in 30 s is ended, so a row of 1 MB needs a link of about 0.3 Mbps.
-Through a pooler with no connection to spare, a single run fails if the rows of one write take over 90 s to upload.
+Through a pooler with no connection to spare, a single run fails if the rows that sockets and pooler have buffered take over a minute to reach the server.
 The addresses of one host name are still tried strictly in turn: name each server.

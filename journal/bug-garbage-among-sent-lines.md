@@ -19,9 +19,9 @@ So the key's file now begins with a word that all older releases refuse, and the
 
 ## Test
 
-The last five in `cli/tests/cluster/payments.rs`, the two in `sent_lines.rs`, and `checks/promises/run 4712 --only power-submit-key`.
+`garbage_that_a_power_cut_leaves_…` and those after it in `cli/tests/cluster/payments.rs`, the two in `sent_lines.rs`, and `checks/promises/run 4712 --only power-submit-key`.
 
 ## Cost
 
 One more file for each key, and five more syncs for each group of new lines. Its time was not measured. An older `submit` calls a key damaged once this one has used it with `--lines`. One that is running
-already is not kept out, so let it end first. Garbage from a power cut under an older release still gets that line refused.
+already [is stopped too](bug-older-submit-still-running.md). **Still open:** garbage from a power cut under an older release gets that line refused, since nothing tells it from the hash of a line that was paid.

@@ -1,21 +1,24 @@
-# A large receipt never arrived on a thin link
+# A validator on a link that votes alone filled gave no receipts
 
 ## How it showed
-An independent review read it in the code, and tests then showed it. A receipt of 800 KB on a link of 100 KB/s always failed. So did the last fetch of `Client::pay`.
-A gateway's payment whose first copy was in a liar's mended batch could stay pending for ever.
+
+One of 16 validators had 1 Mbps. Its transactions were in the log after 17 s, but their receipts came only when the cap was lifted, after 150 s.
 
 ## Cause
-A validator had 5 s for a whole receipt. The gateway allowed more only by the size of the payment, which says little about its receipt.
-Pages get more time in each round of the validators, but one that was down counted anew in each round, until the read failed as if f + 1 were down.
-Python had fixed limits for receipts too, and for a gateway's pages.
+
+It kept up by fast-forwarding, and then found its own batches only by searching the skipped blocks. Those are downloads, which
+get what votes and chunks leave of the link: almost nothing.
 
 ## Fix
-A receipt is now waited for as a page is: only silence fails a validator, and an answer that is still arriving gets more time at each attempt. A validator that has failed does not count again
-after such an attempt. The gateway's patience grows after any failure, whatever the payment's size. Python's receipts, and its reads from a gateway, get more time while they arrive.
+
+When that search has waited for 2 s, the owner asks its peers for the slots of up to 16 such batches, on the control connection (O5). Each
+answers with a proof of order and its own ack. f + 1 equal answers are a whole proof, which settles the batch and makes its receipts.
+Whether a batch is *void* is still learned from the blocks alone.
 
 ## Test
-The last two of `client/tests/answers/endings.rs`, and `test_so_does_a_receipt` with the one after it in Python's `test_hostile_ports.py`.
+
+`a_validator_that_has_skipped_the_block_of_its_batch_needs_no_download_for_the_receipt` among the simulator's stories, and `own_slots.rs` in `protocol`.
 
 ## Cost
-A liar that trickles a receipt holds its reader for longer than 5 s, as with a page. After a long outage, a validator that hangs can hold one of a gateway's receipts for three minutes.
-An answer that comes at under 4 KB/s still counts as silence. A submission keeps its time limits.
+
+Two new messages between validators, and one answer from each peer for each such batch. A peer's binary search is charged to the asker's budget.

@@ -165,7 +165,7 @@ impl Client {
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
-    /// One that keeps arriving is waited for, however long it takes.
+    /// One that keeps arriving is waited for, until the largest would have come at 4 KB/s.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
         self.receipt_from(self.validators.options.home, position).await
     }

@@ -70,15 +70,18 @@ impl Arrived {
     pub fn bytes(&self) -> u64 {
         self.0.load(Relaxed)
     }
+
+    pub fn add(&self, bytes: &[u8]) {
+        self.0.fetch_add(bytes.len() as u64, Relaxed);
+    }
 }
 
 fn metered(mut response: Response<Body>) -> Response<Body> {
     let arrived = Arrived::default();
-    let mut count = add_lengths_to(arrived.0.clone());
-    response.extensions_mut().insert(arrived);
+    response.extensions_mut().insert(arrived.clone());
     response.map(|body| {
         Body::new(body.map_frame(move |frame| {
-            frame.data_ref().inspect(|data| count(data));
+            frame.data_ref().inspect(|data| arrived.add(data));
             frame
         }))
     })

@@ -35,7 +35,8 @@ pub struct Options {
     pub receipts: Receipts,
     /// Token and certificates.
     pub credentials: Credentials,
-    /// How long [`Client::submit`](crate::Client::submit), [`Client::receipt`](crate::Client::receipt) and a read that does not follow may wait.
+    /// How long [`Client::submit`](crate::Client::submit) may wait. [`Client::receipt`](crate::Client::receipt) and a read that does not follow
+    /// wait longer only for an answer that is still arriving.
     pub timeout: Duration,
     /// How much a pipeline holds that is not yet saved, before [`Sender::send`](crate::Sender::send) waits.
     pub pipeline_bytes: u32,

@@ -7,6 +7,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_core::ValidatorId;
 use tokio::time::{Instant, timeout};
 
@@ -15,6 +16,9 @@ use crate::connection::Arrived;
 
 /// A page that comes more slowly than this is being held back, and not just on a thin link.
 const THINNEST_BYTES_PER_SECOND: u64 = 4000;
+/// At that rate the largest answer has come by then. Whatever still arrives is something else.
+const LONGEST: Duration =
+    Duration::from_secs(MAX_RESPONSE_BYTES as u64 / THINNEST_BYTES_PER_SECOND + 1);
 /// How much longer each attempt may take. It does not double, or a few liars in a row could take hours.
 const GROWTH: Duration = Duration::from_secs(30);
 
@@ -60,10 +64,33 @@ impl PageTimer {
                 let why = format!("no answer within {silence:?}");
                 return Err(Error::unavailable(validator, why).into());
             }
+            if start.elapsed() >= LONGEST {
+                return Err(Error::unavailable(validator, "its answer does not end").into());
+            }
             if start.elapsed() >= self.allowed {
                 self.allowed += GROWTH;
                 return Err(Interruption::CutOff);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All that comes from a validator counts towards its receipt, and it can send frames that mean nothing.
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_never_make_an_answer_do_not_hold_a_pinned_client_for_ever() {
+        let (arrived, second) = (Arrived::default(), Duration::from_secs(1));
+        let noise = async {
+            for _ in 0..2 * LONGEST.as_secs() {
+                arrived.add(&[0; 2 * THINNEST_BYTES_PER_SECOND as usize]);
+                tokio::time::sleep(second).await;
+            }
+            Ok(())
+        };
+        let end = PageTimer::new(false).wait(ValidatorId(0), 30 * second, &arrived, noise).await;
+        assert!(matches!(end, Err(Interruption::Failed(_))));
     }
 }

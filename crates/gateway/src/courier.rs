@@ -19,7 +19,7 @@ use futures::FutureExt;
 use tidelog_client::{Client, Saved, Saves};
 use tidelog_core::{Payment, Slot, Validity};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing};
@@ -29,8 +29,6 @@ use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement};
 
 /// The wait after a failure.
 const PAUSE: Duration = Duration::from_millis(250);
-/// The longest that one validator may be silent about a receipt.
-const MOST_PATIENCE: Duration = Duration::from_secs(180);
 /// Settlements that are handed to the outbox at once.
 const GROUP: usize = 256;
 
@@ -217,10 +215,4 @@ pub async fn pause(what: &str, error: &tidelog_client::Error, has_failed: &mut b
         tracing::warn!(%error, "cannot {what}; trying again");
     }
     sleep(PAUSE).await;
-}
-
-/// The patience for a receipt, after a try that `began` then has failed. An honest validator was among
-/// those asked, so the own link may be what is slow, and too many receipts may share it.
-pub fn patience_after_failure(began: Instant) -> Duration {
-    (2 * began.elapsed()).min(MOST_PATIENCE)
 }

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing, settlements_at};
-use crate::courier::{Courier, patience_after_failure, pause};
+use crate::courier::{Courier, pause};
 use crate::outbox::Settlement;
 
 /// Searches that run at once, and slots whose proofs are fetched at once. Each can hold a batch.
@@ -26,6 +26,8 @@ const SEARCHES: usize = 8;
 const FETCHES: usize = 8;
 /// For up to this many payments of a slot, their receipts are likely to be less to download than its batch.
 const FEW: usize = 4;
+/// The longest that one validator may be silent about a receipt. A few that hang must not take a payment's minute.
+const MOST_PATIENCE: Duration = Duration::from_secs(15);
 
 /// First copies in one slot, for which there is no proof yet.
 struct Unproven {
@@ -123,7 +125,7 @@ impl Courier {
             Ok(settlements) => self.settle_searched(settlements).await?,
             Err(error) => {
                 pause("get a receipt", &error, &mut slot.has_failed).await;
-                slot.patience = patience_after_failure(began);
+                slot.patience = patience_after_failure(began.elapsed());
                 slot.witness = self.searcher.another(slot.witness);
                 drop(unproven.send(slot));
             }
@@ -148,6 +150,12 @@ impl Courier {
             positions.iter().map(|at| self.searcher.receipt_patiently(witness, *at, patience));
         Ok(try_join_all(receipts).await?.into_iter().map(Settlement::of_receipt).collect())
     }
+}
+
+/// The patience for a receipt, after a try that `took` so long has failed. An honest validator was among
+/// those asked, so the own link may be what is slow, and too many receipts may share it.
+fn patience_after_failure(took: Duration) -> Duration {
+    (2 * took).min(MOST_PATIENCE)
 }
 
 /// Returns the settlements of what `receipts` prove, which are in the log's order, and queues the rest.
@@ -176,4 +184,15 @@ fn sort(
         }));
     }
     proven.into_iter().flat_map(|(at, positions)| receipts[at].settlements_at(&positions)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_long_outage_three_validators_that_hang_hold_a_payment_for_under_a_minute() {
+        let minute = Duration::from_secs(60);
+        assert!(3 * patience_after_failure(10 * minute) < minute);
+    }
 }

@@ -63,7 +63,9 @@ class Client:
         self._cluster = cluster
         self._head = -math.inf, 0
         addresses = [cluster.addresses[it] for it in nodes]
-        self._servers = Servers(addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose)
+        self._servers = Servers(
+            addresses, token, contexts, timeout, vet=refuse_ports_that_can_pose, f=cluster.f
+        )
 
     # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
     # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were

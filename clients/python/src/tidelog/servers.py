@@ -20,6 +20,8 @@ ATTEMPT_SECONDS = 20
 MOST_ANSWER_BYTES = 64 << 20
 # With these, the server asks to be tried again. After 504 the outcome is unknown.
 PASSING_STATUSES = {429, 503, 504}
+DENYING_STATUSES = {401, 403}
+ONLY_VOTES_STATUS = 421
 
 T = TypeVar("T")
 
@@ -35,8 +37,9 @@ class Servers:
         timeout: float,
         parse: Callable[[bytearray], Any] = parse,
         vet: Callable[[SSLContext], None] | None = None,
+        f: int = 0,
     ):
-        self._parse, self._vet = parse, vet
+        self._parse, self._vet, self._f = parse, vet, f
         self._token = token
         self._tls, self.timeout = tls, timeout
         self.addresses = [address.rstrip("/") for address in addresses]
@@ -94,10 +97,12 @@ class Servers:
 
         A `large` answer may need longer than one attempt on a thin link. So each attempt that runs out
         while it is still arriving makes the later ones longer, and does not count against the timeout.
+        That ends while more than f others refuse, or one liar could hold the call for days.
         """
         allowed = self.attempt_seconds()
         deadline, trouble = time.monotonic() + self.timeout, ""
         excluded: dict[str, Exception] = {}
+        busy_ones: set[str] = set()
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
             request = Request(address + path, body, {"Content-Type": "application/octet-stream"})
@@ -110,6 +115,7 @@ class Servers:
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
+                busy_ones.add(address)
                 trouble = f"{address}: {busy.refusal}"
                 # One of several must not make us wait for the others too.
                 pause = busy.seconds if len(self.addresses) == 1 else pause
@@ -119,12 +125,27 @@ class Servers:
             # A liar can make the HTTP library raise nearly anything.
             except Exception as error:
                 trouble = f"{address}: {harmless(str(error))}"
-                if large and isinstance(error, StillArriving):
+                busy_ones.discard(address)
+                is_arriving = large and isinstance(error, StillArriving)
+                if is_arriving and self._deserves_time(address, busy_ones, excluded):
                     allowed += self.attempt_seconds()
                     deadline += allowed
             self.leave(address)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
+
+    def _deserves_time(
+        self, address: str, busy_ones: set[str], excluded: Mapping[str, Exception]
+    ) -> bool:
+        """Whether at most f others have refused or lied.
+
+        Any number may be down or only vote, and the first may be the only one that admits this client.
+        """
+        excuses = {ONLY_VOTES_STATUS, *(DENYING_STATUSES if address == self.addresses[0] else ())}
+        excused = {
+            it for it, why in excluded.items() if isinstance(why, Refused) and why.status in excuses
+        }
+        return len({*busy_ones, *excluded} - excused - {address}) <= self._f
 
     def _fetch(self, address: str, request: Request, seconds: float, most_bytes: int) -> bytearray:
         tls = self.tls(address)

@@ -144,7 +144,8 @@ impl Export<'_> {
         loop {
             let start = Instant::now();
             let (rows, last) = feed.take();
-            let mut write = pin!(watch.over(self.table.append(connection, &rows)));
+            let write = self.table.append(connection, &rows, || watch.patience.renew());
+            let mut write = pin!(watch.over(write));
             let written = loop {
                 tokio::select! {
                     written = &mut write => break written?,

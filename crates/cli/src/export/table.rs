@@ -102,7 +102,7 @@ impl Table<'_> {
         transaction.commit().await?;
         // An empty write changes nothing, and finds the position.
         let nothing = Rows { from: Slot(0), next: Slot(0), entries: Vec::new() };
-        Ok(self.append(client, &nothing).await?.next)
+        Ok(self.append(client, &nothing, || ()).await?.next)
     }
 
     async fn create(&self, transaction: &Transaction<'_>) -> Result<()> {
@@ -123,8 +123,13 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// Adds those of `rows` that the table lacks, unless that would leave a gap.
-    pub async fn append(&self, client: &mut Client, rows: &Rows) -> Result<Written> {
+    /// Adds those of `rows` that the table lacks, unless that would leave a gap. It calls `on_row` as the connection takes each.
+    pub async fn append(
+        &self,
+        client: &mut Client,
+        rows: &Rows,
+        on_row: impl Fn(),
+    ) -> Result<Written> {
         let mut copiers = Copiers::default();
         // Only this is ever tried again on one connection. A `COPY` that fails at its start leaves the
         // library out of step with the server.
@@ -142,14 +147,19 @@ impl Table<'_> {
         }
         transaction.batch_execute(LIFT_LIMIT).await?;
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
-        let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new).await? };
+        let copied = if new.is_empty() { 0 } else { self.copy(&transaction, new, on_row).await? };
         let update = format!("UPDATE {} SET next_slot = $1, moved_at = now()", self.names.position);
         transaction.execute_typed(&update, &[(&i64::try_from(rows.next.0)?, Type::INT8)]).await?;
         transaction.commit().await?;
         Ok(Written { next: rows.next, rows: copied })
     }
 
-    async fn copy(&self, transaction: &Transaction<'_>, entries: &[Entry]) -> Result<u64> {
+    async fn copy(
+        &self,
+        transaction: &Transaction<'_>,
+        entries: &[Entry],
+        on_row: impl Fn(),
+    ) -> Result<u64> {
         let rows = &self.names.rows;
         let copy =
             format!("COPY {rows} (slot, index, key, topics, expiry, data) FROM STDIN BINARY");
@@ -166,6 +176,7 @@ impl Table<'_> {
                 .as_mut()
                 .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..]])
                 .await?;
+            on_row();
         }
         Ok(writer.finish().await?)
     }

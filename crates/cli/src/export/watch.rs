@@ -9,7 +9,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::database::{Database, SESSION_NAME, SILENCE, Session, is_passing, state_of};
 use super::frozen::Copiers;
@@ -26,6 +26,8 @@ pub struct Patience {
     has_grown: Cell<bool>,
     /// Whether the last call that was given up showed no sign of having needed longer.
     was_in_vain: Cell<bool>,
+    /// When the present wait began.
+    since: Cell<Instant>,
 }
 
 impl Patience {
@@ -34,6 +36,19 @@ impl Patience {
             length: Cell::new(SILENCE),
             has_grown: Cell::new(false),
             was_in_vain: Cell::new(false),
+            since: Cell::new(Instant::now()),
+        }
+    }
+
+    /// Begins the wait anew. Each row that the connection takes does that, so a slow upload is never overdue.
+    pub fn renew(&self) {
+        self.since.set(Instant::now());
+    }
+
+    async fn run_out(&self) {
+        self.renew();
+        while self.since.get().elapsed() < self.length.get() {
+            sleep_until(self.since.get() + self.length.get()).await;
         }
     }
 
@@ -97,11 +112,14 @@ impl Watch<'_> {
     async fn until_lost(&self) {
         let mut copiers = Copiers::default();
         loop {
-            sleep(self.patience.length.get()).await;
+            self.patience.run_out().await;
+            let since = self.patience.since.get();
             let is_lost = match self.database.connect().await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)
                 }
+                // Rows were taken while it waited for that answer.
+                Err(_) if self.patience.since.get() > since => false,
                 Err(error) if is_passing(&error) && state_of(&error).is_none() => {
                     self.patience.double();
                     true
@@ -130,17 +148,23 @@ impl Watch<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use clap::{Args, Command, FromArgMatches};
+    use tokio::time::sleep;
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_long_write_gets_through_a_pooler_with_no_connection_to_spare() {
-        let pooler = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    fn behind(pooler: &TcpListener) -> Database {
         let address = format!("--database=postgresql://exporter@{}", pooler.local_addr().unwrap());
         let command = Database::augment_args(Command::new("export"));
-        let database =
-            &Database::from_arg_matches(&command.get_matches_from(["", &address])).unwrap();
+        Database::from_arg_matches(&command.get_matches_from(["", &address])).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_write_gets_through_a_pooler_with_no_connection_to_spare() {
+        let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
+        let database = &behind(&pooler);
         let watch = Watch { database, session: "", table: "", patience: &Patience::new() };
         let write = async || {
             sleep(7 * SILENCE).await;
@@ -153,6 +177,24 @@ mod tests {
         watch.over(write()).await.unwrap();
         watch.patience.reset();
         assert!(watch.over(write()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_whose_rows_are_being_taken_does_so_at_its_first_try() {
+        let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (database, patience) = (&behind(&pooler), &Patience::new());
+        let watch = Watch { database, session: "", table: "", patience };
+        // A socket takes rows in bursts, which can be further apart than the questions.
+        for pause in [SILENCE / 2, SILENCE + Duration::from_secs(1)] {
+            let upload = async {
+                for _ in 0..20 {
+                    sleep(pause).await;
+                    patience.renew();
+                }
+                Ok(())
+            };
+            watch.over(upload).await.unwrap();
+        }
     }
 
     #[test]

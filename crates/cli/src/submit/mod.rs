@@ -1,5 +1,6 @@
 //! `tidelog submit`: sends transactions, and waits for a receipt that verifies.
 
+mod earlier_lines;
 mod lines;
 mod payer;
 mod sent_lines;

@@ -15,12 +15,13 @@ use tidelog_client::{Client, check_key};
 use tidelog_core::{Cluster, Digest, Hasher, Payment, Slot, Validity};
 use tidelog_store::durable;
 
+use super::earlier_lines;
 use super::sent_lines::SentLines;
 use crate::access::with_remedy;
 use crate::state;
 
 /// The file of a key for lines begins with this. Earlier releases cannot read it then, and so send nothing.
-/// They would add lines where a crash has left a mark, and those would be forgotten.
+/// They would not see the lines that this one has sent.
 const FOR_LINES: &str = "lines ";
 
 #[derive(clap::Args)]
@@ -148,6 +149,7 @@ impl Payer {
             self.key
         );
         if !text.starts_with(prefix) {
+            earlier_lines::expect(path).with_context(trouble)?;
             replace(path, &format!("{prefix}{text}")).with_context(trouble)?;
         }
         // Every run syncs the folders, since the one that made them may have been stopped before this.

@@ -2,7 +2,8 @@
 //!
 //! One file has a hash of each line, or zeros for a line that is not known. A power cut can leave anything in place
 //! of hashes that were not yet synced. So a second file marks the lines that are being written, and whoever finds
-//! that mark makes them unknown again. Earlier releases would write past it, so the key's own file keeps them out.
+//! that mark makes them unknown again.
+//! Earlier releases know nothing of the mark, so they have [a file of their own](super::earlier_lines).
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
@@ -13,10 +14,14 @@ use std::path::Path;
 use bytes::Bytes;
 use tidelog_core::Digest;
 
+use super::earlier_lines;
+
+const HASHES: &str = "sent";
+
 /// It guards against mistakes only, so it can be short.
-type LineHash = [u8; HASH_BYTES as usize];
-const HASH_BYTES: u64 = 8;
-const UNKNOWN: LineHash = [0; _];
+pub type LineHash = [u8; HASH_BYTES as usize];
+pub const HASH_BYTES: u64 = 8;
+pub const UNKNOWN: LineHash = [0; _];
 /// A mark holds two line numbers. It counts once it is one byte longer, since a power cut leaves either the old length or the new.
 const MARK_BYTES: u64 = 2 * size_of::<u64>() as u64 + 1;
 
@@ -32,7 +37,8 @@ impl SentLines {
             let path = key.with_extension(extension);
             File::options().read(true).write(true).create(true).truncate(false).open(path)
         };
-        let (hashes, mark) = (open("lines")?, open("writing")?);
+        earlier_lines::take_over(key, &key.with_extension(HASHES))?;
+        let (hashes, mark) = (open(HASHES)?, open("writing")?);
         key.parent().map_or(Ok(()), |it| File::open(it)?.sync_all())?;
         Ok(Self { hashes, mark })
     }
@@ -120,7 +126,7 @@ mod tests {
     fn a_write_that_does_not_end_puts_in_doubt_its_own_hashes_and_no_others() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("key");
-        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension("lines"));
+        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension(HASHES));
         let [alice, bob, carol] = ["alice", "bob", "carol"].map(Bytes::from);
         assert_eq!(open().claim(0, std::slice::from_ref(&alice)).unwrap(), None);
 
@@ -138,7 +144,7 @@ mod tests {
     fn so_it_does_where_a_power_cut_under_an_earlier_release_has_left_zeros() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("key");
-        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension("lines"));
+        let (open, path) = (|| SentLines::open(&key).unwrap(), key.with_extension(HASHES));
         let [alice, bob, carol] = ["alice", "bob", "carol"].map(Bytes::from);
         let lines = [alice.clone(), bob];
         open().claim(0, &lines).unwrap();

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -135,8 +136,17 @@ fn the_expiry_of_a_key_is_synced_with_all_folders_above_it_at_every_run() {
 
 /// The file with the hashes of the lines, of the only key that was used.
 fn hashes_of_lines(cluster: &Cluster) -> PathBuf {
+    file_of_key(cluster, "sent")
+}
+
+/// The same, as earlier releases keep it.
+fn earlier_hashes(cluster: &Cluster) -> PathBuf {
+    file_of_key(cluster, "lines")
+}
+
+fn file_of_key(cluster: &Cluster, extension: &str) -> PathBuf {
     let mut files = fs::read_dir(cluster.path("state")).unwrap().map(|it| it.unwrap().path());
-    files.find(|path| path.extension().is_some_and(|it| it == "lines")).unwrap()
+    files.find(|path| path.extension().is_some_and(|it| it == extension)).unwrap()
 }
 
 /// Leaves the mark of a run that ended while it wrote the hashes of the two lines after the first.
@@ -150,6 +160,7 @@ fn as_of_an_earlier_release(cluster: &Cluster) {
     let key = hashes_of_lines(cluster).with_extension("");
     fs::write(&key, fs::read_to_string(&key).unwrap().trim_start_matches("lines ")).unwrap();
     fs::remove_file(key.with_extension("writing")).unwrap();
+    fs::rename(hashes_of_lines(cluster), key.with_extension("lines")).unwrap();
 }
 
 #[test]
@@ -185,7 +196,7 @@ fn knows_what_an_earlier_release_adds(in_between: impl Fn(&Cluster)) -> bool {
     cluster.piped(&submit, b"pay alice 10\n");
     as_of_an_earlier_release(&cluster);
     in_between(&cluster);
-    let mut hashes = File::options().append(true).open(hashes_of_lines(&cluster)).unwrap();
+    let mut hashes = File::options().append(true).open(earlier_hashes(&cluster)).unwrap();
     hashes.write_all(b"bob's...carol's.").unwrap();
     let edited = cluster.run(&submit, b"pay alice 10\npay carol 5\n");
     String::from_utf8_lossy(&edited.stderr).contains("wages/1 was used for another line")
@@ -199,7 +210,7 @@ fn so_are_lines_that_an_earlier_release_has_added_since() {
 #[test]
 fn and_those_that_it_has_added_after_an_interrupted_write() {
     // One release marked a write by the length of this file.
-    let mark = |it: &Cluster| fs::write(hashes_of_lines(it).with_extension("mark"), [0; 2]);
+    let mark = |it: &Cluster| fs::write(earlier_hashes(it).with_extension("mark"), [0; 2]);
     assert!(knows_what_an_earlier_release_adds(|cluster| mark(cluster).unwrap()));
 }
 
@@ -207,17 +218,33 @@ fn and_those_that_it_has_added_after_an_interrupted_write() {
 fn no_earlier_release_adds_lines_once_this_one_has_used_the_key() {
     let cluster = Cluster::running(4);
     let submit = ["submit", "--lines", "-", "--key", "wages"];
-    // Each of them refuses a key whose file does not begin with a number.
-    let keeps_them_out = || {
-        let key = fs::read_to_string(hashes_of_lines(&cluster).with_extension("")).unwrap();
-        key.split(' ').next().unwrap().parse::<u64>().is_err()
-    };
     cluster.piped(&submit, b"pay alice 10\n");
+    let key = hashes_of_lines(&cluster).with_extension("");
+    // Each of them refuses a key whose file does not begin with a number.
+    let keeps_them_out =
+        || fs::read_to_string(&key).unwrap().split(' ').next().unwrap().parse::<u64>().is_err();
     assert!(keeps_them_out());
 
     as_of_an_earlier_release(&cluster);
     assert!(!keeps_them_out());
     cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
     assert!(keeps_them_out());
+    assert_eq!(read(&cluster, &[]).len(), 2);
+}
+
+#[test]
+fn nor_does_one_that_is_running_already() {
+    let cluster = Cluster::running(4);
+    let submit = ["submit", "--lines", "-", "--key", "wages"];
+    cluster.piped(&submit, b"pay alice 10\n");
+    as_of_an_earlier_release(&cluster);
+    let of_running = File::open(earlier_hashes(&cluster)).unwrap();
+
+    cluster.piped(&submit, b"pay alice 10\n");
+    // It sends its second line only if it finds no other hash there.
+    let mut second = [0; 8];
+    of_running.read_at(&mut second, 8).unwrap();
+    assert_ne!(second, [0; 8]);
+    cluster.piped(&submit, b"pay alice 10\npay bob 20\n");
     assert_eq!(read(&cluster, &[]).len(), 2);
 }

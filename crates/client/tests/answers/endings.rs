@@ -140,6 +140,10 @@ async fn a_payee_that_polls_is_not_held_by_a_home_that_trickles() {
 
 /// The address of a link to `port` that carries at most 100 KB a second towards the client.
 async fn thin_link(port: String) -> String {
+    link(port, 100_000).await
+}
+
+async fn link(port: String, bytes_per_second: u32) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -148,11 +152,11 @@ async fn thin_link(port: String) -> String {
             let (mut answers, mut asks) = TcpStream::connect(&port).await.unwrap().into_split();
             tokio::spawn(async move { tokio::io::copy(&mut asked, &mut asks).await });
             tokio::spawn(async move {
-                let mut buffer = vec![0; 50_000];
+                let mut buffer = vec![0; bytes_per_second as usize / 2];
                 while let Ok(length @ 1..) = answers.read(&mut buffer).await
                     && answered.write_all(&buffer[..length]).await.is_ok()
                 {
-                    sleep(Duration::from_micros(10 * length as u64)).await;
+                    sleep(Duration::from_secs(length as u64) / bytes_per_second).await;
                 }
             });
         }
@@ -255,4 +259,16 @@ async fn one_validator_that_is_down_does_not_count_as_two_while_an_answer_needs_
     let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
     let receipt = client.receipt_from(ValidatorId(1), Position::default());
     timeout(DEADLINE, receipt).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_receipt_arrives_at_3_kb_a_second_too() {
+    let port = Script::Receipt(receipt_of_only(&[1; 60_000]).into()).serve();
+    let addresses = vec![link(port, 3000).await; 4];
+    let options =
+        Options { failover: false, timeout: Duration::from_secs(5), ..Options::default() };
+    let client = Client::new(COMMITTEE.clone(), addresses, options).unwrap();
+    let receipt = timeout(DEADLINE, client.receipt(Position::default())).await.unwrap();
+    assert!(receipt.is_ok(), "known issue: it was taken for silence: {receipt:?}");
 }

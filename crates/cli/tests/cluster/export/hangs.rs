@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use super::load::expected;
+use rustix::net::sockopt::set_socket_recv_buffer_size;
+
+use super::load::{block_on, client, expected, save};
 use super::postgres::Postgres;
 use super::{Exporter, assert_rows, export};
 use crate::harness::{Cluster, TIMEOUT, until};
@@ -21,16 +23,26 @@ struct Proxy {
     has_one_place: bool,
     /// It loses every such connection, and not only the first.
     loses_all: bool,
+    /// How long it takes to pass on a byte.
+    per_byte: Duration,
 }
 
 impl Proxy {
     fn losing_at(word: &'static [u8]) -> Self {
-        Self { word, has_lost_one: false.into(), has_one_place: false, loses_all: false }
+        Self {
+            word,
+            has_lost_one: false.into(),
+            has_one_place: false,
+            loses_all: false,
+            per_byte: Duration::ZERO,
+        }
     }
 
     /// Starts it in front of the server at `port`, and returns its own.
     fn start(self: Arc<Self>, port: u16) -> u16 {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // The kernel would grow this to many megabytes, and so take the rows that a thin link does not.
+        set_socket_recv_buffer_size(&listener, 1 << 16).unwrap();
         let own_port = listener.local_addr().unwrap().port();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
@@ -57,10 +69,12 @@ impl Proxy {
                 }
                 if !is_lost.load(SeqCst) {
                     to.write_all(&buffer[..count]).ok();
+                    thread::sleep(self.per_byte * count as u32);
                 }
             }
             if self.has_one_place || !is_lost.load(SeqCst) {
-                to.shutdown(Shutdown::Both).ok();
+                // If it loses all, the next client waits until the server has ended this session and hung up too.
+                to.shutdown(if self.loses_all { Shutdown::Write } else { Shutdown::Both }).ok();
             }
         };
         thread::scope(|scope| {
@@ -147,10 +161,25 @@ fn but_not_while_the_server_is_still_at_work_on_one() {
     postgres.query(
         "CREATE OR REPLACE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
     );
-    postgres
-        .query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'");
+    postgres.query("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'COPY %'");
+    until("it ends", || exporter.process.0.try_wait().unwrap().is_some());
     assert!(exporter.process.0.wait().unwrap().success(), "{}", exporter.logged());
     assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+}
+
+/// Its rows take over two minutes, which is more than two tries would have.
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn nor_while_a_thin_link_is_still_taking_its_rows() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    let large = (0..150).map(|number| vec![number; 100_000].into());
+    block_on(async { save(&client(&cluster, 1)(), large.collect()).await });
+    let per_byte = Duration::from_micros(9);
+    let proxy = Proxy { has_one_place: true, per_byte, ..Proxy::losing_at(b"no client says this") };
+    let port = Arc::new(proxy).start(cluster.spare_port());
+    cluster.ok(&["export", "--database", &format!("host=127.0.0.1 port={port} user=postgres")]);
+    assert_eq!(postgres.query("SELECT count(*) FROM tidelog"), "150");
 }
 
 /// An exporter that does not follow, once it has given up two calls. That takes 150 s.

@@ -132,3 +132,19 @@ async fn a_stream_that_is_half_closed_keeps_its_place_until_it_is_answered() {
     }
     assert_eq!(submit(64).await.unwrap_err().code(), tonic::Code::ResourceExhausted);
 }
+
+/// It cannot tell such an application from a stranger that stalls.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_payment_of_1_mb_gets_in_over_a_link_of_40_kb_a_second() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let mut socket = stall(&app, 0);
+    for _ in 0..25 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        assert!(socket.write_all(&[0; 40_000]).is_ok(), "known issue: it was cut off");
+    }
+    let mut status = *b"HTTP/1.1 200";
+    let is_paid = socket.read_exact(&mut status).is_ok() && status.ends_with(b"200");
+    assert!(is_paid, "known issue: its body did not arrive in time");
+}
