@@ -238,6 +238,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Liars could fill a link with bytes that nobody asked for](bug-unasked-bytes.md)
 - [A power cut undid steps of the ceremony](bug-ceremony-power-cut.md)
 - [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)
+- [A cheat's addresses kept the founded cluster from starting](bug-ceremony-clashing-addresses.md)
 - [The ceremony missed forged addresses and a hidden quota](bug-ceremony-unsigned-terms.md)
 
 **Tests and documents**

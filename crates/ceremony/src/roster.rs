@@ -1,6 +1,6 @@
 //! Who takes part: a firm's own secrets, and everybody's `.member` files.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -85,6 +85,9 @@ impl Application {
             |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
         self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;
         self.addresses.check().map_err(|wrong| refuse("is no address", wrong))?;
+        if self.addresses.are_one_port() {
+            return Err(refuse("is the port of `client` too", ("peer", "give each its own")));
+        }
         if self.rates.batches_per_s.is_some() {
             let remedy = "leave it out; the members can agree on one in cluster.toml";
             return Err(refuse("is not for a member to choose", ("batches_per_s", remedy)));
@@ -207,6 +210,7 @@ impl Roster {
         members.sort_by(|a, b| a.identity.cmp(&b.identity));
 
         let mut seen = BTreeSet::<&[u8]>::new();
+        let mut peers = BTreeMap::new();
         let mut hasher = Hasher::new(b"tidelog/roster/");
         for Enrolled { application, keys, encryption_key, .. } in &members {
             let name = &application.operator.name;
@@ -217,6 +221,12 @@ impl Roster {
                     format!("{name} shares a key with another member"),
                     remedy,
                 ));
+            }
+            // No validator would start with such a cluster file.
+            if let Some(other) = peers.insert(&application.addresses.peer, name) {
+                let problem = format!("{other} and {name} have the same `peer`");
+                let remedy = "ask both whose address it is, and delete the other's .member file";
+                return Err(FileError::new(exchange, problem, remedy));
             }
             hasher = hasher.bytes(&terms(application, keys, encryption_key));
         }

@@ -45,6 +45,11 @@ impl Addresses {
             Ok(())
         }
     }
+
+    /// Whether both name the same port, which cannot serve peers and clients at once.
+    pub fn are_one_port(&self) -> bool {
+        self.client.ends_with(&format!("//{}", self.peer))
+    }
 }
 
 /// Whether `address` has the form `host:port`, and is not a wildcard to listen on. The host is not

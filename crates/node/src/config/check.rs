@@ -119,7 +119,7 @@ pub(super) fn addresses(cluster: &Cluster, me: ValidatorId) -> Checked {
         if let Some(earlier) = seen.insert(&addresses.peer, id) {
             return wrong(format!("validators {earlier} and {id} have the same `peer`"), remedy);
         }
-        if addresses.client.ends_with(&format!("//{}", addresses.peer)) {
+        if addresses.are_one_port() {
             return wrong(format!("`peer` and `client` of validator {id} are one port"), remedy);
         }
     }
