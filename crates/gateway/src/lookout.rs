@@ -1,7 +1,7 @@
 //! Reads the outbox's seals in the log, to learn whether it is old, or a copy of it pays.
 //!
 //! Every slot is read once, with proof that no seal is left out, and the outbox remembers how far that
-//! has got. An outbox at home does not wait for this. A moved one does: see [`Standing`].
+//! has got. An outbox waits for this only before its first payment after each opening: see [`Standing`].
 //!
 //! It follows the topic of seals, whose proof needs f + 1 validators that download. While that is
 //! silent and the log is ahead, it catches up by a [`Scan`](tidelog_client::Scan), which needs only one.
@@ -59,11 +59,13 @@ impl Lookout {
                 read = self.keep_up(unread) => read,
                 () = self.until(|usage| usage.has_held || usage.standing == Standing::Moved) => Ok(()),
             },
-            Standing::Converted => tokio::select! {
-                read = self.keep_up(unread) => read,
-                () = self.until(|usage| usage.standing != Standing::Converted) => Ok(()),
-            },
-            Standing::AtHome | Standing::Suspect(_) => self.keep_up(unread).await,
+            // One at home loses that standing when it is opened again after a halt.
+            same @ (Standing::Converted | Standing::AtHome | Standing::Suspect(_)) => {
+                tokio::select! {
+                    read = self.keep_up(unread) => read,
+                    () = self.until(|usage| usage.standing != same) => Ok(()),
+                }
+            }
         }
     }
 

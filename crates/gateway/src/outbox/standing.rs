@@ -3,6 +3,9 @@
 //! A folder that is not where it last stamped has been moved, or is a backup, or is a copy of one that
 //! still runs. Only the log can tell which. It is asked twice: before the folder takes a new key, and
 //! again before it first stamps one, since a copy that was idle until then has left nothing in the log.
+//!
+//! A backup that is put back in place looks like a restart. So the second check follows every opening. The
+//! first does not, since a restart must take keys with no validator.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use tidelog_core::Slot;
 use tidelog_store::Disk;
 
 use super::conversion::Conversion;
-use super::label::{Home, Label};
+use super::label::{Home, Label, Origin};
 use crate::{Error, Refusal};
 
 /// What an outbox may do beyond answering its known keys, and finishing what it has stamped.
@@ -19,7 +22,7 @@ use crate::{Error, Refusal};
 pub enum Standing {
     /// Nothing yet: it is not where it was.
     Moved,
-    /// It is moved, and the log has shown nothing against it so far. It takes keys, and stamps none.
+    /// The log has shown nothing against it so far. It takes keys, and stamps none until it is checked again.
     Checked,
     /// Nothing yet: it had an earlier format, and its [`Conversion`] is not cleared.
     Converted,
@@ -50,34 +53,47 @@ pub struct Residence {
     pub(super) disk: Arc<dyn Disk>,
     label: Label,
     here: Home,
-    is_checked: bool,
+    /// How many of the two checks it has passed, or is spared, since it was opened.
+    checks: u8,
 }
 
 impl Residence {
-    pub fn new(disk: Arc<dyn Disk>, folder: &Path, label: Label) -> Result<Self, Error> {
-        Ok(Self { disk, label, here: Home::of(folder)?, is_checked: false })
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        folder: &Path,
+        label: Label,
+        origin: Origin,
+    ) -> Result<Self, Error> {
+        let here = Home::of(folder)?;
+        // Nobody can have paid in the name of a new one.
+        let checks = if origin == Origin::New { 2 } else { (label.home == here).into() };
+        Ok(Self { disk, label, here, checks })
     }
 
     pub fn standing(&self) -> Standing {
         let doubted = self.conversion().filter(|it| !it.is_cleared());
-        let is_at_home = self.label.home == self.here;
         match (self.label.outdated_at, doubted) {
             (Some(slot), _) => Standing::Outdated(slot),
             (_, Some(Conversion { suspect_at: Some(slot), .. })) => Standing::Suspect(slot),
-            _ if !is_at_home && !self.is_checked => Standing::Moved,
+            _ if self.checks == 0 => Standing::Moved,
             (_, Some(_)) => Standing::Converted,
-            _ if is_at_home => Standing::AtHome,
-            _ => Standing::Checked,
+            _ if self.checks == 1 => Standing::Checked,
+            _ => Standing::AtHome,
         }
     }
 
-    /// Takes a moved folder one step further.
+    /// Takes it one step further, if it waits for a check.
     pub fn pass_check(&mut self) -> Result<(), Error> {
-        if self.standing() == Standing::Checked {
-            self.label.home = self.here;
-            self.label.write(&self.disk)?;
+        match self.standing() {
+            Standing::Moved => self.checks = 1,
+            Standing::Checked => {
+                if std::mem::replace(&mut self.label.home, self.here) != self.here {
+                    self.label.write(&self.disk)?;
+                }
+                self.checks = 2;
+            }
+            _ => {}
         }
-        self.is_checked = true;
         Ok(())
     }
 

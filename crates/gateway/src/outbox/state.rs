@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use tidelog_core::{Digest, Payment, Validity};
+use tidelog_core::{Digest, Payment, Slot, Validity};
 use tidelog_store::Disk;
 
 use super::conversion::Conversion;
@@ -122,11 +122,13 @@ impl Outbox {
             // ahead must not make all other keys old.
             let today = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             pending.progress.time = history.newest_time().min(today);
+            // Otherwise a restart that comes before its first head would wait for the whole log.
+            pending.progress.unread = label.conversion.map_or(Slot(0), |it| it.next);
             pending.note_progress()?;
         }
         let noted_at = pending.progress.time;
         history.date_no_later_than(noted_at);
-        let residence = Residence::new(disk, folder, label)?;
+        let residence = Residence::new(disk, folder, label, origin)?;
         let (is_unseen, failure) = (matches!(origin, Origin::New | Origin::FirstFormat), None);
         Ok(Self { sealer, residence, is_unseen, noted_at, limits, pending, history, failure })
     }

@@ -48,7 +48,9 @@ fn read(outbox: &mut Outbox, payments: &[(Position, Payment)], next: u64) {
     outbox.advance_conversion(Slot(next), Some(Slot(END))).unwrap();
 }
 
+/// The log has no seal, so the check before a first stamping holds up nothing.
 fn stamped_keys(outbox: &mut Outbox) -> Vec<Vec<u8>> {
+    outbox.pass_check(Standing::Checked).unwrap();
     outbox.stamp(validity(END)).unwrap().iter().map(|it| it.key().to_vec()).collect()
 }
 

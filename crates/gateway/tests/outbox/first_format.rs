@@ -52,6 +52,7 @@ pub fn written(date: impl Fn(u64) -> u64) -> Folder {
 fn cleared(folder: &Folder) -> Outbox {
     let mut outbox = folder.open();
     outbox.advance_conversion(Slot(600), Some(Slot(600))).unwrap();
+    outbox.pass_check(Standing::Checked).unwrap();
     outbox
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tempfile::TempDir;
 use tidelog_core::{Digest, Payment, Position, Receipt, Slot, Validity};
-use tidelog_gateway::outbox::{Answer, Known, Limits, Outbox, Outcome, Settlement};
+use tidelog_gateway::outbox::{Answer, Known, Limits, Outbox, Outcome, Settlement, Standing};
 use tidelog_gateway::{Error, Refusal};
 use tidelog_store::MemoryDisk;
 
@@ -34,8 +34,16 @@ impl Folder {
         Self { disk: Arc::new(disk), real }
     }
 
-    pub fn open_with(&self, limits: Limits) -> Result<Outbox, Error> {
+    /// Opens it, and shows it nothing of the log.
+    pub fn open_unchecked(&self, limits: Limits) -> Result<Outbox, Error> {
         Outbox::open(self.disk.clone(), self.real.path(), Digest::ZERO, limits)
+    }
+
+    /// Opens it, and if it is where it was, has it find no seal in the log that it has not made.
+    pub fn open_with(&self, limits: Limits) -> Result<Outbox, Error> {
+        let mut outbox = self.open_unchecked(limits)?;
+        outbox.pass_check(Standing::Checked).unwrap();
+        Ok(outbox)
     }
 
     pub fn open(&self) -> Outbox {

@@ -77,18 +77,49 @@ fn a_backup_of_a_running_outbox_is_outdated_for_good_by_its_next_payment() {
     assert_eq!(outbox.unsettled().len(), 4);
 }
 
-/// It looks just like a restart, which may not wait for the log.
+/// It looks just like a restart, so that waits for the log too.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log() {
     let mut folder = Folder::new(0);
     drop(folder.open());
     let backup = folder.disk.snapshot();
-    sent(&mut folder.open(), "key");
+    let paid = sent(&mut folder.open(), "key");
     folder.disk = backup.into();
-    let mut outbox = folder.open();
-    let _ = offer(&mut outbox, "key", 0);
-    let again = outbox.stamp(validity(20)).unwrap();
+    let mut outbox = folder.open_unchecked(LIMITS).unwrap();
+    offer(&mut outbox, "key", 0).unwrap();
+    assert_eq!(outbox.stamp(validity(20)).unwrap(), []);
+    assert_eq!(show(&mut outbox, 11, &paid), Standing::Outdated(Slot(11)));
+    outbox.pass_check(Standing::Checked).unwrap();
+    assert_eq!(outbox.stamp(validity(20)).unwrap(), []);
+}
+
+#[test]
+fn a_restart_takes_keys_at_once_and_stamps_them_after_a_check_that_writes_nothing() {
+    let folder = Folder::new(0);
+    sent(&mut folder.open_unchecked(LIMITS).unwrap(), "a new outbox needs no check");
+    let mut outbox = folder.open_unchecked(LIMITS).unwrap();
+    offer(&mut outbox, "key", 0).unwrap();
+    assert!(outbox.usage().has_held && outbox.usage().obstacle().is_none());
+    let before = folder.disk.files();
+    outbox.pass_check(Standing::Checked).unwrap();
+    assert_eq!(folder.disk.files(), before);
+    assert_eq!(outbox.stamp(validity(20)).unwrap().len(), 1);
+}
+
+/// It has no start, and to read the log before each stamping would make every payment wait for a download.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_running_copy_pays_nothing_before_it_has_read_what_the_other_has_paid() {
+    let folder = Folder::new(0);
+    let mut original = folder.open();
+    original.sync().unwrap();
+    let copy = Folder::of(folder.disk.snapshot());
+    let mut twin = copy.open();
+    twin.pass_check(Standing::Moved).unwrap();
+    twin.pass_check(Standing::Checked).unwrap();
+    sent(&mut original, "key");
+    let _ = offer(&mut twin, "key", 0);
+    let again = twin.stamp(validity(20)).unwrap();
     assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
 }
 

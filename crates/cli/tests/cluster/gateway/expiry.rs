@@ -43,6 +43,12 @@ async fn a_first_copy_is_given_once_one_validator_has_downloaded_it_and_no_other
     cluster.start_all();
     let payments = sent_just_now(&cluster, Validity::LONGEST).await;
     let first = direct(&cluster, 1).submit(payments[2].bytes().clone()).await.unwrap();
+    // So this start has no seals to read before it pays, and only the search needs a download.
+    let mut outbox = opened(&cluster);
+    outbox.inspect(&[], first.position.slot.plus(1000)).unwrap();
+    outbox.advance(60).unwrap();
+    outbox.sync().unwrap();
+    drop(outbox);
 
     let (_gateway, app) = start(&cluster, &[]);
     let (status, answer) = send(app.post("2", "", "2")).await;

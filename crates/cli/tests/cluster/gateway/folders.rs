@@ -163,6 +163,35 @@ async fn and_on_a_link_so_thin_that_the_page_with_the_seal_takes_over_a_minute()
     assert!(gateway.stop() > Duration::from_secs(60));
 }
 
+/// With one validator that downloads, its seals take seconds longer to read than a payment to save.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_in_place_does_not_pay_a_retry_that_comes_before_it_has_read_the_log() {
+    let mut cluster = copied_in(with_one_that_downloads()).await;
+    pay_and_put_back(&cluster, "10").await;
+    (0..4).for_each(|node| cluster.kill(node));
+    let (_gateway, app) = start(&cluster, &[]);
+    let retry = tokio::spawn(send(app.post("since", "", "10")));
+    assert_eq!(app.state("since").await["state"], "pending");
+    cluster.start_all();
+    assert_ne!(retry.await.unwrap().0, 200, "it has paid the key again");
+    is_turned_away(&app, "since").await;
+    assert_eq!(copies(&cluster, 0).await["since"].len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_first_payment_after_a_restart_waits_for_a_download() {
+    let mut cluster = with_one_that_downloads();
+    for key in ["new outbox", "restarted"] {
+        let (_gateway, app) = start(&cluster, &["--node", "1"]);
+        if key == "restarted" {
+            cluster.start(0);
+            app.pay("first", "", "10").await;
+        }
+        cluster.kill(0);
+        app.pay(key, "", "10").await;
+    }
+}
+
 /// Pays `data` under the key "since", and then puts "copy" in the place of "outbox".
 async fn pay_and_put_back(cluster: &Cluster, data: &str) {
     let (gateway, app) = start(cluster, &[]);
@@ -339,15 +368,6 @@ async fn a_payment_that_is_sent_again_gets_a_receipt_that_takes_over_a_minute_on
     app.until_metric("pending", 0).await;
     assert_eq!(position(&app.state("large").await), paid);
     gateway.stop();
-}
-
-/// Opens or makes "outbox".
-fn opened(cluster: &Cluster) -> Outbox {
-    let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
-    let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(&folder).unwrap());
-    Outbox::create(&disk, id).unwrap();
-    let limits = Limits { pending_bytes: 1 << 30, disk_bytes: 1 << 30, keep: Duration::MAX };
-    Outbox::open(disk, &folder, id, limits).unwrap()
 }
 
 /// Fills an outbox of 64 MB with keys whose time is 0. Were that a date, they would be decades old.

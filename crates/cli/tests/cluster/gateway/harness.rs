@@ -13,7 +13,7 @@ use serde_json::Value;
 use tidelog_client::{Client, Options, Read};
 use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Validity};
 use tidelog_gateway::api::gateway_client::GatewayClient;
-use tidelog_gateway::outbox::{Limits, Outbox};
+use tidelog_gateway::outbox::{Limits, Outbox, Standing};
 use tidelog_node::port::Tamper;
 use tidelog_node::{Config, Hooks};
 use tidelog_store::{Disk, FolderDisk};
@@ -54,6 +54,15 @@ pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>)
     (cluster, stop)
 }
 
+/// Opens or makes "outbox".
+pub fn opened(cluster: &Cluster) -> Outbox {
+    let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
+    let disk: std::sync::Arc<dyn Disk> = std::sync::Arc::new(FolderDisk::open(&folder).unwrap());
+    Outbox::create(&disk, id).unwrap();
+    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
+    Outbox::open(disk, &folder, id, limits).unwrap()
+}
+
 /// Leaves the outbox as a gateway would that is killed just as it sends a payment for each of `keys`,
 /// whose data is its key. Returns those.
 pub fn killed_while_sending(
@@ -61,12 +70,8 @@ pub fn killed_while_sending(
     keys: &[impl AsRef<str>],
     validity: Validity,
 ) -> Vec<Payment> {
-    let folder = cluster.path("outbox");
-    let disk: std::sync::Arc<dyn Disk> = std::sync::Arc::new(FolderDisk::open(&folder).unwrap());
-    Outbox::create(&disk, committee(cluster).id()).unwrap();
-    let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1 << 30, keep: Duration::MAX };
-    let opened = Outbox::open(disk, &folder, committee(cluster).id(), limits);
-    let mut outbox = opened.unwrap();
+    let mut outbox = opened(cluster);
+    outbox.pass_check(Standing::Checked).unwrap();
     let draft = |key: &str| outbox.identity().draft(key, &[], key.as_bytes()).unwrap();
     let drafts = Vec::from_iter(keys.iter().map(|key| draft(key.as_ref())));
     outbox.accept(&drafts, 0).unwrap();
