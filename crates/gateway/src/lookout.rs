@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_client::{Client, Page, Reader};
-use tidelog_core::{Payment, Slot};
+use tidelog_core::{Payment, Position, Slot};
 use tokio::time::{sleep, timeout};
 
 use crate::Refusal;
@@ -71,7 +71,11 @@ impl Lookout {
 
     /// Reads all that was saved from `unread` until this call, for an outbox in `standing`.
     async fn check(&self, standing: Standing, unread: Slot) -> Result<(), Refusal> {
-        self.scan(unread..self.client.fresh_head().await?).await?;
+        let head = self.client.fresh_head().await?;
+        self.scan(unread..head).await?;
+        if standing == Standing::Checked {
+            self.read_unsealed_until(head).await?;
+        }
         self.outbox.call(move |it, _| it.pass_check(standing)).await
     }
 
@@ -153,6 +157,11 @@ impl Lookout {
                 found if found.is_empty() => unproven.push((position, payment)),
                 found => seals.extend(found.into_iter().map(|it| (position.slot, it))),
             }
+        }
+        if let Some((Position { slot: first, .. }, _)) = unproven.first().cloned() {
+            // What a converted outbox makes of those depends on whether a seal of its own comes before.
+            let earlier = Vec::from_iter(seals.iter().copied().filter(|(slot, _)| *slot < first));
+            self.outbox.call(move |it, _| it.inspect(&earlier, first)).await?;
         }
         self.report_unknown(unproven).await?;
         let inspect = self.outbox.call(move |it, _| it.inspect(&seals, next).map(|()| it.usage()));

@@ -1,7 +1,7 @@
 //! Looks for payments that an outbox of an earlier format may lack, and that left no seal which it can check.
 //!
 //! When such a folder is converted it may be a backup. So the log is read once by the outbox's own topic, to its
-//! head and on until all that was under way has expired. Its [`Conversion`] says what it may do meanwhile.
+//! head and on until all that was under way has expired, and it has paid. Its [`Conversion`] says what it may do meanwhile.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -18,6 +18,8 @@ use crate::outbox::Conversion;
 const PAUSE: Duration = Duration::from_secs(1);
 /// The label is written whenever this many more slots have been read.
 const RECORD_EVERY_SLOTS: u64 = 256;
+/// The same once it only waits for its first payment, which may never come. Each label stays on the disk.
+const IDLE_RECORD_EVERY_SLOTS: u64 = 32_768;
 
 impl Lookout {
     pub async fn read_unsealed(&self) -> Infallible {
@@ -41,7 +43,8 @@ impl Lookout {
             };
             // The slots that were read for seals are known to exist.
             let unread = self.outbox.call(|it, _| Ok(it.unread())).await?.unwrap_or_default();
-            self.read_until(end.min(unread), &mut conversion).await?;
+            let until = if conversion.is_read() { unread } else { end.min(unread) };
+            self.read_until(until, &mut conversion).await?;
             if conversion.is_cleared() {
                 sleep(PAUSE).await;
             } else {
@@ -49,6 +52,15 @@ impl Lookout {
             }
         }
         Ok(())
+    }
+
+    /// Before its first payment, since an original that still runs the earlier release leaves no seal.
+    pub async fn read_unsealed_until(&self, head: Slot) -> Result<(), Refusal> {
+        let conversion = self.outbox.call(|it, _| Ok(it.conversion())).await?;
+        match conversion.filter(|it| it.first_seal.is_none()) {
+            Some(mut conversion) => self.read_until(head, &mut conversion).await,
+            None => Ok(()),
+        }
     }
 
     /// Nothing expires in an idle log, so the wait would never end. Each head takes a slot.
@@ -80,8 +92,10 @@ impl Lookout {
                     .then_some((position, payment))
             };
             self.report_unknown(page.entries().filter_map(counts).collect()).await?;
+            let was_read = conversion.is_read();
+            let every = if was_read { IDLE_RECORD_EVERY_SLOTS } else { RECORD_EVERY_SLOTS };
             let before = std::mem::replace(&mut conversion.next, page.next);
-            let is_due = before.0 / RECORD_EVERY_SLOTS < page.next.0 / RECORD_EVERY_SLOTS;
+            let is_due = before.0 / every < page.next.0 / every || conversion.is_read() != was_read;
             if is_due || !conversion.goes_on() {
                 self.record(conversion).await?;
             }

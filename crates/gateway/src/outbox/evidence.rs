@@ -1,9 +1,14 @@
 //! What an outbox makes of the payments that the log holds in its name.
 
-use tidelog_core::{Payment, Position, Slot};
+use std::path::Path;
+use std::sync::Arc;
+
+use tidelog_core::{Digest, Payment, Position, Slot};
+use tidelog_store::{Disk, FolderDisk};
 
 use super::conversion::{Assurance, Conversion};
 use super::index::KeyHash;
+use super::label::{Label, Origin};
 use super::seal::Sighting;
 use super::standing::Standing;
 use super::state::Outbox;
@@ -29,6 +34,15 @@ impl Outbox {
                 self.pending.break_unstamped_promises();
                 return self.or_halt(written);
             }
+        }
+        if let Some((slot, _)) = seals.first()
+            && let Some(conversion) = self.conversion()
+            && conversion.is_cleared()
+            && conversion.first_seal.is_none()
+        {
+            let paying = Conversion { first_seal: Some(*slot), ..conversion };
+            let written = self.residence.keep_conversion(paying);
+            self.or_halt(written)?;
         }
         self.pending.progress.read_until(next);
         let is_first = std::mem::take(&mut self.is_unseen);
@@ -63,7 +77,7 @@ impl Outbox {
     }
 
     /// Returns where those of `payments` are that it does not know, if it was converted. They are in its
-    /// name, and have no seal that it can check. One of them makes it suspect, unless it is cleared by now.
+    /// name, and have no seal that it can check. One of them [may make it suspect](Conversion::is_stopped_by).
     pub fn inspect_unsealed(
         &mut self,
         payments: &[(Position, Payment)],
@@ -76,8 +90,7 @@ impl Outbox {
             }
         }
         if let Some(first) = unknown.first()
-            && !conversion.is_cleared()
-            && conversion.suspect_at.is_none()
+            && conversion.is_stopped_by(first.slot)
         {
             let suspect = Conversion { suspect_at: Some(first.slot), ..conversion };
             let written = self.residence.keep_conversion(suspect);
@@ -95,9 +108,19 @@ impl Outbox {
         self.or_halt(written)
     }
 
+    /// Whether [`Assurance::Latest`] would shorten the wait of the outbox in `folder`. It converts nothing.
+    pub fn awaits_upgrade(folder: &Path, cluster: Digest) -> Result<bool, Error> {
+        let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(folder)?);
+        let (label, origin) = Label::read(&disk, folder, cluster)?;
+        let waits = |it: Conversion| !it.is_cleared() && it.assurance == Assurance::None;
+        Ok(matches!(origin, Origin::FirstFormat | Origin::SecondFormat)
+            || label.conversion.is_some_and(waits))
+    }
+
     /// Records for good what an operator says of it. False if that changes nothing.
     pub fn assure(&mut self, assurance: Assurance) -> Result<bool, Error> {
-        let doubted = self.conversion().filter(|it| !it.is_cleared() && it.assurance < assurance);
+        let is_open = |it: &Conversion| !it.is_cleared() || it.first_seal.is_none();
+        let doubted = self.conversion().filter(|it| is_open(it) && it.assurance < assurance);
         let Some(conversion) = doubted else { return Ok(false) };
         // The head that it has reached may be an old one by now.
         self.residence.keep_conversion(Conversion { assurance, end: None, ..conversion })?;

@@ -147,8 +147,75 @@ fn one_that_an_operator_vouches_for_pays_from_a_new_head_on_and_no_stranger_can_
     assert!(!pays(&mut outbox, "first"));
     read(&mut outbox, &[], HEAD + 1);
     assert!(pays(&mut outbox, "first"));
-    assert_eq!(outbox.inspect_unsealed(&imitations(0..3)).unwrap().len(), 3);
+    let first = outbox.unsettled().remove(0);
+    show(&mut outbox, END + 1, &first);
+    drop(outbox);
+
+    let mut outbox = folder.open();
+    let imitations = ["1", "2", "3"].map(|key| paid(key, END + 2));
+    assert_eq!(outbox.inspect_unsealed(&imitations).unwrap().len(), 3);
     assert!(pays(&mut outbox, "second"));
+}
+
+/// Shows it that `slot` holds `payment`, as the lookout does.
+fn show(outbox: &mut Outbox, slot: u64, payment: &Payment) {
+    let seals = Vec::from_iter(outbox.sealer().seals(payment).iter().map(|it| (Slot(slot), *it)));
+    if seals.is_empty() {
+        let position = Position { slot: Slot(slot), index: 0 };
+        outbox.inspect_unsealed(&[(position, payment.clone())]).unwrap();
+    }
+    outbox.inspect(&seals, Slot(slot + 1)).unwrap();
+}
+
+#[test]
+fn of_two_cleared_copies_that_begin_to_pay_at_once_the_log_lets_at_most_one_go_on() {
+    for (slots, survivors) in [([1, 2], [true, false]), ([1, 1], [false, false])] {
+        let folders = [0, 1].map(empty);
+        let mut copies = folders.each_ref().map(Folder::open);
+        let mut firsts = Vec::new();
+        for (outbox, key) in copies.iter_mut().zip(["one", "other"]) {
+            read(outbox, &[], END);
+            assert!(pays(outbox, key));
+            firsts.extend(outbox.unsettled());
+        }
+        let goes_on = |outbox: &mut Outbox| {
+            slots.iter().zip(&firsts).for_each(|(slot, first)| show(outbox, END + slot, first));
+            pays(outbox, "retried")
+        };
+        assert_eq!(copies.each_mut().map(goes_on), survivors);
+    }
+}
+
+/// It looks just like a backup whose original has made that payment.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_stranger_cannot_make_an_upgrade_wait_for_an_operator() {
+    let folder = empty(0);
+    let mut outbox = folder.open();
+    read(&mut outbox, &imitations(0..1), END);
+    assert!(pays(&mut outbox, "new"), "known issue: it is suspect until --ignore-imitations");
+}
+
+/// The other outbox would answer with it too, and the payee would get one payment for two.
+#[test]
+fn an_imitation_answers_no_request_even_if_it_is_in_the_name_of_two_outboxes() {
+    let (position, own) = paid("rent", 5);
+    let topics = own.topics().chain([&b"\xffanother!"[..]]);
+    let shared = Payment::new(own.validity(), own.key(), topics, &own.data()).unwrap();
+    let folder = empty(0);
+    let mut outbox = folder.open();
+    read(&mut outbox, &[(position, shared), paid("rent", 6)], END);
+    outbox.assure(Assurance::Imitated).unwrap();
+    assert_eq!(outcome(&mut outbox, "rent"), None);
+    assert!(pays(&mut outbox, "rent"));
+}
+
+#[test]
+fn what_it_has_found_outlasts_a_restart_and_the_loss_of_the_index() {
+    let folder = empty(0);
+    read(&mut folder.open(), &[paid("retried", 5)], END);
+    std::fs::remove_dir_all(folder.real.path().join("index")).unwrap();
+    assert!(!pays(&mut folder.open(), "retried"));
 }
 
 #[test]
@@ -192,6 +259,7 @@ fn one_of_the_third_format_keeps_its_reading_and_is_suspect_if_it_has_noted_any_
         for _ in 0..2 {
             let mut outbox = folder.open();
             outbox.pass_check(Standing::Moved).unwrap();
+            outbox.inspect_unsealed(&[paid("imitated", END)]).unwrap();
             assert_eq!(outbox.usage().standing, standing);
             assert_eq!(outbox.conversion().map(|it| it.next), conversion.map(|_| next));
         }
@@ -208,7 +276,9 @@ fn convert_and_retry(folder: &Folder) -> Option<()> {
         outbox.advance_conversion(Slot(HEAD), Some(Slot(END))).ok()?;
     }
     assert!(!pays(&mut outbox, "retried"));
-    outbox.sync().ok()
+    outbox.sync().ok()?;
+    assert_eq!(outbox.usage().standing, Standing::Suspect(Slot(5)));
+    Some(())
 }
 
 #[test]
