@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Rules, ValidatorId, Verifier};
+use tidelog_gateway::outbox::Outbox;
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::Dealt;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -66,12 +67,18 @@ impl Args {
         let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
         let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
         let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway"));
-        let new = (!folder.exists()).then(|| "--new".into());
+        let word = if folder.exists() {
+            // The outbox lies beside its validators, so it is never older than their log.
+            let is_old = Outbox::awaits_upgrade(&folder, cluster.committee.id());
+            is_old.is_ok_and(|it| it).then(|| "--upgrade".into())
+        } else {
+            Some("--new".into())
+        };
         let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder.into())];
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
         Some(Child {
             name: "the gateway".into(),
-            arguments: ["gateway".into()].into_iter().chain(flags).chain(new).collect(),
+            arguments: ["gateway".into()].into_iter().chain(flags).chain(word).collect(),
             pid_file: self.dir.join("gateway.pid"),
         })
     }

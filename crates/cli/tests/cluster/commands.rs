@@ -7,8 +7,10 @@ use std::net::TcpStream;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tidelog_core::Validity;
 
-use crate::gateway::harness::App;
+use crate::gateway::harness::{App, position};
+use crate::gateway::upgrades::of_the_first_format;
 use crate::harness::{Cluster, Process, until};
 
 /// Starts `tidelog dev`, and waits until it has said what to type next.
@@ -51,6 +53,16 @@ async fn dev_starts_a_gateway_that_keeps_its_keys_and_does_not_outlive_it() {
         until("all are gone", || ports.clone().all(is_closed));
     }
     assert_eq!(answers[0], answers[1]);
+}
+
+#[tokio::test]
+async fn dev_pays_at_once_from_the_outbox_of_an_earlier_release() {
+    let cluster = Cluster::created(4);
+    of_the_first_format(&cluster, ".tidelog/dev-gateway");
+    let _dev = dev(&cluster);
+    let app = App::at(format!("http://127.0.0.1:{}", cluster.spare_port()));
+    let paid = position(&app.pay("invoice-1", "", "pay alice 10").await);
+    assert!(paid.slot.0 < Validity::LONGEST.into());
 }
 
 #[test]
