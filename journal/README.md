@@ -186,6 +186,9 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A gateway paid twice on an empty, old or copied folder](bug-old-and-copied-outboxes.md)
 - [A gateway on a backup could pay twice with no alarm](bug-backups-that-raised-no-alarm.md)
 - [A backup from before seals paid again what it had found](bug-backup-from-before-seals.md)
+- [A backup that was put back in place paid before it had read the log](bug-backup-put-back-in-place.md)
+- [Two cleared copies of a converted outbox both paid](bug-two-cleared-copies.md)
+- [`tidelog dev` refused payments after an upgrade](bug-dev-after-an-upgrade.md)
 - [A wrong clock forgot young keys, or kept the outbox full](bug-keys-aged-by-the-date.md)
 - [Damage to the outbox's last record passed for a torn tail](bug-outbox-torn-tail.md)
 - [Keys and topics that changed on the way](bug-keys-that-changed-on-the-way.md)

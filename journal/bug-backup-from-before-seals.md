@@ -14,10 +14,10 @@ The notes are gone, and no retry is matched. A converted folder takes no new key
 It moves an idle log that far itself. If it meets a payment that it does not know, it stays stopped. What the log cannot show, the operator can say, once: `--upgrade` that the folder is the latest,
 which spares the 32,768 slots, and `--ignore-imitations` that such payments are a stranger's. An upgrade is done on purpose, and a backup is started by the service file, which has neither flag.
 
-To refuse only the keys that were found would need their list, which a stranger can make as long as it likes. After the folder is cleared, an unknown payment only raises the alert, so no stranger stops a gateway that pays.
+To refuse only the keys that were found would need their list, which a stranger can make as long as it likes. After the folder is cleared [and has paid](bug-two-cleared-copies.md), an unknown payment only raises the alert, so no stranger stops a gateway that pays.
 
 ## Test
-`conversion.rs` in `crates/gateway/tests/outbox`, with a power cut at each write. In the cluster tests, `a_backup_from_before_seals_does_not_repeat_a_payment_that_it_has_found` and the six after it.
+`conversion.rs` in `crates/gateway/tests/outbox`, with a power cut at each write. In the cluster tests, `gateway::upgrades`.
 
 ## Cost
 An upgrade takes a flag, or else 32,768 slots without new payments: 18 minutes in one run, with four otherwise idle validators on a busy machine. A stranger can force one more start with the other flag. A backup that 9fda282 would have let pay on now stops.

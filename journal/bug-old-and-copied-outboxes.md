@@ -13,7 +13,7 @@ A missing outbox was made anew, and nothing told a folder that another had paid 
 Only `--new` makes an outbox. Each stamping leaves a seal with a MAC in the log, which the gateway follows, and one that it has not made ends its paying for good. A folder with another
 inode or birth time first reads its seals up to the head, once before it takes a key and once before it stamps. A folder remembers each of its runs and not only a
 serial number, or a backup could hide the original's seals by making as many. Seals ride on payments, so that they are saved with them and readers see nothing new.
-A backup that is put back in place looks like a restart, so it can pay before it has read the first seal.
+A backup that is put back in place looks like a restart, so it could pay before it had read the first seal, until [restarts were checked too](bug-backup-put-back-in-place.md).
 
 An independent review of this found two more faults. A moved folder read its seals only by topic, so it never paid again where fewer than f + 1 validators download. It now turns to whole slots,
 as a search does. And a seal that no payment had room for went in a stream of its own, so a payment could be answered while its seal was lost, and a backup then paid it again in silence.

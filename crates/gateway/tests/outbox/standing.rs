@@ -123,7 +123,7 @@ fn a_running_copy_pays_nothing_before_it_has_read_what_the_other_has_paid() {
     assert!(again.is_empty(), "known issue: the key gets a second envelope before the alarm");
 }
 
-/// It looks just like a folder that was moved, which pays once the log is read to its head.
+/// It looks just like a folder that was moved or restarted, which pays once the log is read to its head.
 #[test]
 #[should_panic(expected = "known issue")]
 fn nor_does_a_backup_elsewhere_while_all_that_it_lacks_is_still_under_way() {

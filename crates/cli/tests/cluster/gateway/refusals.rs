@@ -99,6 +99,24 @@ async fn a_disk_that_seems_to_work_between_payments_counts_as_halted_at_each() {
     }
 }
 
+/// It is opened again after the halt, so it waits for a check, which nothing in an idle log brings about.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_halt_that_only_an_application_has_noticed_does_not_hold_up_the_next_payment() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    let (process, usual) = (Some(Pid::from_child(&gateway.0)), getrlimit(Resource::Fsize));
+    app.pay("before", "", "10").await;
+    prlimit(process, Resource::Fsize, Rlimit { current: Some(100_000), ..usual }).unwrap();
+    // Until it has written down how far it has read, an opening falls behind, and that begins a new read too.
+    let size = || std::fs::metadata(cluster.path("outbox/pending/0000000000")).unwrap().len();
+    let before = size();
+    until("it notes its progress", || size() > before);
+    // The lookout asks the outbox at about that moment, and would notice the halt. No assertion needs this pause.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    assert_eq!(send(app.post("large", "", "x".repeat(200_000))).await.0, 503);
+    app.pay("after", "", "10").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn on_a_full_disk_nothing_is_sent_and_afterwards_it_goes_on_by_itself() {
     let cluster = Cluster::running(4);
