@@ -13,6 +13,7 @@ Keys are still taken, and what was stamped is still sent, with no validator to r
 
 ## Test
 `a_backup_that_is_put_back_in_place_pays_nothing_before_it_has_read_the_log`, and in the cluster tests `a_backup_in_place_does_not_pay_a_retry_that_comes_before_it_has_read_the_log`. Both fail without the fix.
+`a_halt_that_only_an_application_has_noticed_does_not_hold_up_the_next_payment` guards the check after a halt.
 `a_first_copy_is_given_once_one_validator_has_downloaded_it_and_no_other_before` had a restarted gateway pay while nobody downloads, which is the bug. Its outbox now has no seals left to read, and its assertions are the same.
 
 ## Cost

@@ -1,7 +1,7 @@
 # Two cleared copies of a converted outbox both paid
 
 ## How it showed
-The documents admitted it, with no test. An independent review showed it on real processes: two copies of a folder of 77a5a8b were cleared while neither paid, and then each paid the same key.
+The documents admitted it, with no test. An independent review showed it on real processes: two copies of a folder in the format of 77a5a8b were cleared while neither paid, and then each paid the same key.
 It also found that a cleared copy repeats, with no alert, what an original that still runs the old release pays after the 32,768 slots.
 
 ## Cause
