@@ -198,6 +198,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A payment that somebody foresaw](bug-foreseen-payment.md)
 - [The same runbook took an old slot for the head, and paid twice](bug-runbook-with-a-fixed-text.md)
 - [A stranger's denial kept a search from reading whole slots](bug-denial-that-ended-a-search.md)
+- [A follower never again asked a validator that had once only voted](bug-follower-and-a-former-voter.md)
 - [Resent payments stalled the gateway](bug-resent-payments-stall.md)
 - [Many payees at a home that is cut off](bug-many-payees-at-a-cut-off-home.md)
 - [A gateway that may not read](bug-a-gateway-that-may-not-read.md)

@@ -6,15 +6,22 @@
 //! not so for another validator, or one liar could hold for hours a reader whom all honest ones deny.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use tidelog_core::ValidatorId;
+use tokio::time::Instant;
 
 use crate::Error;
+
+/// For how long a follower leaves out a validator that only votes. That can change at any restart.
+const LEFT_OUT_FOR: Duration = Duration::from_secs(10);
 
 pub struct Rotation {
     /// Whom to ask, starting with the present one.
     candidates: Vec<ValidatorId>,
+    /// Those that only vote, and when each said so.
+    left_out: Vec<(ValidatorId, Instant)>,
     /// How many failures end the read, unless it follows.
     tries: Option<usize>,
     /// Since the last slot was received: the failures that count, and who last denied or lied.
@@ -35,6 +42,7 @@ impl Rotation {
     pub fn new(candidates: Vec<ValidatorId>, tries: Option<usize>) -> Self {
         Self {
             candidates,
+            left_out: Vec::new(),
             tries,
             failures: 0,
             hopeless: BTreeSet::new(),
@@ -59,12 +67,13 @@ impl Rotation {
     /// Moves on from the present validator, and says whether there is a point in going on. If it had
     /// `advanced` the read, it may only have closed the connection of a reader that paused for long.
     pub fn fail(&mut self, error: &Error, advanced: bool) -> bool {
+        self.readmit();
         let failed = self.present();
         match error {
             Error::VoteOnly { .. } if self.candidates.len() == 1 => return false,
             // Any number of validators may only vote, so they do not count among the failures.
             Error::VoteOnly { .. } => {
-                self.candidates.remove(0);
+                self.left_out.push((self.candidates.remove(0), Instant::now()));
                 return true;
             }
             Error::Denied { .. } if self.was_cut_off => _ = self.hopeless.insert(failed),
@@ -84,6 +93,12 @@ impl Rotation {
             && !self.candidates.iter().all(|it| self.hopeless.contains(it))
     }
 
+    fn readmit(&mut self) {
+        let follows = self.tries.is_none();
+        let due = self.left_out.extract_if(.., |(_, at)| follows && at.elapsed() >= LEFT_OUT_FOR);
+        self.candidates.extend(due.map(|(validator, _)| validator));
+    }
+
     fn count(&mut self, failed: ValidatorId) {
         self.failures += usize::from(!self.excused.remove(&failed));
         self.counted.insert(failed);
@@ -100,6 +115,7 @@ impl Rotation {
     /// Turns to `wanted`, or else to any other. The present one comes second, so that the read goes back to
     /// it if that fails. Returns false if there is no such validator.
     pub fn turn_to(&mut self, wanted: Option<ValidatorId>) -> bool {
+        self.readmit();
         let others = (1..self.candidates.len())
             .filter(|rank| wanted.is_none_or(|it| self.candidates[*rank] == it));
         let Some(rank) = others.choose(&mut rand::rng()) else { return false };

@@ -91,6 +91,23 @@ async fn a_follower_outlasts_the_denials_of_all_but_its_home() {
 }
 
 #[tokio::test]
+async fn a_follower_goes_back_to_a_validator_that_once_only_voted() {
+    let only_votes = || vec![Err(Status::failed_precondition("it only votes"))];
+    let asked = AtomicUsize::new(0);
+    let switched = move |request: ReadRequest| match asked.fetch_add(1, Relaxed) {
+        0 => only_votes(),
+        _ => vec![Ok(Log::new(&[]).page(request.from))],
+    };
+    let mut addresses = vec![Script::Read(Box::new(move |_| only_votes())).serve(); 4];
+    addresses[0] = Script::Read(Box::new(|_| vec![Err(Status::unavailable("it is down"))])).serve();
+    addresses[2] = Script::Read(Box::new(switched)).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let page =
+        timeout(DEADLINE, client.read(Read { follow: true, ..Read::default() }).next()).await;
+    assert!(matches!(page, Ok(Some(Ok(_)))), "{page:?}");
+}
+
+#[tokio::test]
 async fn a_current_read_ends_at_its_barrier_though_the_stream_stays_open() {
     let answer = |request: ReadRequest| {
         stream::iter([Ok(Log::new(&request.challenge).page(0))]).chain(stream::pending()).boxed()
