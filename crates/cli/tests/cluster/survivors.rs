@@ -8,9 +8,29 @@ use base64::engine::general_purpose::STANDARD;
 use serde_json::Value;
 
 use crate::harness::{Cluster, TIMEOUT, until};
-use crate::storage::{caught_up_log, cramped, load};
+use crate::runbooks::{OPERATIONS, says};
+use crate::storage::{caught_up_log, config, cramped, load};
 
 const PAYMENTS: [&str; 3] = ["pay alice 10", "pay bob 20", "pay carol 30"];
+/// How a complete export ends, and nothing else does.
+const COMPLETE: &str = "cannot tell how far the log goes";
+const INCOMPLETE: &str = "has yet to download";
+
+/// One run of the command of step 2: what it has printed, and its error.
+fn try_export(cluster: &Cluster, node: usize) -> [String; 2] {
+    let read = cluster.run(&["read", "--node", &node.to_string(), "--json"], b"");
+    [read.stdout, read.stderr].map(|it| String::from_utf8(it).unwrap())
+}
+
+/// Step 2: "After any other error, repeat it."
+fn export(cluster: &Cluster, node: usize) -> String {
+    let (mut printed, mut ending) = Default::default();
+    until("the export is complete", || {
+        [printed, ending] = try_export(cluster, node);
+        ending.contains(COMPLETE)
+    });
+    printed
+}
 
 #[test]
 fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
@@ -41,9 +61,8 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
         assert_eq!(cluster.status(node)["state"], "starting");
     }
     let node = survivors.into_iter().min_by_key(|node| cluster.status(*node)["ordered"].as_u64());
-    let read = cluster.run(&["read", "--node", &node.unwrap().to_string(), "--json"], b"");
-    let [export, ending] = [read.stdout, read.stderr].map(|it| String::from_utf8(it).unwrap());
-    assert!(ending.contains("cannot tell how far the log goes"), "{ending}");
+    let [export, ending] = try_export(&cluster, node.unwrap());
+    assert!(ending.contains(COMPLETE), "{ending}");
     assert_eq!(export.lines().count(), PAYMENTS.len());
 
     // 4. Hold that against the clients' receipts.
@@ -58,6 +77,33 @@ fn the_survivors_of_more_than_f_lost_disks_export_the_log() {
     }
 }
 
+#[tokio::test]
+async fn the_export_of_a_survivor_that_is_still_downloading_does_not_pass_for_complete() {
+    // Validator 1 orders all and downloads nothing, as if its link were slow.
+    let mut cluster = cramped();
+    cluster.edit(&config(1), "\ndata = ", "\nvote_only = true\ndata = ");
+    cluster.start_all();
+    PAYMENTS.into_iter().for_each(|payment| _ = cluster.submit(0, payment));
+    assert_eq!(cluster.log(0).len(), PAYMENTS.len());
+    let ordered = cluster.status(0)["ordered"].as_u64().unwrap();
+    until("it has ordered all", || cluster.status(1)["ordered"].as_u64() >= Some(ordered));
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.edit(&config(1), "vote_only = true", "vote_only = false");
+
+    // The other survivor is slow to start, so that there is nothing to download from. Until it
+    // does, only step 3 can be followed.
+    cluster.start(1);
+    until("it serves", || cluster.status(1)["ordered"].as_u64() > Some(0));
+    let (texts, ending) = until_a_503(&cluster, 0).await;
+    assert!(texts.is_empty() && !ending.contains(COMPLETE), "{ending}");
+    says(&ending, INCOMPLETE);
+    says(OPERATIONS, &format!("a complete export ends with the error \"{COMPLETE}\""));
+    says(OPERATIONS, &format!("says that it \"{INCOMPLETE}\""));
+
+    cluster.start(0);
+    assert_eq!(export(&cluster, 1).lines().count(), PAYMENTS.len());
+}
+
 /// Stops all validators, and starts only validator 1, which has taken no transaction itself.
 fn leave_one(cluster: &mut Cluster) {
     (0..4).for_each(|node| cluster.kill(node));
@@ -66,7 +112,14 @@ fn leave_one(cluster: &mut Cluster) {
 }
 
 /// Step 3 at validator 1: the texts that it has from `slot` on.
-async fn on_its_own_word(cluster: &Cluster, mut slot: u64) -> Vec<String> {
+async fn on_its_own_word(cluster: &Cluster, slot: u64) -> Vec<String> {
+    let (texts, ending) = until_a_503(cluster, slot).await;
+    assert!(ending.contains(COMPLETE), "{ending}");
+    texts
+}
+
+/// The same, with what the 503 says.
+async fn until_a_503(cluster: &Cluster, mut slot: u64) -> (Vec<String>, String) {
     let http = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap();
     let mut texts = Vec::new();
     loop {
@@ -74,8 +127,8 @@ async fn on_its_own_word(cluster: &Cluster, mut slot: u64) -> Vec<String> {
         let answer = http.get(url).send().await.unwrap();
         let (status, body) = (answer.status(), answer.text().await.unwrap());
         if status != 200 {
-            assert!(status == 503 && body.contains("cannot tell how far the log goes"), "{body}");
-            return texts;
+            assert!(status == 503, "{body}");
+            return (texts, body);
         }
         let page: Value = serde_json::from_str(&body).unwrap();
         for entry in page["entries"].as_array().unwrap() {

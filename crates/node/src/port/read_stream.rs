@@ -88,6 +88,7 @@ impl ReadStream {
             true => catch_up(&services, &permit, request).await?,
             false => (retrieved(&services.log), None),
         };
+        let ordered = *services.ordered.borrow();
         let is_plain = !request.current && !request.follow && request.until == 0;
         Ok(Self {
             proofs: request.proofs,
@@ -98,7 +99,7 @@ impl ReadStream {
                 until => Some(Slot(until)),
             },
             named_end: request.until > 0,
-            false_end: behind.filter(|_| is_plain).map(|why| not_caught_up(why, prefix)),
+            false_end: behind.filter(|_| is_plain).map(|why| not_caught_up(why, prefix, ordered)),
             topic: request.topic.clone(),
             due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
@@ -315,10 +316,16 @@ fn content(entry: &Entry) -> SlotContent {
     }
 }
 
-fn not_caught_up(why: &str, prefix: Slot) -> Rejection {
+/// The runbook for more than f lost disks takes "cannot tell how far the log goes" for the sign that an
+/// export is complete. So a validator that knows of more slots than it has must not say that.
+fn not_caught_up(why: &str, prefix: Slot, ordered: Slot) -> Rejection {
+    let shortfall = match prefix < ordered {
+        true => format!("has yet to download slots {prefix} to {}", ordered.minus(1)),
+        false => "cannot tell how far the log goes".into(),
+    };
     Rejection::Unavailable(format!(
-        "this validator is {why}, and cannot tell how far the log goes: it has the first {prefix} \
-         slots, and completes only a read whose limit is reached within them"
+        "this validator is {why}, and {shortfall}: it has the first {prefix} slots, and completes \
+         only a read whose limit is reached within them"
     ))
 }
 

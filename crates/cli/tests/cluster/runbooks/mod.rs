@@ -8,11 +8,11 @@ mod settings;
 use crate::harness::{Cluster, until};
 use crate::storage::caught_up_log;
 
-const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
+pub const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
 
 /// Fails if `page` no longer has the `words` that the test is about to follow.
 #[track_caller]
-fn says(page: &str, words: &str) {
+pub fn says(page: &str, words: &str) {
     assert!(page.replace('\n', " ").contains(words), "the runbook no longer says: {words}");
 }
 
