@@ -63,7 +63,7 @@ impl Args {
         }
     }
 
-    fn gateway(&self, cluster: &Cluster) -> Option<Child> {
+    fn gateway(&self, cluster: &Cluster, log_is_empty: bool) -> Option<Child> {
         let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
         let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
         let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway"));
@@ -72,7 +72,8 @@ impl Args {
             let is_old = Outbox::awaits_upgrade(&folder, cluster.committee.id());
             is_old.is_ok_and(|it| it).then(|| "--upgrade".into())
         } else {
-            Some("--new".into())
+            // Otherwise an outbox may have been lost, and a new one would pay its keys again.
+            log_is_empty.then(|| "--new".into())
         };
         let flags = [("--cluster", file), ("--listen", listen.into()), ("--dir", folder.into())];
         let flags = flags.into_iter().flat_map(|(flag, value)| [flag.into(), value]);
@@ -149,15 +150,15 @@ async fn supervise(
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
     }
-    tokio::select! {
-        ready = until_voting(cluster) => ready?,
+    let ordered = tokio::select! {
+        ordered = until_voting(cluster) => ordered?,
         Some((Child { name, .. }, status)) = children.next_exit() => {
             bail!("{name} could not start ({status}), for the reason above")
         }
-    }
+    };
     // The validators are of use without it, so a gateway that cannot start is only reported.
     let mut gateway_said = None;
-    if let Some(gateway) = args.gateway(cluster) {
+    if let Some(gateway) = args.gateway(cluster, ordered == 0) {
         gateway_said = BufReader::new(children.start(gateway)?).lines().next_line().await?;
     }
     greet(args, cluster, gateway_said);
@@ -179,21 +180,26 @@ async fn supervise(
     }
 }
 
-async fn until_voting(cluster: &Cluster) -> Result<()> {
+/// Returns the most slots that any of them had ordered by then.
+async fn until_voting(cluster: &Cluster) -> Result<u64> {
     let addresses = cluster.addresses.iter().map(|addresses| addresses.client.clone()).collect();
     let client = Client::new(cluster.committee.clone(), addresses, Options::default())?;
+    let mut ordered = 0;
     for id in cluster.committee.thresholds().validators() {
         // Asking only after a pause lets a validator whose port is taken fail first.
         let mut pause = Duration::from_millis(if id.0 == 0 { 300 } else { 0 });
         loop {
             tokio::time::sleep(pause).await;
-            if client.status(id).await.is_ok_and(|status| status.state() == State::Voting) {
+            if let Ok(status) = client.status(id).await
+                && status.state() == State::Voting
+            {
+                ordered = ordered.max(status.ordered);
                 break;
             }
             pause = Duration::from_millis(50);
         }
     }
-    Ok(())
+    Ok(ordered)
 }
 
 fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {

@@ -65,6 +65,21 @@ async fn dev_pays_at_once_from_the_outbox_of_an_earlier_release() {
     assert!(paid.slot.0 < Validity::LONGEST.into());
 }
 
+#[tokio::test]
+async fn dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second() {
+    let cluster = Cluster::created(4);
+    let app = App::at(format!("http://127.0.0.1:{}", cluster.spare_port()));
+    let first = dev(&cluster);
+    position(&app.pay("invoice-1", "", "pay alice 10").await);
+    assert!(first.terminate().success());
+
+    fs::remove_dir_all(cluster.path(".tidelog/dev-gateway")).unwrap();
+    let _second = dev(&cluster);
+    let gateway = TcpStream::connect(("127.0.0.1", cluster.spare_port()));
+    assert!(gateway.is_err(), "a gateway that knows no key would pay each again");
+    assert_eq!(cluster.log(0).len(), 1);
+}
+
 #[test]
 fn validators_do_not_outlive_a_dev_that_is_killed() {
     let cluster = Cluster::empty(4);

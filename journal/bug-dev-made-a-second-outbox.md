@@ -1,0 +1,22 @@
+# `tidelog dev` made a second outbox, and paid a known key again
+
+## How it showed
+
+A tester found it on real processes. After `dev-gateway/` was deleted, the next `tidelog dev` started a gateway without a word, and a key that was saved in slot 2 was saved again in slot 21.
+
+## Cause
+
+`dev` passed `--new` whenever that folder was missing, which undid [the purpose of the flag](bug-old-and-copied-outboxes.md).
+
+## Fix
+
+It passes `--new` only while no validator has ordered a slot. That needs no file of its own, so it also holds for folders of earlier releases, and for those made with `--no-run`.
+Otherwise the gateway refuses to start and gives its remedy, and the validators run on.
+
+## Test
+
+`dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second`.
+
+## Cost
+
+If validators were started by hand and have ordered something before the first `dev`, its gateway must be started once by hand, with `--new`.
