@@ -146,6 +146,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Segments of the chunk store vanished without a trace](bug-chunk-segments-that-vanish.md)
 - [A rebuild hid one loss and caused another](bug-a-rebuild-that-hid-losses.md)
 - [`fsck` passed a disk whose newest blocks were gone](bug-fsck-and-the-newest-blocks.md)
+- [`fsck` said that data was lacking after it had been restored](bug-fsck-after-a-restoration.md)
 - [A peer passed on a cue that was old, or incomplete](bug-cue-heard-from-a-peer.md)
 - [After `fsck --rebuild` as root, the validator could not start](bug-rebuild-by-root.md)
 - [A chunk that was stored after its block was taken for void](bug-chunk-stored-after-its-block.md)
@@ -184,6 +185,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 - [A damaged index made paid keys unknown, or stopped the start](bug-index-forgets-keys.md)
 - [A gateway paid twice on an empty, old or copied folder](bug-old-and-copied-outboxes.md)
+- [`tidelog dev` made a second outbox, and paid a known key again](bug-dev-made-a-second-outbox.md)
 - [A gateway on a backup could pay twice with no alarm](bug-backups-that-raised-no-alarm.md)
 - [A backup from before seals paid again what it had found](bug-backup-from-before-seals.md)
 - [A backup that was put back in place paid before it had read the log](bug-backup-put-back-in-place.md)
@@ -209,6 +211,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 **Ports and clients**
 
 - [A validator that had not caught up said that the log ends early](bug-answers-before-catching-up.md)
+- [A survivor's export passed for complete while it was still downloading](bug-export-that-passed-for-complete.md)
 - [A web page could pay, and write and read the log](bug-a-web-page-pays.md)
 - [One client's retries jammed a validator](bug-retries-jam-a-validator.md)
 - [Clients that ignored their windows held up the others](bug-clients-that-ignore-their-windows.md)

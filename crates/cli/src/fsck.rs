@@ -71,6 +71,13 @@ pub fn run(args: Args) -> Result<()> {
         }
     };
     ensure!(
+        !inspection.may_be_restored(),
+        "validator {} has damaged segments, and lacks what they held unless it has given its cue \
+         since they were damaged; they are listed until it deletes them in their turn\n\
+         remedy: check the hardware, and {next_step}",
+        config.id()
+    );
+    ensure!(
         !inspection.has_losses(),
         "validator {} lacks data that it should have\nremedy: check the hardware, and {next_step}",
         config.id()

@@ -64,6 +64,14 @@ impl Inspection {
             && self.damaged_files.is_empty())
     }
 
+    /// Whether all that is wrong is damage to segments of chunks or of own batches. That stays on the
+    /// disk after the validator has made up for it, so it does not show that anything is lacking now.
+    pub fn may_be_restored(&self) -> bool {
+        let is_segment = |path: &String| path.starts_with("chunks/0") || path.starts_with("own/0");
+        let rest = Self { damaged_files: Vec::new(), ..self.clone() };
+        self.has_losses() && !rest.has_losses() && self.damaged_files.iter().all(is_segment)
+    }
+
     /// Whether everything was read, and is as it should be.
     pub fn is_clean(&self) -> bool {
         !self.has_losses() && self.read_errors.is_empty()

@@ -10,6 +10,7 @@ use crate::{
     foreign::own_frames,
     fsck::inspect,
     losses::Losses,
+    release::Release,
     safety,
 };
 
@@ -31,6 +32,7 @@ pub fn rebuild(
     let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
     safety::open_own(&files, &settings)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
+    Release::mend(&files)?;
     blocks.rebuild()?;
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;

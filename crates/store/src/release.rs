@@ -31,6 +31,14 @@ impl Release {
         Ok(Self { files: files.clone(), longest: longest.into(), saved: saved.into() })
     }
 
+    /// Writes the file anew if one of its two copies is damaged. The loss of both stays for `fsck` to see.
+    pub fn mend(files: &Files) -> Result<()> {
+        match note::read::<Acks>(files, PATH)? {
+            Some(acks) if files.has_damage(PATH) => note::write(files, PATH, &acks),
+            _ => Ok(()),
+        }
+    }
+
     pub fn get(&self) -> Acks {
         self.longest.lock().clone()
     }

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
-use crate::storage::{caught_up_log, config, load};
+use crate::storage::{caught_up_log, config, cramped, load};
 
 const STORAGE: &str = include_str!("../../../../../docs/storage.md");
 
@@ -132,6 +132,29 @@ fn after_the_remedy_that_fsck_prints_there_is_no_cue_until_the_damage_is_repaire
     start_and_restore(&mut cluster, 3, &log);
     assert!(cluster.terminate(3).success());
     cluster.ok(&fsck);
+}
+
+#[test]
+fn fsck_does_not_say_that_a_validator_lacks_the_chunks_that_it_has_restored() {
+    let mut cluster = cramped();
+    cluster.start_all();
+    load(&cluster, 4);
+    caught_up_log(&cluster, 3);
+    assert!(cluster.terminate(3).success());
+    let segment = cluster.data(3).join("chunks/0000000000");
+    assert!(segment.with_file_name("0000000001").exists(), "it is closed");
+    let mut bytes = fs::read(&segment).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(segment, bytes).unwrap();
+
+    cluster.start(3);
+    until_the_cue(&cluster, 3);
+    assert!(cluster.terminate(3).success());
+    says(STORAGE, "is listed as damaged for as long as the validator keeps it");
+    let refusal = cluster.refusal(&["fsck", "--config", &config(3)]);
+    assert!(!refusal.contains("lacks data"), "{refusal}");
+    says(&refusal, "has damaged segments");
 }
 
 #[test]
