@@ -201,6 +201,9 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The same runbook took an old slot for the head, and paid twice](bug-runbook-with-a-fixed-text.md)
 - [A stranger's denial kept a search from reading whole slots](bug-denial-that-ended-a-search.md)
 - [A follower never again asked a validator that had once only voted](bug-follower-and-a-former-voter.md)
+- [A stalled upload was refused for good, though its key was paid](bug-stalled-upload-called-malformed.md)
+- [A line that was retried by itself was paid again](bug-line-retried-by-itself.md)
+- [An export of an empty topic looked complete](bug-export-of-an-empty-topic.md)
 - [Resent payments stalled the gateway](bug-resent-payments-stall.md)
 - [Many payees at a home that is cut off](bug-many-payees-at-a-cut-off-home.md)
 - [A gateway that may not read](bug-a-gateway-that-may-not-read.md)

@@ -19,7 +19,7 @@ use anyhow::Result;
 use futures::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::json;
 use tidelog_client::{Client, Entries, Error, Options, Select};
-use tidelog_core::{Slot, Validity};
+use tidelog_core::{Payment, Slot, Validity};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
@@ -65,6 +65,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let Args { database, table: names, topic, from, follow, state, access } = args;
+    topic.iter().try_for_each(|topic| Payment::check_topic(topic.as_bytes()))?;
     let cluster = access.load()?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, ..Options::default() };

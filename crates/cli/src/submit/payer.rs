@@ -23,6 +23,8 @@ use crate::state;
 /// The file of a key for lines begins with this. Earlier releases cannot read it then, and so send nothing.
 /// They would not see the lines that this one has sent.
 const FOR_LINES: &str = "lines ";
+/// A file of this extension beside that of the key K says that single payments have used keys K/NUMBER.
+const SINGLE_ONES: &str = "single";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Payments, which count once however often they are sent")]
@@ -70,8 +72,18 @@ impl Terms {
         let timeless = Validity::after(Slot(0), payer.terms.lifetime);
         let draft = payer.make(timeless, data.is_none().then_some(0), data.unwrap_or_default())?;
         if payer.terms.key.is_some() {
-            let name = Hasher::new(&cluster.committee.id().0).bytes(payer.key.as_bytes()).finish();
-            let path = payer.terms.folder()?.join(name.to_string());
+            let (folder, id) = (payer.terms.folder()?, cluster.committee.id());
+            let path_of = |key: &str| {
+                folder.join(Hasher::new(&id.0).bytes(key.as_bytes()).finish().to_string())
+            };
+            let path = path_of(&payer.key);
+            if !path.try_exists().with_context(|| cannot_keep(&path))? {
+                match (data, key_of_lines(&payer.key)) {
+                    (None, _) => refuse_lines_beside_single_ones(&payer.key, &path)?,
+                    (Some(_), Some(key)) => claim_for_single_ones(key, &path_of(key))?,
+                    (Some(_), None) => {}
+                }
+            }
             let prefix = if data.is_none() { FOR_LINES } else { "" };
             let expiry = payer.expiry(&path, prefix, Digest::of(draft.bytes())).await?;
             payer.validity = Some(Validity { expiry, ..timeless });
@@ -156,6 +168,35 @@ impl Payer {
         path.parent().map_or(Ok(()), durable::create_folders).with_context(trouble)?;
         Ok(Slot(expiry))
     }
+}
+
+/// K, if `key` is what `--lines --key K` calls one of its lines.
+fn key_of_lines(key: &str) -> Option<&str> {
+    let (key, number) = key.rsplit_once('/')?;
+    number.parse::<u64>().is_ok_and(|it| it.to_string() == number).then_some(key)
+}
+
+/// A line and a single payment each have their own expiry, so under one key both would count.
+fn claim_for_single_ones(key: &str, path: &Path) -> Result<()> {
+    let text = match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+        text => text.with_context(|| cannot_keep(path))?,
+    };
+    ensure!(
+        !text.starts_with(FOR_LINES),
+        "this key is that of a line of `--lines --key {key}`, and nothing was sent\n\
+         remedy: to retry a line, run that command again; give a new payment a new --key"
+    );
+    create(&path.with_extension(SINGLE_ONES), "").with_context(|| cannot_keep(path))
+}
+
+fn refuse_lines_beside_single_ones(key: &str, path: &Path) -> Result<()> {
+    ensure!(
+        !path.with_extension(SINGLE_ONES).try_exists().with_context(|| cannot_keep(path))?,
+        "single payments have used keys of the form {key}/NUMBER, as these lines would, and nothing was sent\n\
+         remedy: leave out the lines that were paid so, and give the others a new --key"
+    );
+    Ok(())
 }
 
 /// Writes the file whole or not at all. If another run has just made it, that one's stays.

@@ -53,6 +53,21 @@ fn a_thousand_payments_count_once_though_their_validator_dies_after_accepting_th
 }
 
 #[test]
+fn a_line_is_not_paid_again_under_its_own_key_nor_the_other_way_round() {
+    let cluster = Cluster::running(4);
+    fs::write(cluster.path("lines"), "pay 1\npay 2\n").unwrap();
+    let lines = |key| ["submit", "--lines", "lines", "--key", key];
+    let alone = |key| ["submit", "pay 2", "--key", key];
+    for _ in 0..2 {
+        cluster.ok(&lines("first"));
+        assert!(cluster.refusal(&alone("first/1")).contains("nothing was sent"));
+        cluster.ok(&alone("second/1"));
+        assert!(cluster.refusal(&lines("second")).contains("nothing was sent"));
+    }
+    assert_eq!(read(&cluster, &[]).len(), 3);
+}
+
+#[test]
 fn the_same_command_pays_once_and_a_key_serves_one_payment() {
     let cluster = Cluster::running(4);
     let pay = |node| {

@@ -109,6 +109,16 @@ fn a_validator_with_a_quota_of_its_own_is_told_so_and_its_peers_too() {
 }
 
 #[test]
+fn an_export_of_a_topic_that_no_payment_can_have_is_refused() {
+    let cluster = Cluster::created(4);
+    for topic in [String::new(), "x".repeat(65)] {
+        let refusal =
+            cluster.refusal(&["export", "--database", "host=/nowhere", "--topic", &topic]);
+        assert!(refusal.contains("a topic"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_quota_too_low_for_a_batch_that_is_not_yet_ordered_is_refused_with_one_that_will_do() {
     let mut cluster = Cluster::created(4);
     let settings = Config::load(&cluster.path(NODE_0[2])).unwrap().store_settings();

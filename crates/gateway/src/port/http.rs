@@ -90,7 +90,7 @@ async fn submit(
     body: Body,
 ) -> Result<Json<Saved>, Refusal> {
     let payments = &shared.payments;
-    let too_slow = |_| Refusal::Invalid("the body did not arrive in time".into());
+    let too_slow = |_| Refusal::Interrupted("the body did not arrive in time".into());
     let (data, room) =
         timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
     let key = idempotency_key(&headers)?;

@@ -23,7 +23,7 @@ const PAGE_WAIT: Duration = Duration::from_secs(5);
 /// Reads a payment's body, and charges `bodies` for what has arrived, not for what is announced. One that
 /// is too large is cut off one byte too long.
 pub async fn receive(body: Body, bodies: &Arc<Budget>) -> Result<(Vec<u8>, Charge), Refusal> {
-    let incomplete = |error| Refusal::Invalid(format!("the body is incomplete: {error}"));
+    let incomplete = |error| Refusal::Interrupted(format!("the body is incomplete: {error}"));
     let (mut parts, mut kept) = (body.into_data_stream(), Some((Vec::new(), bodies.overdraw(0))));
     // It is read to its end in any case, or its sender would not see the refusal.
     while let Some(part) = parts.try_next().await.map_err(incomplete)? {

@@ -1,7 +1,7 @@
 //! Callers that try to delay a gateway's applications, or to use up its memory.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 
 use futures::{StreamExt, stream};
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -60,6 +60,20 @@ async fn a_payment_passes_stalled_uploads() {
     // A refusal that needs the whole body, and neither the disk nor the cluster.
     assert_eq!(send(app.post("1", "?topic=", "10")).await.0, 400);
     assert!(stalled.iter().all(is_waiting), "the payment waited for some to time out");
+}
+
+/// 400 would say that the key is not taken, and an earlier try may have taken it.
+#[test]
+fn an_upload_that_stalls_or_breaks_off_is_told_to_try_again() {
+    let cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    let (stalled, broken) = (stall(&app, 10), stall(&app, 10));
+    broken.shutdown(Shutdown::Write).unwrap();
+    for mut socket in [broken, stalled] {
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).unwrap();
+        assert_eq!(String::from_utf8_lossy(&status), "HTTP/1.1 503");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
