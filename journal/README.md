@@ -257,6 +257,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
 - [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
+- [A test took the quorum away, and failed on the warning](bug-test-that-took-the-quorum-away.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)
 - [A test restarted a validator whose folder was still locked](bug-test-restart-in-one-process.md)
 - [The simulator's audit missed a slot](bug-simulator-missed-a-slot.md)

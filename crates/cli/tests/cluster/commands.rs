@@ -122,10 +122,16 @@ fn every_validator_of_five_reads_the_same_log_and_has_nothing_to_complain_of() {
     assert_eq!(two.lines().collect::<Vec<_>>(), saved[1..3]);
     assert_eq!(cluster.ok(&["status"]).matches("voting").count(), 5);
 
-    for node in 0..5 {
-        assert!(cluster.terminate(node).success());
+    // From the second stop on there is no quorum, and those that still run may rightly say so.
+    assert!(cluster.terminate(0).success());
+    let with_quorum = Vec::from_iter((0..5).map(|node| cluster.logged(node).lines().count()));
+    (1..5).for_each(|node| assert!(cluster.terminate(node).success()));
+    for (node, with_quorum) in with_quorum.into_iter().enumerate() {
         let logged = cluster.logged(node);
-        assert!(!logged.contains("WARN") && !logged.contains("ERROR"), "{logged}");
+        for (nth, line) in logged.lines().enumerate() {
+            let is_due = node > 1 && nth >= with_quorum && line.contains("it needs a quorum of 4");
+            assert!(is_due || !line.contains("WARN") && !line.contains("ERROR"), "{logged}");
+        }
     }
 }
 
