@@ -11,12 +11,19 @@ use tidelog_core::{Digest, Slot};
 use super::{Archived, Row, WholeLog};
 use crate::{ArchiveKey, Result, Retention, archive::packs::Section};
 
+/// Slots that are further apart go into different packs. A segment has repairs of any old slots among its new
+/// ones, and a pack is fetched by every reader of a slot between its first and its last.
+const WIDEST_STEP: u64 = 4;
+
 impl WholeLog {
     /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
     pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, Archived>) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
-        let tagged = slots.iter().map(|(slot, archived)| (*slot, (archived, tag(archived))));
-        self.packs.put(Section::Log, &tagged.collect())
+        let slots = Vec::from_iter(slots);
+        slots.chunk_by(|(one, _), (next, _)| **next <= one.plus(WIDEST_STEP)).try_for_each(|run| {
+            let tagged = run.iter().map(|(slot, archived)| (**slot, (archived, tag(archived))));
+            self.packs.put(Section::Log, &tagged.collect())
+        })
     }
 
     /// A copy of `slot` that this validator has written itself, and that `fits`.

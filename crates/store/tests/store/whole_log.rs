@@ -209,3 +209,27 @@ fn thinning_lists_a_slot_that_it_finds_damaged_and_later_thins_its_repair() {
     let batch = &history.slots[90];
     assert_eq!(machine.open().chunk(&batch.header, Slot(90)).unwrap().as_ref(), Some(&batch.chunk));
 }
+
+#[test]
+fn repairs_that_come_among_new_slots_leave_no_pile_of_packs_over_the_slots_between() {
+    let settings = Settings { log_budget: Some(4 * BUDGET), segment_bytes: 8000, ..settings() };
+    let (machine, history) = (Machine::new(settings), History::of(200, 1000));
+    let append = |store: &Store, slot| {
+        store.log().append(&[history.entry(slot)]).unwrap();
+        tidy(store).unwrap();
+    };
+    let store = machine.open();
+    (0..200).for_each(|slot| append(&store, slot));
+    drop(store);
+    (0..50).for_each(|slot| machine.corrupt("archive", &history.slots[slot].chunk.data));
+
+    let store = machine.open();
+    for slot in 0..50 {
+        assert!(store.log().needs_repair(Slot(slot)));
+        store.log().repair(&[history.entry(slot)]).unwrap();
+        append(&store, 200 + slot);
+    }
+    (250..400).for_each(|slot| append(&store, slot));
+    assert_eq!(store.archive_place(Slot(100)).unwrap().packs.len(), 1);
+    assert!((0..400).all(|slot| !store.log().needs_repair(Slot(slot))));
+}
