@@ -2,17 +2,23 @@
 
 import re
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
 NAME = "acme"
 LISTED = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>"
 
+# A mute one does what it is asked, and hangs up. A short one sends half of each answer.
+AILMENTS = ["slow", "down", "full", "mute", "short"]
+
 
 class Bucket(ThreadingHTTPServer):
     def __init__(self, port: int):
         super().__init__(("127.0.0.1", port), _Handler)
         self.objects: dict[str, bytes] = {}
+        # One of AILMENTS, or None.
+        self.ailment = None
         # What a validator's configuration needs to archive here.
         self.settings = (
             f'[archive]\nbucket = "s3://{NAME}/zero"\n'
@@ -56,7 +62,12 @@ class _Handler(BaseHTTPRequestHandler):
             parse_qs(url.query, True),
         )
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.command == "PUT":
+        ailment = bucket.ailment
+        if ailment == "slow":
+            time.sleep(6)
+        if ailment == "down" or ailment == "full" and self.command == "PUT":
+            status, answer = 503 if ailment == "down" else 507, b""
+        elif self.command == "PUT":
             status, answer = bucket.put(key, body, self.headers.get("If-None-Match") == "*")
         elif self.command in ("DELETE", "POST"):
             status, answer = bucket.delete(re.findall("<Key>(.*?)</Key>", body.decode()) or [key])
@@ -64,12 +75,15 @@ class _Handler(BaseHTTPRequestHandler):
             status, answer = bucket.listing(query.get("prefix", [""])[0])
         else:
             status, answer = (200, bucket.objects[key]) if key in bucket.objects else (404, b"")
+        self.close_connection |= ailment in ("mute", "short")
+        if ailment == "mute":
+            return
         self.send_response(status)
         self.send_header("Content-Length", len(answer))
         self.send_header("ETag", '"0"')
         self.send_header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT")
         self.end_headers()
-        self.wfile.write(answer)
+        self.wfile.write(answer[: len(answer) // 2] if ailment == "short" else answer)
 
     do_GET = do_PUT = do_POST = do_DELETE = answer
 

@@ -148,7 +148,7 @@ class World(Processes):
         self.spawn(node, self.programs / "tidelog-lab", *words, stdin=subprocess.PIPE, text=True)
         self.settle("a liar's start")
 
-    def tell_lie(self, node: int, lie: str):
+    def tell_lie(self, node: int, lie: str | dict):
         """From now on the liar tells only this one of the lies in crates/sim/src/lies."""
         self.fault(f"{node} tells the lie {lie}")
         orders = {"lies": [] if self.calm else [lie], "accomplices": [node], "is_disk_full": False}

@@ -24,7 +24,8 @@ def statuses_are_true(history):
         most_retrieved[node] = max(most_retrieved[node], retrieved)
         wronged = [other for other in it["accused"] if not history.was_spoilt(other)]
         yield "G12", wronged and f"{node} accuses {wronged}"
-        yield "G3 C3", it["invalid_batches"] and f"{node} calls an honest batch invalid"
+        if not history.of["miscoding"]:
+            yield "G3 C3", it["invalid_batches"] and f"{node} calls an honest batch invalid"
 
 
 def waits_end(history):

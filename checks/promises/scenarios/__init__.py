@@ -15,10 +15,12 @@ from promises.scenarios import (
     damage,
     export,
     failover,
+    files,
     founding,
     keys,
     liars,
     mixed,
+    moments,
     operators,
     outboxes,
     strangers,
@@ -43,6 +45,11 @@ _STAGES = [
         [operators.alerts, liars.quotas],
         [operators.reload, damage.unreadable, founding.ceremony, archives.lost_archive],
         [failover.resent, archives.kept_bucket, export.exporter, liars.lying_port],
+    ],
+    [
+        [files.harm_in_turn, keys.python_restarts],
+        [liars.unclean, outboxes.lost_outbox, moments.clock_steps],
+        [archives.ailing_bucket, moments.pause_all],
     ],
 ]
 

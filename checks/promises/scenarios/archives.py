@@ -1,15 +1,15 @@
-"""A validator's disk and its archive are lost apart."""
+"""A validator's disk and its archive are lost apart, or its bucket ails."""
 
 import re
 import subprocess
 import time
 
 from promises.harness import clients
-from promises.harness.bucket import Bucket
+from promises.harness.bucket import AILMENTS, Bucket
 from promises.harness.disks import copy, empty, slots_of_pack
 from promises.harness.processes import until
-from promises.harness.world import PORT, SMALL
-from promises.scenarios.chunks import chunks_of
+from promises.harness.world import NODES, PORT, SMALL
+from promises.scenarios.chunks import chunks_of, expect_pairs_to_serve
 
 BUCKET_PORT = PORT + 40
 
@@ -50,10 +50,6 @@ def kept_bucket(world):
     """Validator 0 loses its disk and keeps its bucket (N8)."""
     bucket = Bucket(BUCKET_PORT)
 
-    def give_bucket():
-        with open(world.config(0), "a") as config:
-            config.write(bucket.settings)
-
     def is_served(slot, timeout=3):
         page = clients.read(world, 3, slot, 1, timeout=timeout)
         return bool(page) and page["next"] > slot
@@ -61,7 +57,7 @@ def kept_bucket(world):
     def is_served_soon(slot):
         return until(lambda: is_served(slot), 30) is not None
 
-    world.found(SMALL, before_start=give_bucket)
+    world.found(SMALL, before_start=lambda: _give(world, bucket))
     slots = clients.pour(world, 1, "old", 120)
     world.settle("the load")
     time.sleep(3)
@@ -88,6 +84,41 @@ def kept_bucket(world):
     story = f"of 120 MB the bucket had {kept_mb:.0f}, and {fetched_mb:.0f} came before the cue"
     world.expect("N8", f"{story}, which spares half of those", fetched_mb < 120 - kept_mb / 2, True)
     clients.finish(world)
+
+
+def ailing_bucket(world):
+    """Validator 0's bucket ails in each way under load, and 0 is killed amid some of them (N7)."""
+    bucket = Bucket(BUCKET_PORT)
+    world.found(SMALL, before_start=lambda: _give(world, bucket))
+    for node in NODES:
+        world.go(clients.submitter, node, "h")
+        world.go(clients.reader, [node])
+
+    def says_so():
+        return "archive" in world.status(0).get("detail", "")
+
+    for ailment in [] if world.calm else world.random.sample(AILMENTS, len(AILMENTS)):
+        world.fault(f"the bucket is {ailment}")
+        bucket.ailment = ailment
+        clients.pour(world, 1, ailment, 25)
+        if ailment in ("down", "full", "mute"):
+            world.wait("N7", f"`status` to report a bucket that is {ailment}", says_so, 60)
+        if world.random.random() < 0.5:
+            world.restart(0)
+        time.sleep(3)
+        bucket.ailment = None
+        if not world.settle(f"a bucket that was {ailment}", "N7"):
+            break
+    world.join()
+    expect_pairs_to_serve(world, "N7")
+    clients.finish(world)
+    world.kill(0)
+    world.expect_fsck("N7", 0, "disk and bucket", 0)
+
+
+def _give(world, bucket):
+    with open(world.config(0), "a") as config:
+        config.write(bucket.settings)
 
 
 def _bytes_received(pid: int) -> int:

@@ -71,3 +71,17 @@ def start_downloading(world, node):
     world.configure(node, vote_only=False)
     world.restart(node)
     world.wait("N6", "a vote-only validator to download the log", has_downloaded, 90)
+
+
+def expect_pairs_to_serve(world, promises: str):
+    """Any two must serve the whole log alone, so each has its chunk of every thinned slot."""
+    order = world.random.sample(NODES, len(NODES))
+    for pair, others in (order[:2], order[2:]), (order[2:], order[:2]):
+        world.restart(*pair)  # so that they have nothing in their memory
+        world.settle("a restart")
+        end = min(world.status(node)["retrieved"] for node in pair)
+        world.kill(*others)
+        got = clients.read_all(world, pair[0], end)
+        world.expect(promises, f"of {end} slots, {pair} alone serve", min(got, end), end)
+        world.start(*others)
+        world.settle("two were killed")

@@ -1,5 +1,8 @@
 """Idempotency keys that are not tidy, over HTTP and gRPC, and through Python (N21, N25, P1)."""
 
+import signal
+import time
+
 from tidelog import Gateway
 
 from promises.harness import clients, payers
@@ -69,3 +72,37 @@ def _pay_by_python(world, name, key):
         except Exception:
             state = "refused"
         world.expect("N21", f"`status` of the paid key {key[:20]!r}", state, "saved", "refused")
+
+
+def python_restarts(world):
+    """Each call of `Gateway.pay` must outlast the kills of its gateway, and pay once (N21)."""
+    world.found()
+    world.gateway("g", new=True)
+    for prefix in "abcdef":
+        world.go(_python_payer, prefix)
+    for turn in range(12):
+        time.sleep(world.random.uniform(0.1, 2))
+        if not world.calm:
+            world.fault("restart the gateway")
+            world.kill("g", how=world.random.choice([signal.SIGKILL, signal.SIGTERM]))
+            time.sleep(world.random.choice([0, 0, 3]))
+            world.gateway("g", node=turn % 4)
+    clients.finish(world)
+
+
+def _python_payer(world, dice, prefix):
+    gateway = Gateway(f"127.0.0.1:{world.ports['g']}")
+    for number in clients.turns(world, 0.05):
+        old = dice.randrange(number + 1)
+        for name in f"{prefix}-{number}", f"{prefix}-{old}":
+            sent, error = world.now(), None
+            payers.note_payment(world, "g", name, sent, "N21", None)
+            try:
+                saved = gateway.pay(name, body(name, payers.DATA_BYTES), topics=["a"])
+                where = {"slot": saved.slot, "index": saved.index}
+                payers.note_payment(world, "g", name, sent, "N21", "saved", **where)
+                found = gateway.status(name)
+                world.expect("N21", f"`status` of {name}", found and found.state, "saved")
+            except Exception as raised:
+                error = repr(raised)[:200]
+            world.expect("N21", f"a call for {name} raises", error, None)

@@ -1,4 +1,4 @@
-"""Validator 0 lies: to its clients (N20, N22), or by filling its lane (N15)."""
+"""Validator 0 lies: to its clients (N20, N22), by filling its lane (N15), or by miscoding (G3)."""
 
 import json
 import re
@@ -14,9 +14,11 @@ import tidelog.log
 from promises.harness import clients, payers
 from promises.harness.lying_proxy import LyingProxy
 from promises.harness.record import body, summary
-from promises.harness.world import NODES, PORT
+from promises.harness.world import NODES, PORT, SMALL
 from promises.judge.by_log import VIEWS
-from promises.scenarios.chunks import start_downloading
+from promises.scenarios import faults
+from promises.scenarios.chunks import expect_pairs_to_serve, start_downloading
+from promises.wire import call
 
 LIAR, HONEST = 0, [1, 2, 3]
 PROXY_PORT = PORT + 70
@@ -226,3 +228,37 @@ def quotas(world):
         # The lie must really have reached the log.
         has_filled = added["transactions_per_s"] > QUOTA["transactions_per_s"] * seconds / 4
         assert has_filled or world.calm, f"{lie} added only {added}"
+
+
+def unclean(world):
+    """The liar's batches are clean, mended or invalid. They are thinned, and outlive every disk."""
+    world.found(SMALL)
+    world.note("miscoding")
+    for node in HONEST:
+        world.go(clients.submitter, node, "h", size=5000)
+        world.go(clients.reader, [node])
+    world.make_liar(LIAR)
+    for lie in "Miscode", "BadEncoding":
+        world.tell_lie(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
+        time.sleep(5)
+        if not world.calm:
+            world.go(faults.bystanders, LIAR).join()
+    assert world.calm or any(world.status(it).get("invalid_batches") for it in HONEST)
+    world.kill(LIAR)
+    end, rows = max(world.status(it).get("ordered", 0) for it in HONEST), []
+    clients.pour(world, 1, "new", 30)
+    assert clients.read_all(world, 1, end, rows) >= end
+    empty = sorted(set(range(end)) - {it.slot for it in rows})
+
+    world.start(LIAR)
+    for node in [] if world.calm else [LIAR, *world.random.sample(HONEST, len(HONEST))]:
+        world.fault(f"wipe {node}")
+        faults.wipe(world, node)
+        if not world.settle("a wipe with unclean batches in the log"):
+            break
+    for slot in world.random.sample(empty, min(40, len(empty))):
+        status, _ = call(PORT + world.random.choice(HONEST), f"/v1/receipts/{slot}/0")
+        world.expect("G3", f"a receipt in the empty slot {slot}", status, 404)
+    world.join()
+    expect_pairs_to_serve(world, "G1 N1")
+    clients.finish(world)

@@ -1,12 +1,15 @@
-"""A gateway is started on an outbox that is wrong, damaged or full."""
+"""A gateway is started on an outbox that is wrong, damaged or full, or has lost it."""
 
 import itertools
+import json
 import os
 import signal
 import threading
 import time
+from base64 import b64decode
 from pathlib import Path
 
+from outside import envelopes
 from promises.harness import clients, payers
 from promises.harness.disks import copy, flip
 from promises.harness.processes import run, until
@@ -180,3 +183,65 @@ def _flood(world, prefix, seconds):
     until(has_stopped, seconds, 0.2)
     abandon.set()
     thread.join()
+
+
+def lost_outbox(world):
+    """The runbook of gateway.md is followed, and then each key must count exactly once (N28)."""
+    lifetime, doubted = 700, [f"doubted-{it}" for it in range(60)]
+    world.found()
+    world.gateway("old", "--lifetime", lifetime, new=True)
+    receipt = payers.pay_up(world, "old", "known")[1]["receipt"]
+    own_topic = envelopes.decode(b64decode(receipt["transaction"])).topics[-1]
+    for node in NODES:
+        world.go(clients.submitter, node, "h", pause=0.02)
+
+    def pay_and_hang_up(names):
+        for name in names:
+            payers.pay(world, "old", name, timeout=0.03, under="N28")
+
+    # Some are saved, some wait in a validator that is cut off, and some never arrive.
+    pay_and_hang_up(doubted[:20])
+    with world.cut_off(0):
+        pay_and_hang_up(doubted[20:40])
+        world.fault("lose the outbox")
+        world.kill("old")
+        pay_and_hang_up(doubted[40:])
+        world.gateway("new", node=1, new=True)
+        first = _proven_slot(world, "lost-outbox")
+        time.sleep(world.random.uniform(0, 10))
+    for number in itertools.count():
+        if _proven_slot(world, f"move-{number}") > first + lifetime:
+            break
+
+    paid = _counting_names(world, own_topic)
+    assert paid & set(doubted), "no payment in doubt was made"
+    for name in set(doubted) - paid:
+        # Under a name of its own, since the envelope that has expired may be in the log too.
+        payers.pay_up(world, "new", f"again-{name}", under="N28")
+    world.settle("a cut")
+    clients.insist(world, 0, "behind-all-that-waited", 30)
+    counting = _counting_names(world)
+    for name in doubted:
+        times = (name in counting) + (f"again-{name}" in counting)
+        world.expect("N28", f"after the runbook, {name} counts so often", times, 1)
+    clients.finish(world)
+
+
+def _proven_slot(world, name) -> int:
+    world.note("submit", node=None, name=name, size=len(name), sent=world.now(), outcome=None)
+    done = world.command("submit", name, "--json", "--cluster", world.cluster, "--node", 1)
+    return json.loads(done.stdout)["slot"]
+
+
+def _counting_names(world, topic: bytes | None = None) -> set[str]:
+    done = world.command("read", "--current", "--json", "--cluster", world.cluster)
+    assert done.returncode == 0, done.stderr
+    entries = map(json.loads, done.stdout.splitlines())
+    chosen = [it for it in entries if not topic or topic in map(_raw, it.get("topics", []))]
+    return {b64decode(it["data"]).partition(b"|")[0].decode() for it in chosen}
+
+
+def _raw(shown: str) -> bytes:
+    """`tidelog read` prints what is not plain text in base64."""
+    is_encoded = shown.startswith("base64:")
+    return b64decode(shown.removeprefix("base64:")) if is_encoded else shown.encode()

@@ -1,0 +1,101 @@
+"""Any file of a data folder, its archive included, is harmed in any way."""
+
+import json
+import os
+import signal
+import time
+from pathlib import Path
+
+from promises.harness import clients
+from promises.harness.disks import copy, flip
+from promises.harness.world import NODES, SMALL
+from promises.scenarios.chunks import expect_pairs_to_serve
+from promises.scenarios.faults import bystanders
+
+HARMS = ["flipped", "zeroed", "halved", "emptied", "deleted"]
+TURNS = 8
+
+
+def harm_in_turn(world):
+    """Each disk in turn has some files harmed, as soon as the last has given the cue (N1)."""
+    world.found(SMALL)
+    clients.pour(world, 0, "old", 110)
+    for node in NODES:
+        world.go(clients.submitter, node, "h", size=10_000)
+        world.go(clients.reader, [node])
+    first, backup = world.random.choice(NODES), world.root / "backup"
+    for turn in range(0 if world.calm else TURNS):
+        node = (first + turn) % 4
+        with world.paused(node):
+            time.sleep(0.2)
+            copy(world.data(node), backup)
+        clients.pour(world, (node + 1) % 4, f"t{turn}", 6)
+        world.kill(node)
+        world.spoil(node)
+        story = _harm_some(world, world.data(node), backup)
+        if world.random.random() < 0.3:
+            story += ", then fsck --rebuild"
+            world.command("fsck", "--rebuild", "--config", world.config(node))
+        world.fault(f"at {node}: {story}")
+        others = world.go(bystanders, node)
+        world.start(node)
+        time.sleep(world.random.uniform(0, 2))
+        world.restart(node)
+        others.join()
+        if not world.settle(story):
+            break
+        world.kill(node, how=signal.SIGTERM)
+        world.expect("N1", f"at the cue after {story}, {node} lacks", _losses(world, node), [])
+        world.start(node)
+        world.settle("a restart")
+    world.join()
+    expect_pairs_to_serve(world, "N1 N7")
+    clients.finish(world)
+
+
+def _losses(world, node) -> list:
+    """What `fsck` finds. A chunk segment keeps its bad frames after the restore, until it goes."""
+    found = json.loads(world.command("fsck", "--json", "--config", world.config(node)).stdout)
+    losses = [it for it in found["damaged_files"] if not it.startswith("chunks/0")]
+    losses += ["its safety records"] * (not found["records_intact"])
+    kinds = "missing_blocks", "damaged_slots", "lost_spilled", "read_errors"
+    return losses + [f"{kind} {found[kind]}" for kind in kinds if found[kind]]
+
+
+def _harm_some(world, data: Path, backup: Path) -> str:
+    """Picks a kind of file first, so that the many segments do not crowd out the rest."""
+    kinds, told = _files_by_kind(data), []
+    for kind in world.random.sample(sorted(kinds), world.random.randint(1, 4)):
+        file = world.random.choice(kinds[kind])
+        name, how = file.relative_to(data), world.random.choice([*HARMS, "old", "old"])
+        if how == "old" and not (backup / name).exists():
+            how = "deleted"
+        if how == "old":
+            file.write_bytes((backup / name).read_bytes())
+        else:
+            _harm(world, file, how)
+        told.append(f"{name} {how}")
+    return ", ".join(told)
+
+
+def _files_by_kind(data: Path) -> dict[str, list[Path]]:
+    kinds = {}
+    for it in sorted(data.rglob("*")):
+        name = str(it.relative_to(data))
+        if it.is_file() and it.stat().st_size and not name.startswith("set-aside"):
+            kinds.setdefault(name.split("/0")[0], []).append(it)
+    return kinds
+
+
+def _harm(world, file: Path, how: str):
+    sound = file.read_bytes()
+    at = world.random.randrange(len(sound))
+    if how == "flipped":
+        flip(file, at)
+    elif how == "zeroed":
+        at -= at % 4096
+        file.write_bytes((sound[:at] + bytes(4096) + sound[at + 4096 :])[: len(sound)])
+    elif how == "deleted":
+        file.unlink()
+    else:
+        os.truncate(file, len(sound) // 2 if how == "halved" else 0)

@@ -1,0 +1,100 @@
+"""Something happens to the whole cluster amid traffic: a pause, or a new date."""
+
+import os
+import signal
+import struct
+import time
+from pathlib import Path
+
+from promises.harness import clients, payers
+from promises.harness.processes import run
+from promises.harness.world import NODES, SMALL
+
+# The second may not fail over, and its payments live only some seconds, so that some expire.
+GATEWAYS = {"g0": [], "g1": ["--lifetime", 700, "--via"]}
+PAYMENTS_PER_S = 1000
+HOUR, YEAR = 3600, 365 * 24 * 3600
+STEPS = [-2, 2, -HOUR, 25 * HOUR, -25 * HOUR, 10 * YEAR, -30 * YEAR]
+
+
+def pause_all(world):
+    """All validators stand still, with or without the gateways, and wake one by one."""
+    world.found(SMALL)
+    _start_gateways(world, new=True)
+    _start_clients(world)
+    # On either side of the timeouts for silence, for a link, and for a resending.
+    for seconds in world.random.sample([1, 3, 8, 16, 35], 5):
+        time.sleep(4)
+        if world.calm:
+            continue
+        names = [*NODES, *[it for it in GATEWAYS if world.random.random() < 0.5]]
+        world.fault(f"pause {names} for {seconds} s")
+        for name in names:
+            world.processes[name].send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        for name in world.random.sample(names, len(names)):
+            world.processes[name].send_signal(signal.SIGCONT)
+            time.sleep(world.random.choice([0, 0, 1.5]))
+        if not world.settle(f"a pause of all for {seconds} s"):
+            break
+    clients.finish(world)
+
+
+def clock_steps(world):
+    """The date of each process jumps about while it runs, and some restart with a wrong one."""
+    library = world.root / "clock_steps.so"
+    run("cc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("clock_steps.c"))
+    names, spawn = [*NODES, *GATEWAYS], world.spawn
+
+    def set_clock(name, seconds):
+        file = os.open(world.root / f"clock-{name}", os.O_WRONLY | os.O_CREAT)
+        os.write(file, struct.pack("q", seconds))
+        os.close(file)
+
+    def spawn_with_own_clock(name, *words, **options):
+        clock = {"LD_PRELOAD": str(library), "CLOCK_STEP_FILE": str(world.root / f"clock-{name}")}
+        return spawn(name, *words, **options | {"env": os.environ | clock})
+
+    for name in names:
+        set_clock(name, 0)
+    world.spawn = spawn_with_own_clock
+    world.found(SMALL)
+    _start_gateways(world, new=True)
+    _start_clients(world)
+    for _ in range(14):
+        time.sleep(4)
+        if world.calm:
+            continue
+        steps = {name: world.random.choice(STEPS) for name in names}
+        victim = world.random.choice(names)
+        world.fault(f"set the clocks to {steps}, and then restart {victim}")
+        for name, seconds in steps.items():
+            set_clock(name, seconds)
+        time.sleep(2)
+        world.kill(victim)
+        if victim in NODES:
+            world.start(victim)
+        else:
+            _start_gateways(world)
+        if not world.settle("steps of the clocks", "G10 N2"):
+            break
+    clients.finish(world)
+
+
+def _start_gateways(world, new=False):
+    for home, (name, flags) in enumerate(GATEWAYS.items()):
+        if name not in world.processes:
+            refusal = world.gateway(name, *flags, node=home, new=new)
+            world.expect("N24", f"a start of {name}", refusal, None)
+
+
+def _start_clients(world):
+    for name in GATEWAYS:
+        world.go(payers.payer, name, f"p{name}")
+        world.go(payers.quitter, name, f"q{name}")
+        world.go(payers.bulk, name, f"b{name}", PAYMENTS_PER_S, each=20)
+    for node in NODES:
+        world.go(clients.submitter, node, "h")
+        world.go(clients.streamer, node, f"s{node}")
+        world.go(clients.reader, [node])
+    world.go(clients.reader, list(GATEWAYS), ["a", "b", None])
