@@ -32,7 +32,8 @@ pub(crate) fn thin_without_room(
     // A crash can come between the change of the manifest and the removal that goes with it.
     let is_half_done = manifest.first > 0 && files.size(&last_thinned(&manifest))? > 0;
     if !is_half_done {
-        if manifest.first == manifest.last {
+        // Earlier releases would take the new packs for lost, and the view keeps them out only in memory.
+        if manifest.first == manifest.last || !settings.owner().renew_in_place(&files)? {
             return Ok(false);
         }
         let Some(below) = thin_in_a_view(disk, archive, settings)? else { return Ok(false) };

@@ -14,7 +14,7 @@ use crate::{
     archive::spills,
     blocks, chunks,
     disk::Files,
-    format::{Manifest, Scan, note},
+    format::{Manifest, PREAMBLE, Scan, note},
     log, losses,
     safety::{self, journal::State},
     upgrade,
@@ -78,5 +78,22 @@ impl Owner {
             note::write(files, PATH, &self)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::renew`], but needs no room, and says whether the folder has this name, whole. Only the
+    /// version is overwritten, so a power cut can tear nothing that the next call does not mend.
+    pub(crate) fn renew_in_place(self, files: &Files) -> Result<bool> {
+        let (found, renewed) =
+            (files.read_whole(PATH)?.unwrap_or_default(), note::encode(PATH, &self));
+        // This refuses the version of a later release.
+        Scan::new(PATH, &found)?;
+        let is_whole = found.get(PREAMBLE..) == renewed.get(PREAMBLE..);
+        if is_whole {
+            if found != renewed {
+                files.write(PATH, 0, &renewed[..PREAMBLE])?;
+            }
+            files.sync(PATH)?;
+        }
+        Ok(is_whole)
     }
 }

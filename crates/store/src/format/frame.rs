@@ -14,7 +14,7 @@ use super::{VERSION, strip_checksum, version_of, with_checksum};
 use crate::{Error, Result};
 
 const MAGIC: &[u8; 8] = b"tidelog\0";
-const PREAMBLE: usize = 16;
+pub(crate) const PREAMBLE: usize = 16;
 const MARK: usize = 12;
 const FIRST_FRAME: usize = PREAMBLE + 2 * MARK;
 /// The payload's length and checksum, and a checksum of those.

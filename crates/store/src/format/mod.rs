@@ -12,7 +12,7 @@ mod segment;
 mod series;
 mod table;
 
-pub(crate) use frame::{Draft, Frame, Scan};
+pub(crate) use frame::{Draft, Frame, PREAMBLE, Scan};
 pub(crate) use runs::Runs;
 pub(crate) use segment::Segment;
 pub use series::Location;

@@ -182,6 +182,42 @@ fn nor_if_the_power_cut_tears_both_copies_of_the_manifest_that_it_overwrites() {
     assert_eq!(store.log().first_damaged(), None);
 }
 
+fn filled_by_an_earlier_release() -> (Machine, History) {
+    let (filled, history) = without_a_reserve(filled());
+    let earlier = [&b"tidelog\0"[..], &2u32.to_le_bytes()].concat();
+    let sum = crc32fast::hash(&[&[0; 8][..], &earlier].concat()).to_le_bytes();
+    filled.disk.write("owner", 0, &[&earlier[..], &sum].concat()).unwrap();
+    filled.disk.sync("owner").unwrap();
+    (filled, history)
+}
+
+/// They would take the new packs for lost.
+#[test]
+fn such_a_start_keeps_earlier_releases_out_before_it_archives_anything() {
+    let (filled, _) = filled_by_an_earlier_release();
+    for changes in 0.. {
+        let (machine, bucket) = (filled.snapshot(), Machine::new(settings()));
+        let before = machine.disk.changes();
+        machine.disk.cut_power_after(changes);
+        start_with_a_budget(&machine, bucket.archive.clone()).ok();
+        let has_ended = machine.disk.changes() <= before + changes;
+        machine.disk.power_cut();
+        let format = machine.disk.read("owner", 8, 4).unwrap()[0];
+        assert!(format == 3 || bucket.files_in("archive/").is_empty(), "write {changes}");
+        if format == 3 || has_ended {
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_power_cut_that_tears_the_new_version_does_not_leave_it_waiting_for_room() {
+    let (machine, history) = filled_by_an_earlier_release();
+    machine.disk.write("owner", 8, &3u32.to_le_bytes()).unwrap();
+    let store = start_with_a_budget(&machine, Machine::new(settings()).archive).unwrap();
+    assert_goes_on(&store, &history);
+}
+
 #[test]
 fn it_deletes_nothing_on_a_disk_where_that_would_free_no_room() {
     let (machine, _) = without_a_reserve(filled());
