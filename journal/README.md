@@ -158,6 +158,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A bucket's failures did not say what was wrong](bug-bucket-errors-without-a-cause.md)
 - [Another's packs were taken for one's own](bug-foreign-packs.md)
 - [A bucket that hung stopped a validator from serving anybody](bug-hung-listing.md)
+- [The scrub of a bucket stopped the download on a thin link](bug-scrub-starves-the-download.md)
 - [Chunks were deleted for a release that a crash could forget](bug-release-used-before-it-was-saved.md)
 - [What a plain `fsck` has found was not known to the validator](bug-plain-fsck-tells-nobody.md)
 - [A folder that was there was taken to be durable](bug-unsynced-folders.md)
@@ -177,6 +178,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
+- [A start on a full disk archived before it had shut earlier releases out](bug-way-back-from-a-full-disk.md)
 - [A start on a full disk deleted a segment before its manifest said so](bug-segment-deleted-before-its-manifest.md)
 - [Reads that failed now and then kept the cue away for good](bug-pass-that-never-ends.md)
 - [A validator on a full disk paged nobody](bug-full-disk-never-paged.md)

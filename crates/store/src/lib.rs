@@ -48,6 +48,7 @@ mod settings;
 mod stand_ins;
 mod store;
 mod survey;
+mod turns;
 mod upgrade;
 mod writer;
 
@@ -69,3 +70,4 @@ pub use record_log::RecordLog;
 pub use safety::{Found, OwnBatch};
 pub use settings::{Retention, Settings};
 pub use store::{Maintenance, Store};
+pub use turns::Turns;

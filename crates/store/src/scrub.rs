@@ -9,12 +9,18 @@
 //!
 //! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
 //! validator is not sound either until the **first pass** after each start has read everything.
+//!
+//! A bucket is read in [turns](crate::turns) with the validator's peers. A pass that must wait skips nothing.
 
 use std::{mem, ops::Range};
 
 use tidelog_core::{BlockNumber, Slot};
 
-use crate::{Result, Store, format::Runs};
+use crate::{
+    Result, Store,
+    format::Runs,
+    turns::{AnyTime, Turns},
+};
 
 /// How much of one store on the disk a step reads. With a step every 100 ms, that is 10 MB a second.
 const DISK_BYTES: u64 = 1_000_000;
@@ -43,6 +49,8 @@ pub(crate) struct Scrub {
     spilled: Pass,
     /// The search that is under way, as the list of losses numbers it.
     search: Option<u64>,
+    /// Whether the spilled chunks come first in the next turn, since the thinned log used up the last.
+    is_spilled_next: bool,
     /// How many steps there have been since the start.
     steps: u64,
 }
@@ -89,7 +97,7 @@ impl Scrub {
             || self.spilled.is_first && store.packs.spills.last_folder().is_some()
     }
 
-    pub fn step(&mut self, store: &Store) {
+    pub fn step(&mut self, store: &Store, turns: &mut dyn Turns) {
         let Store { losses, chunks, packs, .. } = store;
         let (blocks, log) = (store.blocks(), store.log());
         if let (None, search @ Some(_)) = (self.search, losses.search_wanted()) {
@@ -101,9 +109,19 @@ impl Scrub {
 
         let share = pace * DISK_BYTES;
         let numbers = || 1..blocks.newest_number().unwrap_or_default().next().0;
-        self.blocks.step(share, numbers, each(|number| blocks.scrub(BlockNumber(number))));
-        self.log.step(share, || 0..log.len().0, each(|slot| log.scrub(Slot(slot))));
-        self.chunks.step(share, || chunks.segments(), each(|segment| chunks.scrub(segment)));
+        self.blocks.step(
+            share,
+            &mut AnyTime,
+            numbers,
+            each(|number| blocks.scrub(BlockNumber(number))),
+        );
+        self.log.step(share, &mut AnyTime, || 0..log.len().0, each(|slot| log.scrub(Slot(slot))));
+        self.chunks.step(
+            share,
+            &mut AnyTime,
+            || chunks.segments(),
+            each(|segment| chunks.scrub(segment)),
+        );
 
         let share = pace * ARCHIVE_BYTES;
         let afresh = |end| {
@@ -112,10 +130,19 @@ impl Scrub {
         };
         // While the archive does not answer, every read fails at once, and a pass would skip it all.
         if packs.is_readable() {
-            let read = each(|slot| log.scrub_archived(Slot(slot)));
-            self.thinned.step(share, || afresh(log.archived_below().0), read);
-            let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, store);
-            self.spilled.step(share, || afresh(u64::MAX), read);
+            for is_spilled in [self.is_spilled_next, !self.is_spilled_next] {
+                let was_open = turns.is_open();
+                if is_spilled {
+                    let read = |left: &mut Range<u64>| chunks.scrub_spilled(left, store);
+                    self.spilled.step(share, turns, || afresh(u64::MAX), read);
+                } else {
+                    let read = each(|slot| log.scrub_archived(Slot(slot)));
+                    self.thinned.step(share, turns, || afresh(log.archived_below().0), read);
+                }
+                if was_open && !turns.is_open() {
+                    self.is_spilled_next = !is_spilled;
+                }
+            }
         }
 
         let Self { blocks, log, chunks, thinned, spilled, search, .. } = self;
@@ -140,11 +167,12 @@ impl Pass {
         Self { is_first: true, ..Self::default() }
     }
 
-    /// Reads about `share` bytes, unless it rests. `read` takes something off the end of what is left,
-    /// and says how many bytes that was.
+    /// Reads about `share` bytes, unless it rests or its turn ends. `read` takes something off the end
+    /// of what is left, and says how many bytes that was.
     fn step(
         &mut self,
         share: u64,
+        turns: &mut dyn Turns,
         everything: impl FnOnce() -> Range<u64>,
         read: impl Fn(&mut Range<u64>) -> Result<u64>,
     ) {
@@ -153,10 +181,11 @@ impl Pass {
         }
         let left = self.left.get_or_insert_with(|| vec![everything()].into());
         while self.ahead < share
+            && turns.is_open()
             && let Some(run) = left.last().cloned()
         {
-            let mut unread = run.clone();
-            let outcome = read(&mut unread);
+            let (mut unread, mut outcome) = (run.clone(), Ok(0));
+            turns.take(&mut || outcome = read(&mut unread));
             let taken = unread.end.max(run.start)..run.end;
             left.remove(taken.clone());
             // A failed read ends the step, and the next goes on after it: a bad sector must not end

@@ -29,6 +29,7 @@ use crate::{
     scrub::Scrub,
     stand_ins::Wanted,
     survey::Survey,
+    turns::{AnyTime, Turns},
 };
 
 const EVIDENCE_FOLDER: &str = "evidence";
@@ -326,6 +327,12 @@ impl Store {
     /// rather than after a pause of some 100 ms. An error loses nothing, and the next call tries
     /// again. Trouble with the archive is no error, but an alarm in [`Self::health`].
     pub fn maintain(&self, kind: Maintenance) -> Result<bool> {
+        self.maintain_in_turns(kind, &mut AnyTime)
+    }
+
+    /// Like [`Self::maintain`], for a validator whose archive may share a link with its peers.
+    pub fn maintain_in_turns(&self, kind: Maintenance, turns: &mut dyn Turns) -> Result<bool> {
+        let turns = if self.packs.is_remote() { turns } else { &mut AnyTime };
         let unless_archive = |outcome| match outcome {
             Err(Error::Archive { .. }) => Ok(false),
             outcome => outcome,
@@ -348,13 +355,13 @@ impl Store {
             Maintenance::Archive => {
                 self.files.probe();
                 unless_archive(self.find_inherited().map(|()| false))?;
-                self.scrub.lock().step(self);
+                self.scrub.lock().step(self, turns);
                 self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 self.survey.step(self)
                     | unless_archive(self.chunks.sweep(&self.packs))?
                     | unless_archive(self.log.thin())?
-                    | unless_archive(self.log.adopt(&self.blocks))?
+                    | unless_archive(self.log.adopt(&self.blocks, turns))?
             }
         };
         self.losses.save()?;

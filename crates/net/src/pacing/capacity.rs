@@ -16,6 +16,8 @@ use super::parameters::*;
 pub(super) struct Capacity {
     pub rate: f64,
     pub queue: Duration,
+    /// How long ago there last was a queue. It is very long if there never was one.
+    pub since_full: Duration,
     /// For how many seconds there has been no queue.
     clear_for: f64,
     full: Option<Full>,
@@ -62,7 +64,13 @@ impl Delivery {
 
 impl Capacity {
     pub fn new() -> Self {
-        Self { rate: UNTESTED, queue: Duration::ZERO, clear_for: 0.0, full: None }
+        Self {
+            rate: UNTESTED,
+            queue: Duration::ZERO,
+            since_full: Duration::MAX,
+            clear_for: 0.0,
+            full: None,
+        }
     }
 
     /// So many `seconds` have passed with this `queue`. The link delivered the rate `latest` in
@@ -70,6 +78,10 @@ impl Capacity {
     pub fn learn(&mut self, seconds: f64, queue: Duration, latest: f64, average: f64) {
         let is_used_up = average > USED_UP * self.rate;
         self.queue = queue;
+        self.since_full = match queue > FULL {
+            true => Duration::ZERO,
+            false => self.since_full.saturating_add(Duration::from_secs_f64(seconds)),
+        };
         if queue > FULL && self.full.is_none() {
             let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
             let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
@@ -115,6 +127,17 @@ impl Capacity {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_knows_how_long_ago_the_link_was_full() {
+        let mut capacity = Capacity::new();
+        let mut after_a_second_with = |queue| {
+            capacity.learn(1.0, queue, 0.0, 0.0);
+            capacity.since_full.as_secs()
+        };
+        let seconds = [FULL, 2 * FULL, FULL, FULL].map(&mut after_a_second_with);
+        assert_eq!(seconds, [u64::MAX, 0, 1, 2]);
+    }
 
     #[test]
     fn a_rush_of_late_reports_does_not_hold_the_estimate_above_a_full_link() {

@@ -362,6 +362,11 @@ impl Pacing {
         self.down.spare()
     }
 
+    /// How long ago the downlink last had a queue.
+    pub fn since_downlink_was_full(&self) -> Duration {
+        self.down.capacity.since_full
+    }
+
     /// The present estimates.
     pub fn bandwidth(&self) -> Bandwidth {
         Bandwidth {

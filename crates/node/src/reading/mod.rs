@@ -14,6 +14,7 @@
 //! The client port sees only the [`Reader`].
 
 mod archive_cost;
+mod bucket_turns;
 mod driver;
 mod log_stores;
 mod reader;
@@ -78,7 +79,7 @@ pub fn start(
     let (stop, stopped) = oneshot::channel();
     let (newest, blocks) = watch::channel(None);
     let shared = Arc::new(Shared::new(stores.clone(), request));
-    let workers = Workers::start(&stores, &done)?;
+    let workers = Workers::start(&stores, &mesh, &done)?;
     let inlet = Inlet { newest, stores: stores.clone() };
     let driver = Driver {
         retriever,

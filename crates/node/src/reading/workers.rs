@@ -5,10 +5,12 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use tidelog_net::Mesh;
 use tidelog_protocol::retrieval::{Input, Job, Task};
 use tidelog_store::Maintenance;
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::bucket_turns::BucketTurns;
 use super::log_stores::LogStores;
 
 /// One may wait for a sync while two judge.
@@ -34,7 +36,11 @@ pub(super) struct Workers {
 }
 
 impl Workers {
-    pub fn start(stores: &LogStores, done: &UnboundedSender<Input>) -> io::Result<Self> {
+    pub fn start(
+        stores: &LogStores,
+        mesh: &Mesh,
+        done: &UnboundedSender<Input>,
+    ) -> io::Result<Self> {
         let mut threads = Threads(Vec::new());
         let mut pool = |name: &str, size: usize, archive: Option<Sender<Job>>| {
             let (queue, jobs) = crossbeam_channel::unbounded();
@@ -52,7 +58,8 @@ impl Workers {
         let (maintenance, ended) = crossbeam_channel::bounded(0);
         for job in [Maintenance::Chunks, Maintenance::Archive] {
             let (stores, ended) = (stores.clone(), ended.clone());
-            threads.spawn("maintenance", move || maintain(job, &stores, &ended))?;
+            let turns = BucketTurns::new(mesh.clone());
+            threads.spawn("maintenance", move || maintain(job, &stores, turns, &ended))?;
         }
         Ok(Self { keeping, serving, looking, _maintenance: maintenance, _threads: threads })
     }
@@ -86,10 +93,10 @@ fn work(
     }
 }
 
-fn maintain(job: Maintenance, stores: &LogStores, ended: &Receiver<()>) {
+fn maintain(job: Maintenance, stores: &LogStores, mut turns: BucketTurns, ended: &Receiver<()>) {
     let (mut pause, mut was_failing) = (IDLE_PAUSE, false);
     while ended.recv_timeout(pause) != Err(RecvTimeoutError::Disconnected) {
-        let result = stores.store().maintain(job);
+        let result = stores.store().maintain_in_turns(job, &mut turns);
         match &result {
             Err(error) if !was_failing => tracing::warn!("old data cannot be moved out: {error}"),
             Ok(_) if was_failing => tracing::info!("old data is being moved out again"),

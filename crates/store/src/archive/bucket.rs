@@ -147,6 +147,10 @@ impl Archive for BucketArchive {
         let path = Path::from(name);
         if_present(self.wait(|bucket| async move { bucket.delete(&path).await })).map(drop)
     }
+
+    fn is_remote(&self) -> bool {
+        true
+    }
 }
 
 impl Drop for BucketArchive {

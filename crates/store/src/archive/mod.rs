@@ -29,4 +29,9 @@ pub trait Archive: Send + Sync {
 
     /// Removes an object, if there is one of this name.
     fn delete(&self, name: &str) -> io::Result<()>;
+
+    /// Whether its objects come over a link, which the validator's peers may need too.
+    fn is_remote(&self) -> bool {
+        false
+    }
 }

@@ -247,6 +247,10 @@ impl Packs {
         Ok(names)
     }
 
+    pub fn is_remote(&self) -> bool {
+        self.archive.is_remote()
+    }
+
     /// Whether a read would be tried, and not fail at once.
     pub fn is_readable(&self) -> bool {
         self.seen.lock().read_fault.is_none()

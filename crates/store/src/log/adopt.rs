@@ -9,7 +9,7 @@ use std::ops::Range;
 use tidelog_core::Slot;
 
 use super::{Archived, WholeLog};
-use crate::{Blocks, Result, format::Draft};
+use crate::{Blocks, Result, Turns, format::Draft};
 
 /// The most slots that one piece of maintenance reads.
 const SLOTS_AT_ONCE: u64 = 4096;
@@ -54,10 +54,18 @@ impl WholeLog {
     }
 
     /// Adopts the next slots if the archive has them, and says whether to call again at once.
-    pub(crate) fn adopt(&self, blocks: &Blocks) -> Result<bool> {
+    pub(crate) fn adopt(&self, blocks: &Blocks, turns: &mut dyn Turns) -> Result<bool> {
         let Some(left) = self.left_to_adopt() else { return Ok(false) };
-        let outcome =
-            self.adopt_some(left.start..left.end.min(left.start.plus(SLOTS_AT_ONCE)), blocks);
+        let slots = left.start..left.end.min(left.start.plus(SLOTS_AT_ONCE));
+        let mut outcome = Ok(false);
+        if slots.start <= self.len() {
+            // Retrieval is waiting for these slots, so a pause would help nobody.
+            outcome = self.adopt_some(slots, blocks);
+        } else if turns.is_open() {
+            turns.take(&mut || outcome = self.adopt_some(slots.clone(), blocks));
+        } else {
+            return Ok(false);
+        }
         self.adoption.lock().has_failed = outcome.is_err();
         outcome
     }

@@ -37,9 +37,13 @@ impl Machine {
 
     pub fn with(disk: MemoryDisk, settings: Settings) -> Self {
         let disk = Arc::new(disk);
-        let (down, full, calls) = Default::default();
+        let (down, full, remote, calls) = Default::default();
         let folder = FolderArchive::new(disk.clone());
-        Self { disk, archive: Arc::new(FickleArchive { folder, down, full, calls }), settings }
+        Self {
+            disk,
+            archive: Arc::new(FickleArchive { folder, down, full, remote, calls }),
+            settings,
+        }
     }
 
     pub fn snapshot(&self) -> Self {
@@ -109,6 +113,7 @@ pub struct FickleArchive {
     folder: FolderArchive,
     down: AtomicBool,
     full: AtomicBool,
+    remote: AtomicBool,
     calls: AtomicU64,
 }
 
@@ -119,6 +124,10 @@ impl FickleArchive {
 
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Relaxed);
+    }
+
+    pub fn set_remote(&self) {
+        self.remote.store(true, Relaxed);
     }
 
     pub fn calls(&self) -> u64 {
@@ -153,5 +162,9 @@ impl Archive for FickleArchive {
 
     fn delete(&self, name: &str) -> io::Result<()> {
         self.reach()?.delete(name)
+    }
+
+    fn is_remote(&self) -> bool {
+        self.remote.load(Relaxed)
     }
 }
