@@ -20,6 +20,7 @@ use crate::{
     disk::Files,
     format::{Draft, Location, Series, Table},
     losses::{Loss, Losses},
+    start_files::mend_series,
     writer::Writer,
 };
 
@@ -77,6 +78,17 @@ impl Blocks {
 
     pub(crate) fn reopen(&self) -> Result<()> {
         self.writer.reset(|| self.recover())
+    }
+
+    pub(crate) fn mend_series(&self) -> Result<()> {
+        let writer = (&self.writer, || self.recover());
+        mend_series(
+            (&self.files, &self.losses),
+            writer,
+            |it| it,
+            |_| Loss::Unknown,
+            |it| self.roll(it),
+        )
     }
 
     /// Writes the index and the manifest anew from all segments.

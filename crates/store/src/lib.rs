@@ -46,6 +46,7 @@ mod safety;
 mod scrub;
 mod settings;
 mod stand_ins;
+mod start_files;
 mod store;
 mod survey;
 mod turns;

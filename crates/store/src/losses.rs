@@ -21,6 +21,7 @@ use crate::{
     Result,
     disk::Files,
     format::{Runs, note},
+    start_files::report,
 };
 
 pub(crate) const PATH: &str = "losses/list";
@@ -156,6 +157,21 @@ impl Losses {
             *saved = Some(lost);
         }
         Ok(())
+    }
+
+    /// Writes the list anew if its file is not what was saved.
+    pub fn mend(&self) -> Result<()> {
+        let mut saved = self.saved.lock();
+        if let Some(lost) = &*saved
+            && !note::holds(&self.files, PATH, lost)?
+        {
+            *saved = None;
+            drop(saved);
+            report(&self.files, self, PATH);
+        } else {
+            drop(saved);
+        }
+        self.save()
     }
 
     /// Reads the list. It waits for no disk.

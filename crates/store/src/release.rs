@@ -7,7 +7,7 @@
 use parking_lot::Mutex;
 use tidelog_core::{Ack, Checkpoint, Slot};
 
-use crate::{Result, disk::Files, format::note};
+use crate::{Result, disk::Files, format::note, losses::Losses, start_files::report};
 
 const PATH: &str = "release";
 
@@ -53,6 +53,27 @@ impl Release {
         if checkpoint.slots > slots(&longest) {
             *longest = Some((checkpoint, acks));
         }
+    }
+
+    /// Writes the acks anew if their file has lost what was saved.
+    pub fn mend_from_memory(&self, losses: &Losses) -> Result<()> {
+        let mut saved = self.saved.lock();
+        // There need be no file before the first release.
+        if let Some(covered) = *saved
+            && (covered > Slot(0) || self.files.size(PATH)? > 0)
+            && note::read_flawless(&self.files, PATH)?.is_none_or(|it| slots(&it) < covered)
+        {
+            report(&self.files, losses, PATH);
+            *saved = None;
+        }
+        drop(saved);
+        self.save()
+    }
+
+    /// Runs `work`, which may replace another file of the same folder. Such files share one draft.
+    pub fn while_not_saving<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _alone = self.saved.lock();
+        work()
     }
 
     /// Makes the acks durable. It writes only if they have changed.

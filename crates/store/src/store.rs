@@ -37,7 +37,7 @@ const EVIDENCE_FOLDER: &str = "evidence";
 /// Everything that a validator keeps. All methods block, and any thread may call them.
 pub struct Store {
     pub(crate) files: Files,
-    settings: Settings,
+    pub(crate) settings: Settings,
     pub(crate) safety: Safety,
     pub(crate) losses: Arc<Losses>,
     pub(crate) chunks: Arc<Chunks>,
@@ -50,7 +50,7 @@ pub struct Store {
     survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
-    release: Release,
+    pub(crate) release: Release,
     reserve: Reserve,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
@@ -168,7 +168,8 @@ impl Store {
     }
 
     /// After a failed commit, finds out what the disk holds, which may or may not include that
-    /// commit. Fails while the disk cannot be read or written. Other threads carry on meanwhile.
+    /// commit. The records come from memory, so damage to them costs nothing. Fails while the disk cannot
+    /// be read or written. Other threads carry on meanwhile.
     pub fn reopen(&self) -> Result<Found> {
         self.chunks.reopen()?;
         self.blocks.reopen()?;

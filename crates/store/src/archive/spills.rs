@@ -23,6 +23,7 @@ use crate::{
     disk::Files,
     format::note,
     losses::{Loss, Losses},
+    start_files::report,
 };
 
 pub(crate) const INDEX: &str = "spilled/index";
@@ -101,6 +102,21 @@ impl Spills {
             })?;
         }
         Ok(())
+    }
+
+    /// Writes the index anew if its file is damaged or old. A write that failed may have left a newer one.
+    pub fn mend_index(&self) -> Result<()> {
+        let mut index = self.index.lock();
+        let is_current = |found: Index| {
+            found.edition >= index.edition
+                && found.released >= index.released
+                && found.is_partial >= index.is_partial
+        };
+        if note::read_flawless(&self.files, INDEX)?.is_some_and(is_current) {
+            return Ok(());
+        }
+        report(&self.files, &self.losses, INDEX);
+        self.change(&mut index, |_| ())
     }
 
     pub fn edition(&self) -> u64 {

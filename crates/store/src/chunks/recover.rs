@@ -9,6 +9,7 @@ use crate::{
     Result, Settings,
     format::{Location, Manifest, Segment, Series, segment_path},
     losses::Loss,
+    start_files::mend_series,
 };
 
 /// How many chunks of a segment a start verifies. One validator has written it, so a few tell which.
@@ -18,6 +19,12 @@ impl Chunks {
     pub fn reopen(&self) -> Result<()> {
         self.index.lock().wanted = 0;
         self.writer.reset(|| self.recover())
+    }
+
+    pub fn mend_series(&self) -> Result<()> {
+        let writer = (&self.writer, || self.recover());
+        // A start scans every segment, and so would miss the chunks behind the damage even in a closed one.
+        mend_series((&self.files, &self.losses), writer, |it| it, Loss::Chunks, Series::roll)
     }
 
     /// Indexes every segment, or after a failed write only those that it may have touched.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{VERSION, strip_checksum, version_of, with_checksum};
-use crate::{Error, Result};
+use crate::{Error, Result, disk::Files};
 
 const MAGIC: &[u8; 8] = b"tidelog\0";
 pub(crate) const PREAMBLE: usize = 16;
@@ -142,6 +142,12 @@ impl Scan {
             older_mark: usize::from(marks[1] < marks[0]),
             has_preamble: version.is_some(),
         })
+    }
+
+    /// Walks the first `size` bytes of a segment, which were synced, while more may be appended.
+    pub fn of_first(files: &Files, path: &str, size: u64) -> Result<Self> {
+        let scan = Self::new(path, &files.read(path, 0, size as usize)?)?;
+        Ok(Self { synced: scan.synced.map(|_| size), ..scan })
     }
 
     /// Whether a bad frame here would be damage rather than a tear.

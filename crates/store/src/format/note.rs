@@ -33,6 +33,21 @@ pub(crate) fn overwrite(files: &Files, path: &str, value: &impl Serialize) -> Re
     files.sync(path)
 }
 
+/// The value at `path`, if all of the file is intact. It reports nothing.
+pub(crate) fn read_flawless<T: DeserializeOwned>(files: &Files, path: &str) -> Result<Option<T>> {
+    let (value, is_intact) = decode(path, &files.read_whole(path)?.unwrap_or_default())?;
+    Ok(value.filter(|_| is_intact))
+}
+
+/// Whether the file at `path` is intact, and says `value`.
+pub(crate) fn holds<T: DeserializeOwned + PartialEq>(
+    files: &Files,
+    path: &str,
+    value: &T,
+) -> Result<bool> {
+    Ok(read_flawless(files, path)?.as_ref() == Some(value))
+}
+
 /// The value at `path`, unless the file is missing or both copies are damaged.
 pub(crate) fn read<T: DeserializeOwned>(files: &Files, path: &str) -> Result<Option<T>> {
     let Some(file) = files.read_whole(path)? else { return Ok(None) };

@@ -4,9 +4,10 @@
 //! needs no listing of a folder that may grow for years. It also carries the owner's state as of
 //! the start of the last segment: replaying that one segment brings the owner up to date.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Draft, Frame, Segment, note};
+use super::{Draft, Frame, Scan, Segment, note};
 use crate::{Result, disk::Files};
 
 /// Where a frame lies in a series. Later frames compare greater.
@@ -91,6 +92,29 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
     }
 }
 
+/// What a series had written at one moment of the two files that opening it reads.
+pub(crate) struct Written {
+    pub manifest_path: String,
+    manifest: Bytes,
+    pub last_path: String,
+    last_size: u64,
+}
+
+impl Written {
+    pub fn has_manifest<S: Serialize + DeserializeOwned>(&self, files: &Files) -> Result<bool> {
+        // It is encoded again, since an earlier release may have written fewer fields.
+        let found = note::read_flawless::<Manifest<S>>(files, &self.manifest_path)?;
+        Ok(found.is_some_and(|it| note::encode(&self.manifest_path, &it) == self.manifest))
+    }
+
+    /// Whether opening would get to the end of the last segment. A bad frame does not stop it, unless
+    /// both its heads are bad.
+    pub fn has_last_segment(&self, files: &Files) -> Result<bool> {
+        let scan = Scan::of_first(files, &self.last_path, self.last_size)?;
+        Ok(scan.synced.is_some() && scan.end() == self.last_size)
+    }
+}
+
 /// The writing end of a series. After an error it must be dropped, and opened again.
 pub(crate) struct Series<S> {
     files: Files,
@@ -136,6 +160,23 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     /// The size of the last segment.
     pub fn last_size(&self) -> u64 {
         self.last.end()
+    }
+
+    pub fn written(&self) -> Written {
+        let manifest_path = Manifest::<S>::path(self.folder);
+        let manifest = note::encode(&manifest_path, &self.manifest);
+        let last_path = segment_path(self.folder, self.manifest.last);
+        Written { manifest_path, manifest, last_path, last_size: self.last_size() }
+    }
+
+    /// Puts an empty segment in the place of a last one that is gone, so that it can be closed. Roll next:
+    /// the owner still has locations in the old one.
+    pub fn replace_missing_last(&mut self) -> Result<()> {
+        let path = segment_path(self.folder, self.manifest.last);
+        if self.files.size(&path)? == 0 {
+            self.last = Segment::replace(&self.files, Draft::new(&path))?;
+        }
+        Ok(())
     }
 
     /// Whether a frame of this size belongs in a new segment.

@@ -12,6 +12,7 @@ use crate::{
     disk::Files,
     format::{Draft, Location, Manifest, Series, segment_path},
     losses::Loss,
+    start_files::mend_series,
 };
 
 /// While recovery walks a long run of slots, it holds no more tree nodes than these make.
@@ -51,6 +52,21 @@ pub(super) enum Replay {
     Needed,
     /// All, even if that means waiting for the archive.
     Everything,
+}
+
+impl WholeLog {
+    pub(crate) fn mend_series(&self) -> Result<()> {
+        let writer = (&self.writer, || Appender::recover(self, Replay::Needed));
+        let roll =
+            |appender: &mut Appender| appender.roll(self).and_then(|()| appender.publish(self));
+        mend_series(
+            (&self.files, &self.losses),
+            writer,
+            |it| &mut it.series,
+            |_| Loss::Unknown,
+            roll,
+        )
+    }
 }
 
 impl Appender {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidelog_core::{BlockNumber, Digest, Slot};
+use tidelog_core::{BlockNumber, Digest, Slot, codec};
 
 use crate::{
     Owner, Result,
@@ -39,7 +39,7 @@ pub(crate) enum Loss {
 }
 
 /// Where an own batch lies, and its slot once it has one.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Kept {
     pub location: Location,
     pub slot: Option<Slot>,
@@ -99,6 +99,23 @@ impl State {
         Ok(state.ok_or(Loss::Damaged))
     }
 
+    /// What the first `size` bytes of the journal say, if nothing is wrong with them. It reports nothing.
+    pub fn read_flawless(files: &Files, size: u64) -> Result<Option<Self>> {
+        let scan = Scan::of_first(files, PATH, size)?;
+        Ok(Self::replay(&scan).filter(|_| !scan.is_damaged()))
+    }
+
+    /// Bytes that are equal for equal states.
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self, &self.chunks)).into()
+    }
+
+    /// The own batches that have no slot yet.
+    pub fn unordered(&self) -> Vec<(Digest, Kept)> {
+        let unordered = self.own.iter().filter(|(_, kept)| kept.slot.is_none());
+        unordered.map(|(root, kept)| (*root, *kept)).collect()
+    }
+
     fn replay(scan: &Scan) -> Option<Self> {
         let mut groups = scan.frames.chunks(2);
         let (state, chunks) = group(groups.next()?)?;
@@ -153,6 +170,10 @@ impl Journal {
         self.segment.push(&(changes, grown));
         self.segment.push(&(changes, grown));
         self.segment.sync()
+    }
+
+    pub fn size(&self) -> u64 {
+        self.segment.end()
     }
 
     pub fn is_overgrown(&self) -> bool {

@@ -4,14 +4,15 @@
 //! count only once the journal says where. So the two change atomically, and the journal stays small.
 //!
 //! A journal is given up only if checksums show that it, or something it refers to, is lost. Even
-//! then a copy of it is set aside first.
+//! then a copy of it is set aside first. A process that has read it once [writes it again](mend) instead.
 
 pub(crate) mod journal;
+mod mend;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidelog_core::{BlockNumber, Digest, Slot};
 
 use self::journal::{Change, Journal, Kept, Loss, State};
@@ -21,7 +22,7 @@ use crate::{
     chunks::Chunks,
     commit::OwnChange,
     disk::Files,
-    format::{Draft, Series},
+    format::{Draft, Manifest, Series, segment_path},
     losses::{self, Losses},
     owner,
     writer::Writer,
@@ -60,7 +61,10 @@ pub struct OwnBatch {
 pub(crate) struct Safety {
     files: Files,
     settings: Settings,
+    /// All that commits have made durable, and nothing of one that failed before it was.
     state: RwLock<State>,
+    /// The bytes of the unordered own batches. Ordering holds the same buffers, and the quota bounds them.
+    unordered: Mutex<BTreeMap<Digest, Bytes>>,
     losses: Arc<Losses>,
     chunks: Arc<Chunks>,
     writer: Writer<Writing>,
@@ -74,6 +78,17 @@ struct Writing {
 
 /// Opens the series of own batches.
 pub(crate) fn open_own(files: &Files, settings: &Settings) -> Result<Series<()>> {
+    // Under an old copy of the manifest, the next roll would overwrite a segment that is in use. A
+    // segment gets batches only once a manifest names it, and a lost manifest is made from the names.
+    let (manifest, found) = Manifest::<()>::read(files, OWN_FOLDER)?;
+    let newest: Option<u32> =
+        files.list(OWN_FOLDER)?.iter().filter_map(|name| name.parse().ok()).max();
+    if let Some(newest) = newest.filter(|newest| found && *newest > manifest.last)
+        && (newest - manifest.last > 1
+            || files.size(&segment_path(OWN_FOLDER, newest))? > Draft::EMPTY)
+    {
+        files.remove(&Manifest::<()>::path(OWN_FOLDER))?;
+    }
     Series::open_forgetful(files, OWN_FOLDER, settings.segment_bytes.into())
 }
 
@@ -95,14 +110,23 @@ impl Safety {
         chunks: Arc<Chunks>,
     ) -> Self {
         let state = State::new(settings.owner(), None).into();
-        Self { files: files.clone(), settings, state, losses, chunks, writer: Writer::new() }
+        let unordered = Mutex::default();
+        Self {
+            files: files.clone(),
+            settings,
+            state,
+            unordered,
+            losses,
+            chunks,
+            writer: Writer::new(),
+        }
     }
 
     /// Call it last, when all other series are open.
     pub fn reopen(&self, blocks: &Blocks, log_length: Slot) -> Result<Found> {
         self.writer.reset(|| {
-            let own = open_own(&self.files, &self.settings)?;
-            let state = match State::read(&self.files)? {
+            let mut own = open_own(&self.files, &self.settings)?;
+            let state = match self.last_state(&mut own)? {
                 Ok(state) if self.is_backed(&state, blocks, log_length)? => state,
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
@@ -118,6 +142,7 @@ impl Safety {
             let journal = self.rewrite(&state)?;
             let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
             let batches_in_segment = state.own.values().filter(in_last).count();
+            self.unordered.lock().retain(|root, _| state.own.contains_key(root));
             *self.state.write() = state;
             Ok(Writing { journal, own, batches_in_segment })
         })?;
@@ -132,13 +157,14 @@ impl Safety {
     /// Whether the disk has each unordered batch that `state` refers to. Ordering fetches a lost newest
     /// block again (rule K2), but if the log was cut too, nothing would tell how much of that is lost.
     fn is_backed(&self, state: &State, blocks: &Blocks, log_length: Slot) -> Result<bool> {
-        for (root, kept) in state.own.iter().filter(|(_, kept)| kept.slot.is_none()) {
-            if self.read_own(root, kept)?.is_none() {
-                return Ok(false);
-            }
+        for (root, kept) in state.unordered() {
+            let Some(bytes) = self.read_own(&root, &kept)? else { return Ok(false) };
+            self.unordered.lock().insert(root, bytes);
         }
         let newest = blocks.newest()?.map_or(BlockNumber(0), |newest| newest.block.number);
-        Ok(newest >= state.newest_block || log_length >= state.log_length)
+        // A process that ran on has listed how long the log was.
+        let has_run = self.state.read().was_opened;
+        Ok(has_run || newest >= state.newest_block || log_length >= state.log_length)
     }
 
     /// The newest block that a commit has made durable.
@@ -188,11 +214,25 @@ impl Safety {
         if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));
         }
-        self.change(writing, changes)?;
+        let changed = self.change(writing, changes);
+        self.note_unordered(commit);
+        changed?;
         if writing.own.manifest.last > last_before {
             self.expire_own(writing)?;
         }
         Ok(())
+    }
+
+    /// Keeps the bytes of each batch of `commit` for as long as the state has it unordered.
+    fn note_unordered(&self, commit: &Commit) {
+        let (state, mut unordered) = (self.state.read(), self.unordered.lock());
+        for (root, change) in &commit.own {
+            if state.own.get(root).is_none_or(|kept| kept.slot.is_some()) {
+                unordered.remove(root);
+            } else if let OwnChange::Put(bytes) = change {
+                unordered.entry(*root).or_insert_with(|| bytes.clone());
+            }
+        }
     }
 
     fn change(&self, writing: &mut Writing, changes: Vec<Change>) -> Result<()> {
@@ -276,11 +316,15 @@ impl Safety {
     }
 
     fn read_own(&self, root: &Digest, kept: &Kept) -> Result<Option<Bytes>> {
-        let frame: Option<(Digest, Bytes)> = kept.location.read(&self.files, OWN_FOLDER)?;
-        let bytes = frame.filter(|(found, _)| found == root).map(|(_, bytes)| bytes);
+        let bytes = self.find_own(root, kept)?;
         if bytes.is_none() && kept.slot.is_none() {
             kept.location.report_damage(&self.files, OWN_FOLDER);
         }
         Ok(bytes)
+    }
+
+    fn find_own(&self, root: &Digest, kept: &Kept) -> Result<Option<Bytes>> {
+        let frame: Option<(Digest, Bytes)> = kept.location.read(&self.files, OWN_FOLDER)?;
+        Ok(frame.filter(|(found, _)| found == root).map(|(_, bytes)| bytes))
     }
 }
