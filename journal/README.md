@@ -139,6 +139,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A lost request was waited for as long as the outage had lasted](bug-lost-request-waited-for.md)
 - [Late readers of a topic never caught up (partly open)](bug-late-readers-of-a-topic.md)
 - [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
+- [One reader of thinned slots held up the others](bug-recalls-without-turns.md)
 
 **Disks and archives**
 

@@ -13,7 +13,7 @@ use tidelog_store::Store;
 
 use super::rejection::Rejection;
 use super::storage::{entry, off_runtime};
-use crate::reading::Reader;
+use crate::reading::{Payer, Reader};
 
 /// More than the default quota lets a lane have unordered, so that a busy lane's batches are still here
 /// when they are ordered. Until then the orderer holds the same bytes anyway.
@@ -64,7 +64,11 @@ impl BatchCache {
     }
 
     /// The own batch that `order` is about.
-    pub async fn get(&self, order: &OrderProof) -> Result<Arc<CachedBatch>, Rejection> {
+    pub async fn get(
+        &self,
+        order: &OrderProof,
+        payer: Payer<'_>,
+    ) -> Result<Arc<CachedBatch>, Rejection> {
         let root = order.header.root;
         if let Some(cached) = self.newest.lock().peek(&root) {
             return Ok(cached.clone());
@@ -74,7 +78,7 @@ impl BatchCache {
         let stored = off_runtime(move || Batch::parse(store.own_batch(&root).ok()??)).await?;
         let batch = match stored {
             Some(batch) => batch,
-            None => entry(&self.log, order.slot).await?.batch.ok_or_else(Rejection::away)?,
+            None => entry(&self.log, order.slot, payer).await?.batch.ok_or_else(Rejection::away)?,
         };
         // It is kept, because a client that has reconnected retries one batch in many groups.
         let (thresholds, coded) = (self.store.thresholds(), batch.clone());

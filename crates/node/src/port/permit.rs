@@ -16,6 +16,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::config::{ClientEntry, Right};
 use super::rejection::Rejection;
+use crate::reading::{Payer, Share};
 
 /// Transactions that one client may have waiting for their receipts. A few more are counted
 /// for each run of them.
@@ -32,6 +33,9 @@ pub struct Client {
     read_rate: RateLimiter,
     turn: tokio::sync::Mutex<()>,
     archive_turn: tokio::sync::Mutex<()>,
+    /// Apart from `read_share`, so that the receipt of a retry does not wait for the client's reads.
+    submit_share: Share,
+    read_share: Share,
 }
 
 impl Client {
@@ -46,6 +50,8 @@ impl Client {
             read_rate: RateLimiter::new(BURST),
             turn: Default::default(),
             archive_turn: Default::default(),
+            submit_share: Share::default(),
+            read_share: Share::default(),
         }
     }
 
@@ -154,6 +160,16 @@ impl Permit {
     /// The same for the archive. That may hang, and the client's other requests should not wait for it.
     pub async fn archive_turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
         self.0.role().archive_turn.lock().await
+    }
+
+    /// Who pays for the slots that are recalled for what the client asks by this `right`.
+    pub fn payer(&self, right: Right) -> Payer<'_> {
+        let (client, entry) = (self.0.role(), self.0.role().entry());
+        let (share, bytes_per_s) = match right {
+            Right::Submit => (&client.submit_share, entry.submit_bytes_per_s),
+            Right::Read => (&client.read_share, entry.read_bytes_per_s),
+        };
+        Payer { share, bytes_per_s }
     }
 
     /// Waits until the client's rate allows it to be sent `bytes` of the log.

@@ -64,7 +64,7 @@ async fn prove(
     Position { slot, index }: Position,
 ) -> Result<Receipt, Rejection> {
     let mut charge = permit.answers().charge(WORKING_COPIES * MAX_BATCH_BYTES).await;
-    let Entry { header, batch, .. } = entry(&services.log, slot).await?;
+    let Entry { header, batch, .. } = entry(&services.log, slot, permit.payer(Right::Read)).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
     // It is the disk and the coding that such a request costs, however little of the batch it gets.
     permit.pace_read(header.length as usize).await;

@@ -22,13 +22,13 @@ use tidelog_listener::Charge;
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::head;
 use super::order_proofs::{Span, Wanted};
 use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{require_log, retrieved, wait_until_retrieved};
 use super::topic_read::Found;
+use super::{Right, head};
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
 const PAGE_BYTES: usize = 512 << 10;
@@ -114,7 +114,7 @@ impl ReadStream {
     }
 
     /// Has the read fail if it waits long for a slot while the validator is not ready. Then the peers that
-    /// a thinned slot needs may be gone for good. The rebuilding goes on, so a retry can still get it.
+    /// a thinned slot needs may be gone for good. The rebuilding goes on for a while, so a retry can still get it.
     pub fn impatient(self, shared: Arc<Shared>) -> Self {
         Self { impatient: Some(shared), ..self }
     }
@@ -206,7 +206,8 @@ impl ReadStream {
         let mut allowed = FETCH_BYTES;
         loop {
             let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
-            let read = self.services.log.read(self.next, PAGE_BYTES);
+            let read =
+                self.services.log.read(self.next, PAGE_BYTES, self.permit.payer(Right::Read));
             let mut entries = self.unless_deserted(read).await??;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
@@ -245,7 +246,8 @@ impl ReadStream {
             Some(span) => Some(self.services.order.chain(span).await?),
             None => None,
         };
-        let body = self.in_time(self.services.log.body(entry)).await??;
+        let body = self.services.log.body(entry, self.permit.payer(Right::Read));
+        let body = self.in_time(body).await??;
         let proof = Some((&SlotProof { chain, header: entry.header, body }).into());
         Ok(SlotContent { slot: entry.slot().0, proof, ..SlotContent::default() })
     }

@@ -11,6 +11,7 @@ use tidelog_api::ReceiptKind;
 use tidelog_core::{Batch, CheckpointProof, Digest, PageProof, Pages};
 use tidelog_store::Store;
 
+use super::Right;
 use super::batch_cache::BatchCache;
 use super::permit::Permit;
 use super::rejection::Rejection;
@@ -62,7 +63,7 @@ impl Receipts {
             return Ok(ready(Ok(ReadyReceipts::Pages(settled))).boxed());
         }
         let _charge = permit.answers().charge(settled.order.header.length as usize).await;
-        let cached = self.batch_cache.get(&settled.order).await?;
+        let cached = self.batch_cache.get(&settled.order, permit.payer(Right::Submit)).await?;
         let ranges: Vec<_> = settled.places.iter().map(Place::indices).collect();
         let path = move |range| cached.tree().range_path(range);
         let paths = off_runtime(|| ranges.into_iter().map(path).collect()).await?;
@@ -75,8 +76,9 @@ impl Receipts {
     }
 
     /// One proof of all the client's transactions in the batch.
-    pub async fn pages(&self, settled: &Settled) -> Result<PageProof, Rejection> {
-        let pages = self.batch_cache.get(&settled.order).await?.pages.clone();
+    pub async fn pages(&self, settled: &Settled, permit: &Permit) -> Result<PageProof, Rejection> {
+        let pages =
+            self.batch_cache.get(&settled.order, permit.payer(Right::Submit)).await?.pages.clone();
         let ranges: Vec<_> = settled.places.iter().map(Place::indices).collect();
         let indices = ranges.into_iter().flatten().map(|index| index as u32);
         off_runtime(move || pages.prove(indices)).await?.ok_or_else(Rejection::away)

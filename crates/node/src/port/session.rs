@@ -147,7 +147,8 @@ impl Session {
         let mut charge = self.permit.answers().charge(2 * due.weight()).await;
         match due {
             ReadyReceipts::Pages(settled) => {
-                let pages = PageProof::from(self.services.receipts.pages(&settled).await?);
+                let pages =
+                    PageProof::from(self.services.receipts.pages(&settled, &self.permit).await?);
                 let bytes = pages.encoded_len();
                 charge.shrink_to(bytes);
                 metrics.page_receipts.inc_by(count(&settled.places));

@@ -5,12 +5,12 @@ use tidelog_protocol::retrieval::Entry;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::rejection::Rejection;
-use crate::reading::Reader;
+use crate::reading::{Payer, Reader};
 
 /// What the log holds at `slot`, once that is retrieved.
-pub async fn entry(log: &Reader, slot: Slot) -> Result<Entry, Rejection> {
+pub async fn entry(log: &Reader, slot: Slot, payer: Payer<'_>) -> Result<Entry, Rejection> {
     wait_until_retrieved(log, slot).await?;
-    log.read(slot, 1).await?.into_iter().next().ok_or_else(Rejection::away)
+    log.read(slot, 1, payer).await?.into_iter().next().ok_or_else(Rejection::away)
 }
 
 pub fn retrieved(log: &Reader) -> Slot {

@@ -23,6 +23,7 @@ use tidelog_protocol::retrieval::Entry;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex as Queue, OwnedMutexGuard, Semaphore};
 
+use super::Right;
 use super::metrics::Metrics;
 use super::permit::Permit;
 use super::rejection::Rejection;
@@ -141,7 +142,7 @@ impl TopicIndexes {
                 return Ok(found);
             }
             // It is thinned or damaged here. Nobody else should wait while peers send it.
-            self.log.read(from, 1).await?;
+            self.log.read(from, 1, permit.payer(Right::Read)).await?;
             // `thinned_below` can be too low, as after the loss of the log's manifest.
             is_archived = self.log.needs_archive(from).await?;
         }

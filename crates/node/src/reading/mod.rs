@@ -18,6 +18,7 @@ mod bucket_turns;
 mod driver;
 mod log_stores;
 mod reader;
+mod recalls;
 mod vote_only;
 mod workers;
 
@@ -36,6 +37,7 @@ use self::driver::Driver;
 pub use self::log_stores::LogStores;
 use self::reader::Shared;
 pub use self::reader::{Reader, ReadingStatus, Stopped};
+pub use self::recalls::{Payer, Share};
 use self::workers::Workers;
 
 /// How many requests of readers may wait for the state machine. A reader repeats one that is dropped.

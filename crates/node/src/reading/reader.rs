@@ -2,26 +2,28 @@
 //!
 //! A reader first looks in memory, on the local disk and in the archive. What is not there it requests from the
 //! state machine, and looks again whenever there is news. It repeats its request while it waits,
-//! so a request may be dropped anywhere, and a reader that goes away leaves nothing behind.
+//! so a request may be dropped anywhere. What must be recalled is charged to its client: see [`super::recalls`].
 
 use std::hash::RandomState;
 use std::num::NonZero;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
 use tidelog_core::{Body, CheckpointProof, Slot, ValidatorId};
-use tidelog_protocol::retrieval::{Certified, Entry, Event, Input};
+use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, Storage, slot_bytes};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::log_stores::LogStores;
+use super::recalls::{Payer, Recalls, Run, Turn};
 
 /// The newest entries stay in memory, where followers and receipts want them.
 const RECENT_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
-/// Room for all that retrieval recalls at once, so that nothing is pushed out before it is read.
-const RECALLED_BYTES: NonZero<usize> = NonZero::new(48 << 20).unwrap();
+/// What was recalled last, for all who did not ask for it themselves.
+const RECALLED_BYTES: NonZero<usize> = NonZero::new(24 << 20).unwrap();
 /// Recalled entries with their evidence, which a reader takes at once.
 const EVIDENCE_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
 /// What an entry weighs beyond its batch.
@@ -89,6 +91,7 @@ pub(super) struct Shared {
     news: watch::Sender<()>,
     state: Mutex<State>,
     archive_turns: Arc<Semaphore>,
+    recalls: Recalls,
 }
 
 impl Shared {
@@ -108,13 +111,15 @@ impl Shared {
         let retrieved = watch::Sender::new(stores.store().log().len());
         let (news, state) = (watch::Sender::new(()), Mutex::new(state));
         let archive_turns = Arc::new(Semaphore::new(ARCHIVE_THREADS));
-        Self { stores, requests, retrieved, news, state, archive_turns }
+        Self { stores, requests, retrieved, news, state, archive_turns, recalls: Recalls::new() }
     }
 
     pub fn publish(&self, event: Event) {
         let mut state = self.state.lock();
         match event {
             Event::Retrieved(entries) => {
+                // A run gets its slots in this way if the log was cut back meanwhile.
+                self.recalls.offer(&entries);
                 for entry in entries {
                     state.count(&entry);
                     remember(&mut state.recent, entry);
@@ -122,6 +127,7 @@ impl Shared {
                 return;
             }
             Event::Recalled(entries) => {
+                self.recalls.offer(&entries);
                 for entry in entries.iter().filter(|entry| entry.evidence.is_some()) {
                     remember(&mut state.with_evidence, entry.clone());
                 }
@@ -187,20 +193,30 @@ impl Reader {
 
     /// The entries from slot `from` on: about `max_bytes` of them, at least one, and none only at
     /// the end of the retrieved prefix. What is thinned or damaged here is rebuilt from peers.
-    pub async fn read(&self, from: Slot, max_bytes: usize) -> Result<Vec<Entry>, Stopped> {
+    pub async fn read(
+        &self,
+        from: Slot,
+        max_bytes: usize,
+        payer: Payer<'_>,
+    ) -> Result<Vec<Entry>, Stopped> {
         let mut news = self.0.news.subscribe();
         loop {
             let end = *self.0.retrieved.borrow();
             if from >= end {
                 return Ok(Vec::new());
             }
-            let mut entries = run(from..end, max_bytes, |slot| self.0.state.lock().entry(slot));
+            let own = payer.share.ask(from);
+            let mut entries =
+                run(from..end, max_bytes, |slot| self.in_memory(slot, own.as_deref()));
             if entries.is_empty() {
                 let reader = self.clone();
                 entries = self.on_disk(move |_| reader.at_hand(from, max_bytes)).await?;
             }
             if entries.is_empty() && self.needs_archive(from).await? {
-                let turn = self.0.archive_turns.clone().acquire_owned().await;
+                let turn = {
+                    let _place = payer.share.archive_queue.lock().await;
+                    self.0.archive_turns.clone().acquire_owned().await
+                };
                 let reader = self.clone();
                 let look = move |_: &_| {
                     // The thread holds the turn, since it goes on waiting if its reader hangs up.
@@ -212,8 +228,75 @@ impl Reader {
             if !entries.is_empty() {
                 return Ok(entries);
             }
-            self.request(Input::Recall(from))?;
-            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
+            self.recall(from, payer).await?;
+            // Other news is no reason to read the disk and the archive again.
+            let arrives = async {
+                while self.in_memory(from, payer.share.ask(from).as_deref()).is_none() {
+                    let _ = news.changed().await;
+                }
+            };
+            let _ = tokio::time::timeout(REPEAT, arrives).await;
+        }
+    }
+
+    /// What only the client's `own` run has goes back among the recalled, where [`Self::at_hand`] finds it.
+    fn in_memory(&self, slot: Slot, own: Option<&Run>) -> Option<Entry> {
+        let mut state = self.0.state.lock();
+        state.entry(slot).or_else(|| {
+            let entry = own?.entry(slot)?;
+            remember(&mut state.recalled, entry.clone());
+            Some(entry)
+        })
+    }
+
+    /// Waits for the client's turn and begins a run from `from`, unless that has become needless.
+    async fn recall(&self, from: Slot, payer: Payer<'_>) -> Result<(), Stopped> {
+        if self.0.requests.is_closed() {
+            return Err(Stopped);
+        }
+        let is_needless =
+            || payer.share.ask(from).is_some() || self.in_memory(from, None).is_some();
+        if is_needless() {
+            return Ok(());
+        }
+        let _place = payer.share.queue.lock().await;
+        if is_needless() {
+            return Ok(());
+        }
+        let (end, allowance) = (*self.0.retrieved.borrow(), self.0.recalls.allowance(payer, from));
+        let (slots, bytes) = self.on_disk(move |stores| plan(stores, from..end, allowance)).await?;
+        if slots.is_empty() {
+            return Ok(());
+        }
+        let turn = self.0.recalls.turn(payer, bytes).await;
+        let run = self.0.recalls.begin(payer.share, slots.clone(), bytes);
+        for slot in (slots.start.0..slots.end.0).map(Slot) {
+            self.in_memory(slot, None).inspect(|entry| run.offer(entry));
+        }
+        tokio::spawn(self.clone().tend(run, turn));
+        Ok(())
+    }
+
+    /// Asks for the slots of `run` until they have arrived or lapsed, and frees them when they lapse.
+    async fn tend(self, run: Arc<Run>, turn: Turn) {
+        loop {
+            let mut lapsed = run.lapse();
+            lapsed.retain(|slot| !self.0.recalls.awaits(*slot));
+            if !lapsed.is_empty() {
+                let _ = self.0.requests.send(Input::Forget(lapsed)).await;
+            }
+            if run.gap().is_none_or(|gap| self.request(Input::Recall(gap)).is_err()) {
+                break;
+            }
+            let _ = tokio::time::timeout(REPEAT, run.complete.notified()).await;
+        }
+        self.0.recalls.end(&run);
+        // From here on, its client may drop it to make room.
+        let kept = Arc::downgrade(&run);
+        drop((self, run, turn));
+        while let Some(at) = kept.upgrade().and_then(|run| run.lapses_at()) {
+            tokio::time::sleep_until(at).await;
+            kept.upgrade().map(|run| run.lapse());
         }
     }
 
@@ -266,19 +349,19 @@ impl Reader {
     /// Waits for what proves `entry` to a reader (rule O7). For an unclean batch whose chunks are not
     /// kept here, that is a checkpoint or the chunks of its voters, whichever comes first. A checkpoint
     /// takes f + 1 validators that download, and with fewer than those no voter has been released.
-    pub async fn body(&self, entry: &Entry) -> Result<Body, Stopped> {
+    pub async fn body(&self, entry: &Entry, payer: Payer<'_>) -> Result<Body, Stopped> {
         if let Some(body) = entry.body() {
             return Ok(body);
         }
         let batch = entry.batch.clone().unwrap_or_default().bytes().clone();
         tokio::select! {
             log = self.prove(entry.slot()) => Ok(Body::Checkpoint { log: log?, batch }),
-            body = self.recall_evidence(entry.slot()) => body,
+            body = self.recall_evidence(entry, payer) => body,
         }
     }
 
-    async fn recall_evidence(&self, slot: Slot) -> Result<Body, Stopped> {
-        let mut news = self.0.news.subscribe();
+    async fn recall_evidence(&self, entry: &Entry, payer: Payer<'_>) -> Result<Body, Stopped> {
+        let (slot, mut news, mut turn) = (entry.slot(), self.0.news.subscribe(), None);
         loop {
             let (body, is_certified) = {
                 let state = self.0.state.lock();
@@ -289,6 +372,10 @@ impl Reader {
                 return Ok(body);
             }
             if !is_certified {
+                if turn.is_none() {
+                    let _place = payer.share.queue.lock().await;
+                    turn = Some(self.0.recalls.turn(payer, entry.header.length as usize).await);
+                }
                 self.request(Input::RecallEvidence(slot))?;
             }
             let _ = tokio::time::timeout(REPEAT, news.changed()).await;
@@ -334,12 +421,25 @@ impl Reader {
     }
 }
 
+/// The start of `slots` that weighs at most `allowance`, or else the first slot, and its weight. It is
+/// empty while the first slot's block is missing.
+fn plan(stores: &LogStores, slots: Range<Slot>, allowance: usize) -> (Range<Slot>, usize) {
+    let overhead = slot_bytes(stores.store().thresholds());
+    let (mut end, mut bytes, mut block) = (slots.start, 0, stores.block_of(slots.start));
+    while end < slots.end {
+        block = block.filter(|it| it.block.contains(end)).or_else(|| stores.block_of(end));
+        let Some(header) = block.as_ref().and_then(|it| it.header(end)) else { break };
+        let more = bytes + header.length as usize + overhead;
+        if bytes > 0 && more > allowance {
+            break;
+        }
+        (end, bytes) = (end.next(), more);
+    }
+    (slots.start..end, bytes)
+}
+
 /// The entries at the start of `slots`, until one is missing or they weigh `max_bytes`.
-fn run(
-    slots: std::ops::Range<Slot>,
-    max_bytes: usize,
-    entry: impl Fn(Slot) -> Option<Entry>,
-) -> Vec<Entry> {
+fn run(slots: Range<Slot>, max_bytes: usize, entry: impl Fn(Slot) -> Option<Entry>) -> Vec<Entry> {
     let (mut entries, mut bytes) = (Vec::new(), 0);
     for entry in (slots.start.0..slots.end.0).map_while(|slot| entry(Slot(slot))) {
         bytes += entry.bytes() + size_of::<Entry>();

@@ -48,7 +48,7 @@ fn the_first_slot_is_read_after_all_have_thinned_it_and_f_are_gone() {
     assert!((0..7).all(|index| cluster[index].stores.read(Slot(0)).is_none()));
 
     (1..3).for_each(|index| cluster[index].manner = Manner::Away);
-    cluster.tell(0, Input::Recall(Slot(0))).run_for(seconds(5)).assert_has_log(0);
+    cluster.tell(0, Input::Recall(Slot(0)..Slot(u64::MAX))).run_for(seconds(5)).assert_has_log(0);
 }
 
 #[test]

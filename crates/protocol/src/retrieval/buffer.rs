@@ -2,8 +2,8 @@
 //!
 //! New slots enter in order while there is room, and leave when they are durable. Each is gathered,
 //! judged, and appended to the whole log. Slots that are ordered beyond the buffer take no memory.
-//! *Recalled* slots, which were retrieved before and are wanted again (rule R8), have a smaller
-//! budget of their own.
+//! *Recalled* slots, which were retrieved before and are wanted again (rule R8), have two smaller
+//! budgets of their own, so that readers and repairs leave room for each other.
 //!
 //! When the whole log is cut back, the buffer starts afresh while tasks from before may still be
 //! running. So the outcome of a task counts only for the slots that hold its ticket (rule R10).
@@ -26,8 +26,10 @@ use crate::wire::retrieval::path_bytes;
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
 /// then for its replacement. The outlines of judged batches can add a quarter.
 pub const BUFFER_BYTES: usize = 256 << 20;
-/// The budget for recalled slots. One recall takes at most half.
-const RECALL_BYTES: usize = 32 << 20;
+/// The budget for the slots that readers recall, and that for the other recalled ones.
+pub const RECALL_BYTES: usize = 32 << 20;
+/// The most that one recall takes.
+pub const ONE_RECALL_BYTES: usize = RECALL_BYTES / 2;
 /// The least that a slot is charged beyond its bytes, which bounds their number too.
 const SLOT_BYTES: usize = 16 << 10;
 /// About the most that one task judges, so that several threads can share a range.
@@ -35,8 +37,26 @@ const JUDGE_BYTES: usize = 2 << 20;
 /// About the most that one task appends.
 const APPEND_BYTES: usize = 16 << 20;
 
+/// What a slot is charged in the buffer beyond its bytes.
+pub fn slot_bytes(thresholds: Thresholds) -> usize {
+    // The paths of a tiny batch far outweigh it. If it is unclean, its slot may hold k chunks with
+    // two paths each, and k + f chunks of recodings with one.
+    let paths = 3 * thresholds.k + thresholds.f;
+    SLOT_BYTES.max(paths * path_bytes(thresholds))
+}
+
+/// Who has taken a slot in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claim {
+    Validator,
+    Readers,
+    /// Readers, whose budget it takes. The validator has wanted it since, so they cannot give it up.
+    Both,
+}
+
 struct Buffered {
     header: Header,
+    claim: Claim,
     stage: Stage,
 }
 
@@ -68,6 +88,7 @@ pub struct DownloadBuffer {
     admitted: Slot,
     new_bytes: usize,
     recalled_bytes: usize,
+    readers_bytes: usize,
     /// What a slot is charged beyond its bytes.
     slot_bytes: usize,
     /// The slots in [`Stage::Gathered`], with their material.
@@ -82,10 +103,7 @@ pub struct DownloadBuffer {
 
 impl DownloadBuffer {
     pub fn new(thresholds: Thresholds, retrieved: Slot, append_retry: Duration) -> Self {
-        // The paths of a tiny batch far outweigh it. If it is unclean, its slot may hold k chunks with
-        // two paths each, and k + f chunks of recodings with one.
-        let paths = 3 * thresholds.k + thresholds.f;
-        let slot_bytes = SLOT_BYTES.max(paths * path_bytes(thresholds));
+        let slot_bytes = slot_bytes(thresholds);
         Self { retrieved, admitted: retrieved, slot_bytes, append_retry, ..Self::default() }
     }
 
@@ -110,7 +128,8 @@ impl DownloadBuffer {
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
         let room = BUFFER_BYTES.saturating_sub(self.new_bytes);
-        let (new, used) = self.enter(self.admitted..ordered, (wanted, room), storage);
+        let (new, used) =
+            self.enter(self.admitted..ordered, (wanted, room), Claim::Validator, storage);
         self.admitted = self.admitted.plus(new.len() as u64);
         self.new_bytes += used;
         debug_assert!(self.new_bytes <= BUFFER_BYTES, "new slots exceed their budget");
@@ -119,12 +138,49 @@ impl DownloadBuffer {
 
     /// Takes in the start of `slots` again, unless that is under way or there is no room.
     pub fn recall(&mut self, slots: Range<Slot>, storage: &dyn Storage) -> Vec<(Slot, Header)> {
-        let room = if self.recalled_bytes <= RECALL_BYTES / 2 { RECALL_BYTES / 2 } else { 0 };
-        let (new, used) =
-            self.enter(slots.start..slots.end.min(self.retrieved), (room, room), storage);
+        let room = if self.recalled_bytes <= ONE_RECALL_BYTES { ONE_RECALL_BYTES } else { 0 };
+        let slots = slots.start..slots.end.min(self.retrieved).max(slots.start);
+        for (_, buffered) in self.slots.range_mut(slots.clone()) {
+            if buffered.claim == Claim::Readers {
+                buffered.claim = Claim::Both;
+            }
+        }
+        let (new, used) = self.enter(slots, (room, room), Claim::Validator, storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
+    }
+
+    /// The same for readers.
+    pub fn recall_for_readers(
+        &mut self,
+        slots: Range<Slot>,
+        storage: &dyn Storage,
+    ) -> Vec<(Slot, Header)> {
+        let room = (RECALL_BYTES - self.readers_bytes).min(ONE_RECALL_BYTES);
+        let slots = slots.start..slots.end.min(self.retrieved);
+        let (new, used) = self.enter(slots, (room, room), Claim::Readers, storage);
+        self.readers_bytes += used;
+        new
+    }
+
+    /// Drops `slot` if it is still being gathered, and only for readers. Says whether it did.
+    pub fn forget(&mut self, slot: Slot) -> bool {
+        let may_go = self.slots.get(&slot).is_some_and(|it| {
+            it.claim == Claim::Readers && matches!(it.stage, Stage::Gathering(_))
+        });
+        if may_go {
+            self.remove_recalled(slot);
+        }
+        may_go
+    }
+
+    fn remove_recalled(&mut self, slot: Slot) {
+        let Some(Buffered { header, claim, .. }) = self.slots.remove(&slot) else { return };
+        match claim {
+            Claim::Validator => self.recalled_bytes -= self.charge(&header),
+            Claim::Readers | Claim::Both => self.readers_bytes -= self.charge(&header),
+        }
     }
 
     /// Takes in the unclean batch at `slot` again, for its chunks, unless that is under way or there
@@ -146,6 +202,7 @@ impl DownloadBuffer {
         &mut self,
         slots: Range<Slot>,
         (wanted, room): (usize, usize),
+        claim: Claim,
         storage: &dyn Storage,
     ) -> (Vec<(Slot, Header)>, usize) {
         let (mut new, mut slot, mut used) = (Vec::new(), slots.start, 0);
@@ -158,7 +215,7 @@ impl DownloadBuffer {
                 break;
             };
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, stage });
+            self.slots.insert(slot, Buffered { header, claim, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -245,11 +302,10 @@ impl DownloadBuffer {
     /// The task with this `ticket` has tried to repair `slots`.
     pub fn repaired(&mut self, ticket: &Ticket, slots: &[Slot]) {
         for slot in slots {
-            if let Some(Buffered { header, stage: Stage::Repairing(of) }) = self.slots.get(slot)
+            if let Some(Buffered { stage: Stage::Repairing(of), .. }) = self.slots.get(slot)
                 && of == ticket
             {
-                self.recalled_bytes -= self.charge(header);
-                self.slots.remove(slot);
+                self.remove_recalled(*slot);
             }
         }
     }

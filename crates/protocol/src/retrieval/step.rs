@@ -31,8 +31,11 @@ pub enum Input {
     Block(Arc<FullBlock>),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
-    /// Somebody wants to read on from this retrieved slot, which the whole log no longer has whole.
-    Recall(Slot),
+    /// Somebody wants to read these retrieved slots, which the whole log no longer has whole. As many
+    /// of the first ones are recalled as there is room for.
+    Recall(Range<Slot>),
+    /// No reader waits any more for these slots of an [`Input::Recall`].
+    Forget(Vec<Slot>),
     /// Somebody wants the chunks that prove the verdict on the unclean batch at this retrieved slot.
     /// An [`Event::Recalled`] brings them, unless too few validators still have theirs.
     RecallEvidence(Slot),

@@ -181,6 +181,29 @@ fn a_repair_from_before_the_log_was_cut_back_does_not_end_a_new_recall() {
 }
 
 #[test]
+fn readers_give_up_only_what_no_repair_waits_for() {
+    let (storage, mut buffer) = (OneBlock::new(), buffer(Slot(3)));
+    assert_eq!(buffer.recall(Slot(0)..Slot(1), &storage).len(), 1);
+    assert_eq!(buffer.recall_for_readers(Slot(1)..Slot(3), &storage).len(), 2);
+    assert_eq!(buffer.recall(Slot(1)..Slot(2), &storage).len(), 0);
+    assert_eq!([0, 1, 2].map(|slot| buffer.forget(Slot(slot))), [false, false, true]);
+}
+
+#[test]
+fn readers_that_fill_their_budget_leave_room_for_a_repair() {
+    let (storage, mut buffer) = (OneBlock::of(5000), buffer(Slot(5000)));
+    let mut next = Slot(1);
+    while let Some((last, _)) = buffer.recall_for_readers(next..Slot(5000), &storage).pop() {
+        next = last.next();
+    }
+    assert!(next < Slot(5000));
+    assert_eq!(buffer.recall(Slot(0)..Slot(1), &storage).len(), 1);
+
+    assert!(buffer.forget(Slot(1)));
+    assert_eq!(buffer.recall_for_readers(next..Slot(5000), &storage).len(), 1);
+}
+
+#[test]
 fn the_paths_of_tiny_batches_fit_the_buffer_even_if_all_are_unclean() {
     let thresholds = Thresholds::of(1000);
     let mut buffer = DownloadBuffer::new(thresholds, Slot(0), Duration::ZERO);

@@ -10,7 +10,7 @@ use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Received, Tic
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
-const RECALLS: usize = 16;
+const RECALLS: usize = 32;
 
 impl Retriever {
     pub(super) fn handle_input(&mut self, now: Duration, input: Input) {
@@ -36,7 +36,15 @@ impl Retriever {
                 self.policy.handle_block(now, full.block.first_slot);
             }
             Input::Prove(slot) => self.proofs.want(slot),
-            Input::Recall(slot) if self.recalls.len() < RECALLS => self.recalls.push(slot),
+            Input::Forget(slots) => {
+                for slot in slots {
+                    if self.buffer.forget(slot) {
+                        self.policy.cancel(now, slot);
+                    }
+                }
+                self.act();
+            }
+            Input::Recall(slots) if self.recalls.len() < RECALLS => self.recalls.push(slots),
             Input::RecallEvidence(slot) if self.evidence_recalls.len() < RECALLS => {
                 self.evidence_recalls.push(slot)
             }

@@ -110,9 +110,9 @@ impl Retriever {
         if mem::take(&mut self.is_repair_due) {
             self.recall_damaged(now, storage);
         }
-        for slot in mem::take(&mut self.recalls) {
-            let batches = self.buffer.recall(slot..self.buffer.retrieved(), storage);
-            self.policy.want(now, &batches);
+        for slots in mem::take(&mut self.recalls) {
+            let batches = self.buffer.recall_for_readers(slots, storage);
+            self.policy.want_recalled(now, &batches);
         }
         for slot in mem::take(&mut self.evidence_recalls) {
             if let Some(header) = self.buffer.recall_evidence(slot, self.thresholds, storage) {
@@ -126,7 +126,7 @@ impl Retriever {
         if let Some(damaged) = storage.first_damaged().filter(|run| run.start >= self.repair_from) {
             let batches = self.buffer.recall(damaged, storage);
             self.repair_from = batches.last().map_or(self.repair_from, |(slot, _)| slot.next());
-            self.policy.want(now, &batches);
+            self.policy.want_recalled(now, &batches);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The parts of a retriever, and what passes between its rules and its policy at any time.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +30,8 @@ pub struct Retriever {
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
     pub(super) releases: Releases,
-    /// The slots from which readers want to read on, until the next poll.
-    pub(super) recalls: Vec<Slot>,
+    /// The slots that readers want, until the next poll.
+    pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
     pub(super) evidence_recalls: Vec<Slot>,
     /// Whether the next poll looks for damage: at an inspection, and when a repair has ended.

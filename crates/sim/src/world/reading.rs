@@ -146,11 +146,12 @@ impl World {
     /// Shows the audit the slots that a host's last incarnation made durable and never announced.
     /// It may be the only host that downloads. Those that it lacks whole, it is asked to get back.
     pub(super) fn read_unannounced(&mut self, host: HostId) {
-        let slots = (0..self.hosts[host].retrieved().0).map(Slot);
+        let retrieved = self.hosts[host].retrieved();
+        let slots = (0..retrieved.0).map(Slot);
         for slot in Vec::from_iter(slots.filter(|slot| !self.audit.has_read(*slot))) {
             match self.hosts[host].stores().and_then(|stores| stores.read(slot)) {
                 Some(entry) => self.audit.on_entry(&entry),
-                None => self.tell_retriever(host, Input::Recall(slot)),
+                None => self.tell_retriever(host, Input::Recall(slot..retrieved)),
             }
         }
     }
@@ -164,7 +165,7 @@ impl World {
                 Some(entry) => self.audit.on_entry(&entry),
                 None if self.hosts[host].recalled(slot) => {}
                 None => {
-                    self.tell_retriever(host, Input::Recall(slot));
+                    self.tell_retriever(host, Input::Recall(slot..retrieved));
                     break;
                 }
             }

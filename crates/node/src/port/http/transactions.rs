@@ -106,7 +106,7 @@ async fn save(
         let _charge = permit.answers().charge(4 * (due.weight() + transaction.len())).await;
         Ok(match due {
             ReadyReceipts::Pages(settled) => {
-                let pages = services.receipts.pages(&settled).await?;
+                let pages = services.receipts.pages(&settled, permit).await?;
                 shared.metrics.page_receipts.inc();
                 shared.metrics.time_stages(&settled.places);
                 Proof::Pages { order: (*settled.order).clone(), pages }

@@ -16,6 +16,7 @@ mod payments;
 mod rates;
 mod raw;
 mod reads;
+mod recalls;
 mod reload;
 mod retry_cache;
 mod stalls;

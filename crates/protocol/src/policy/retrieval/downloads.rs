@@ -4,8 +4,9 @@
 //! has room for it and its requests leave. If one of them brings too little, the slot is *short*,
 //! and asks others at once. When it has asked everybody it pauses, and begins another round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_core::{Header, Slot, Thresholds, ValidatorId};
@@ -30,6 +31,8 @@ pub(super) struct Downloads {
     sleeping: BTreeSet<(Duration, Slot)>,
     /// Recalled slots go first every other time, so that neither kind starves the other.
     recalled_first: bool,
+    /// The recalls that have slots in `searches`. They take turns, so that a short one need not wait for a long one.
+    recalls: VecDeque<Range<Slot>>,
     /// The slots for the next look-up in the own stores, and how many look-ups are under way.
     to_look_up: BTreeSet<Slot>,
     looking_up: usize,
@@ -46,6 +49,7 @@ impl Downloads {
             sleeping,
             unasked_bytes: 0,
             recalled_first: false,
+            recalls: VecDeque::new(),
             to_look_up,
             looking_up: 0,
         }
@@ -62,6 +66,14 @@ impl Downloads {
         }
     }
 
+    pub fn start_recall(&mut self, now: Duration, wanted: &[(Slot, Header)]) {
+        if let Some(((first, _), (last, _))) = wanted.first().zip(wanted.last()) {
+            self.recalls.retain(|slots| self.searches.range(slots.clone()).next().is_some());
+            self.recalls.push_back(*first..last.next());
+        }
+        self.start(now, wanted);
+    }
+
     /// Starts again on a batch whose whole bytes were false.
     pub fn restart(&mut self, slot: Slot, header: Header) {
         self.searches.insert(slot, Search::by_chunks(header));
@@ -71,6 +83,7 @@ impl Downloads {
     /// Ends the search for `slot`, and cancels the requests that served nothing else.
     pub fn finish(&mut self, now: Duration, slot: Slot, sources: &mut Sources) {
         let Some(search) = self.searches.remove(&slot) else { return };
+        self.new.remove(&slot);
         let is_wanted = |question: &Question| match question {
             Question::Batches { slots, .. } => {
                 slots.iter().any(|it| self.searches.contains_key(it))
@@ -131,7 +144,8 @@ impl Downloads {
             }
         }
         self.recalled_first ^= room.is_some();
-        let from = if self.recalled_first { Slot(0) } else { retrieved };
+        let from =
+            if self.recalled_first && room.is_some() { self.next_recall() } else { retrieved };
         while let Some(left) = room
             && let Some(&slot) = self.new.range(from..).next().or(self.new.first())
             && let Some(bytes) = self.ask(slot, &mut plan, sources, timer)
@@ -140,6 +154,15 @@ impl Downloads {
             room = left.checked_sub(bytes);
         }
         plan.send(timer.now, sources);
+    }
+
+    /// Where the recall begins whose turn it is.
+    fn next_recall(&mut self) -> Slot {
+        let waits = |slots: &Range<Slot>| self.new.range(slots.clone()).next().is_some();
+        let Some(place) = self.recalls.iter().position(waits) else { return Slot(0) };
+        let start = self.recalls[place].start;
+        self.recalls.rotate_left(place + 1);
+        start
     }
 
     /// Adds the requests that `slot` needs to the `plan`, and returns their bytes. `None` if it must wait.

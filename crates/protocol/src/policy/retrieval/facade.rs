@@ -92,9 +92,14 @@ impl RetrievalPolicy {
         if self.downloads.unasked_bytes < ahead { ahead } else { 0 }
     }
 
-    /// These batches are wanted, whether newly ordered or recalled.
+    /// These newly ordered batches are wanted.
     pub fn want(&mut self, now: Duration, batches: &[(Slot, Header)]) {
         self.downloads.start(now, batches);
+    }
+
+    /// These consecutive batches are recalled together.
+    pub fn want_recalled(&mut self, now: Duration, batches: &[(Slot, Header)]) {
+        self.downloads.start_recall(now, batches);
     }
 
     /// This batch is still wanted, because the bytes from `source`, or the own disk, were false.
