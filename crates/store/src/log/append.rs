@@ -214,6 +214,8 @@ impl Appender {
         log.rows.put(&self.rows)?;
         log.tree.write(&mut self.edge)?;
         for (slot, _) in self.rows.drain(..).filter(|(_, row)| row.repaired) {
+            // A bad sector of the tree must not keep a slot from being repaired.
+            log.tree.mend_over(Slot(slot), self.edge.len()).ok();
             log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
             log.extent.lock().unreadable.remove(slot..slot + 1);
         }

@@ -48,6 +48,7 @@ impl WholeLog {
         if row.is_none() && !self.is_local(&new_row.location) {
             // If the repair cannot be written, the next reader asks the archive again.
             self.rows.put(&[(slot.0, new_row)]).ok();
+            self.tree.mend_over(slot, self.len()).ok();
         }
         Ok(match archived {
             Archived::Whole(entry) => Held::Whole(entry),

@@ -97,6 +97,18 @@ impl Tree {
         (0..=end.trailing_zeros()).try_for_each(|height| self.node(end, height).map(drop))
     }
 
+    /// Repairs the nodes over `slot`, whose row is back, in a tree of `len` leaves. The scrub may have passed
+    /// them while it was lost. A node that needs another lost row is left until that is back too.
+    pub fn mend_over(&self, slot: Slot, len: Slot) -> Result<()> {
+        for height in 0..u64::BITS {
+            let end = slot.next().0.next_multiple_of(1 << height);
+            if end > len.0 || self.node(end, height)?.is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     pub fn sync(&self) -> Result<()> {
         self.nodes.sync()
     }
