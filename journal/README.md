@@ -93,6 +93,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [trunks-between-machines](trunks-between-machines.md) | Emulated links share one real connection, and hide its delay in their own. |
 | [late-after-a-run](late-after-a-run.md) | Links ran late on every machine for 20 seconds, and only in runs that followed another. |
 | [attacking-page-receipts](attacking-page-receipts.md) | An independent review forged no receipt. It broke a limit on reads, three bounds, and the agreement of two verifiers. |
+| [stalled-beyond-f](stalled-beyond-f.md) | A restoration stalled after a lie and a lost disk among four. Counting the chunks showed that fewer than k were left. |
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
 
@@ -176,6 +177,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Whoever could write to a bucket could make its validator lie](bug-forged-packs.md)
 - [Forged buckets could mislead the reader of an old mended batch](bug-forged-recodings.md)
 - [A forged pack could hide a loss behind a true leaf or a matching CRC](bug-forged-forms-and-sums.md)
+- [The name of a pack could excuse a gap that a forger had made](bug-gaps-of-old-packs.md)
+- [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)

@@ -14,12 +14,12 @@ A thinned clean slot was believed without a tag if its leaf was true, and the ta
 Only a whole batch under its header's root needs no tag, unless the row says that the slot never had one. The tag of a whole slot is no longer good for a thinned one (S10).
 A pack without gaps must have every slot, and one with gaps is named by a hash of its slots (S9).
 A second review found that the tags of 9fda282, which name no form, still let a batch be swapped. Now a thinned slot's tag says so too, and with `keep = "whole"` any other thinned slot is repaired.
-**Still open:** the CRC, for what earlier releases spilled. [The disk cannot tell](../docs/guarantees.md#what-no-protocol-can-do). The same goes for the name of a spilled pack that is taken from the bucket after the catalogue was lost.
+That left [the gaps of packs that earlier releases named, and names that are taken from the bucket](bug-gaps-of-old-packs.md).
 
 ## Test
 
 `a_forged_pack_beside_a_lost_row_…`, `a_whole_batch_that_is_swapped_for_its_chunk_…` and `a_pack_with_fewer_slots_and_the_same_crc_is_a_loss` of the store failed before. So did `so_is_one_that_an_earlier_release_has_archived`
-and `a_validator_that_keeps_batches_whole_repairs_…`. One more shows what is open.
+and `a_validator_that_keeps_batches_whole_repairs_…`.
 
 ## Cost
 

@@ -14,7 +14,18 @@ The reader believed a root that k validators gave, and each of those believed it
 The leaf is on every validator's own disk. So a recoding now travels with the leaf's hash, k must agree on both, and the rebuilt batch must give that leaf (R6). If it does not, the reader passes over that root and asks on.
 That makes an untagged recoding safe to serve. It might still be a loss that nobody sees, so it is also listed for repair when it is met, and comes back with a tag (S10).
 Validators that upgrade together repair from each other's untagged chunks.
-**Still open:** bytes that belong to no transaction are under no leaf (P1). A forger of k buckets can change those before the repair, which then keeps them. That changes no transaction, and such a forger can destroy the batch in any case.
+
+## What stays open
+
+Bytes that belong to no transaction are under no leaf (P1). A forger of k buckets can change those before the repair, which then keeps them. That changes no transaction, and such a forger can destroy the batch in any case.
+[Nothing can tell the true ones](../docs/guarantees.md#what-no-protocol-can-do). These ways were thought through, and none was built:
+
+| way | why not |
+| --- | --- |
+| peers' blocks | They have only the header. No bytes code to its root, and a liar's leaf of garbage cannot be guessed. |
+| the header's fingerprints | They are linear, and the forger knows their challenge. |
+| more than k recodings | Only k honest validators need have one, so the liars could keep the batch from being read. |
+| a plain form, with the transactions packed and zeros after them | It follows from the leaf, but is not what the chunks give (F6), so it would differ with no forger at all. Its recoding has another root, too. Validators that had repaired and those that had not could then both be fewer than k, and the batch be lost. |
 
 ## Test
 

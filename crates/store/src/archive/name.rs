@@ -37,8 +37,19 @@ impl PackName {
 
     /// Whether a pack of this name has just these slots, which rise.
     pub fn names(self, slots: &[Slot]) -> bool {
-        let is_old_name = || Self::with_crc(slots) == Some(self) && !self.has_no_gaps();
-        Self::of(slots) == Some(self) || is_old_name()
+        Self::of(slots) == Some(self)
+    }
+
+    /// Whether an earlier release gave this name to a pack with gaps and these slots. That rules out
+    /// damage, but a forger can pick fewer slots with the same CRC.
+    pub fn may_name(self, slots: &[Slot]) -> bool {
+        Self::with_crc(slots) == Some(self) && !self.has_no_gaps()
+    }
+
+    /// Whether a pack of this name, which now has these slots, cannot lose one of them unseen. A CRC
+    /// excuses no gap. A hash excuses those that its maker chose, and that may have been a forger.
+    pub fn holds_to(self, slots: &[Slot]) -> bool {
+        self.sum <= u32::MAX.into() || self.names(slots)
     }
 
     fn is_filled_by(self, slots: &[Slot]) -> bool {

@@ -194,7 +194,8 @@ impl Packs {
     }
 
     /// Whether a spilled pack holds a value at `slot` that `fits`. That pack is then in the catalogue,
-    /// even if it has outlived the disk that put it there.
+    /// even if it has outlived the disk that put it there. It counts only if its name would show the loss
+    /// of that value.
     pub fn rely_on_spilled<T: DeserializeOwned>(
         &self,
         slot: Slot,
@@ -202,8 +203,11 @@ impl Packs {
     ) -> Result<bool> {
         let listing = self.listing(Section::Spilled.folder(slot))?;
         for (name, path) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
-            let value = self.pack(path)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
-            if value.is_some_and(|(_, value)| fits(&value)) {
+            let frames = &self.pack(path)?.frames;
+            let value = frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
+            if value.is_some_and(|(_, value)| fits(&value))
+                && name.holds_to(&Vec::from_iter(frames.keys().copied()))
+            {
                 return self.spills.add(&[*name]).map(|()| true);
             }
         }

@@ -4,6 +4,9 @@
 //! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other. It
 //! is made up for once its slot is released, is clean and in the whole log, or has a
 //! [stand-in](crate::stand_ins) (rule S7).
+//!
+//! Of a pack with gaps, earlier releases noted too little to tell a gap from a forger's theft. So each gap
+//! in such a pack is made up for like a loss (rule S9).
 
 use std::ops::Range;
 
@@ -31,7 +34,7 @@ impl Chunks {
         let stored = packs.find_map(Section::Spilled, slot, of_this_batch)?;
         if stored.is_none() && slot >= self.released() {
             for name in packs.spills.covering(slot)? {
-                self.check_pack(name, store)?;
+                self.check_pack(name, slot.0..slot.next().0, store)?;
             }
         }
         Ok(stored.filter(|stored| stored.is_chunk_of(header)).map(|stored| stored.chunk))
@@ -44,7 +47,7 @@ impl Chunks {
         packs.complete_spills()?;
         let names = packs.spills.last_below(end)?;
         left.end = names.first().map_or(0, |name| name.last.0);
-        names.into_iter().map(|name| self.check_pack(name, store)).sum()
+        names.into_iter().map(|name| self.check_pack(name, name.slots(), store)).sum()
     }
 
     /// Lists as lost the chunks of the packs that this `folder` of the archive should have, and has not.
@@ -54,15 +57,16 @@ impl Chunks {
         let owed = packs.spills.in_folder(folder)?;
         if !owed.is_empty() {
             for name in owed.difference(&packs.list_afresh(Section::Spilled, folder)?) {
-                self.check_pack(*name, store)?;
+                self.check_pack(*name, name.slots(), store)?;
             }
         }
         Ok(())
     }
 
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
-    /// slots, but not which, so each that it lacks between the first and the last counts.
-    fn check_pack(&self, name: PackName, store: &Store) -> Result<u64> {
+    /// slots, but not which, so each that it lacks between the first and the last counts. If only a
+    /// forger can have taken any, it looks no further than `doubted`, which keeps a read cheap.
+    fn check_pack(&self, name: PackName, mut doubted: Range<u64>, store: &Store) -> Result<u64> {
         let fits = |slot, it: &Stored| !is_of_another_log(store.blocks(), slot, &it.header);
         let (held, bytes) = store.packs.slots_in(Section::Spilled, name, fits)?;
         // A pack that was swept meanwhile is released by now.
@@ -70,8 +74,11 @@ impl Chunks {
         if name.names(&held) || name.last < released {
             return Ok(bytes);
         }
-        self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
-        for slot in name.slots().map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
+        if !name.may_name(&held) {
+            self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
+            doubted = name.slots();
+        }
+        for slot in doubted.map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
             // Whatever takes a slot off the list must also keep it off, or the search would never end.
             let is_made_up = || {
                 store.log().can_encode(slot).unwrap_or(false)

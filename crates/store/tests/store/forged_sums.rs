@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::codec;
+use tidelog_core::{Slot, codec};
 use tidelog_store::{Disk, Settings};
 
 use crate::{
@@ -27,11 +27,11 @@ fn spilled(missed: Option<u64>) -> (Machine, String) {
     (machine, path)
 }
 
-fn slot_of(frame: &[u8]) -> u64 {
+pub fn slot_of(frame: &[u8]) -> u64 {
     codec::decode_start(frame).unwrap()
 }
 
-fn crc(slots: &[u64]) -> u32 {
+pub fn crc(slots: &[u64]) -> u32 {
     crc32fast::hash(&Vec::from_iter(slots.iter().flat_map(|slot| slot.to_le_bytes())))
 }
 
@@ -57,7 +57,6 @@ fn fewer_with_the_same_crc(slots: &[u64]) -> Vec<u64> {
 
 /// Whether `fsck` misses every chunk that the forger takes out of the pack at `path`.
 fn misses_what_is_taken(machine: &Machine, path: &str) -> bool {
-    assert_eq!(machine.fsck().lost_spilled, []);
     let mut taken = Vec::new();
     forge_pack(machine, (path, path), |frames| {
         taken = Vec::from_iter(frames.iter().map(|frame| slot_of(frame)));
@@ -73,6 +72,7 @@ fn misses_what_is_taken(machine: &Machine, path: &str) -> bool {
 fn a_pack_with_fewer_slots_and_the_same_crc_is_a_loss() {
     for missed in [None, Some(7)] {
         let (machine, path) = spilled(missed);
+        assert_eq!(machine.fsck().lost_spilled, []);
         assert!(misses_what_is_taken(&machine, &path), "it missed the vote for {missed:?}");
     }
 }
@@ -93,16 +93,25 @@ fn spilled_earlier() -> (Machine, String) {
 }
 
 #[test]
-fn a_pack_with_a_gap_that_an_earlier_release_has_named_is_no_loss_until_it_lacks_a_chunk() {
+fn a_gap_in_a_pack_that_an_earlier_release_has_named_is_made_up_for_once() {
     let (machine, path) = spilled_earlier();
+    let inspection = machine.fsck();
+    assert_eq!(inspection.lost_spilled, [Slot(7)..Slot(8)]);
+    assert!(!inspection.damaged_files.contains(&path));
+
+    let store = machine.open();
+    assert_eq!(store.lost_up_to(), Slot(8));
+    store.log().append(&History::of(4, 300).entries(0..8)).unwrap();
+    tidy(&store).unwrap();
+    drop(store);
     assert_eq!(machine.fsck().lost_spilled, []);
-    forge_pack(&machine, (&path, &path), |frames| drop(frames.remove(1)));
-    assert_eq!(machine.fsck().lost_spilled[0].start.0, 1);
+    forge_pack(&machine, (&path, &path), |frames| drop(frames.remove(8)));
+    assert_eq!(machine.fsck().lost_spilled, [Slot(9)..Slot(10)]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_can_a_forger_match_the_crc_of_a_pack_with_a_gap_that_an_earlier_release_has_named() {
     let (machine, path) = spilled_earlier();
-    assert!(misses_what_is_taken(&machine, &path), "known issue: it counts chunks that are gone");
+    assert_eq!(machine.fsck().lost_spilled, [Slot(7)..Slot(8)]);
+    assert!(misses_what_is_taken(&machine, &path), "it counts chunks that are gone");
 }

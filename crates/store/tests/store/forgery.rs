@@ -29,7 +29,8 @@ pub fn forge_pack(
     (from, to): (&str, &str),
     edit: impl FnOnce(&mut Vec<Vec<u8>>),
 ) {
-    let (file, name) = (machine.disk.read(from, 0, usize::MAX).unwrap(), &to["archive/".len()..]);
+    let file = machine.disk.read(from, 0, usize::MAX).unwrap();
+    let name = to.strip_prefix("archive/").unwrap_or(to);
     let mut payloads = Vec::from_iter(frames(&file).into_iter().map(|(_, it)| it.to_vec()));
     edit(&mut payloads);
     let mut forged = file[..40].to_vec();

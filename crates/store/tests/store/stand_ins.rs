@@ -1,9 +1,11 @@
 //! The chunks of unclean batches, which no download gives back, beside damaged disks and archives.
 
-use tidelog_core::{Digest, Slot};
+use tidelog_core::{Digest, Hasher, Slot};
 use tidelog_store::{Disk, LogEntry, Maintenance, Settings, Store};
 
 use crate::{
+    forged_sums::{crc, slot_of},
+    forgery::forge_pack,
     history::{History, decide, settings, thresholds, vote},
     machine::{Machine, tidy},
 };
@@ -14,8 +16,16 @@ const INVALID: usize = 5;
 
 /// A validator that has spilled its older chunks. It got that of the slot `late` after all others.
 fn spilled(late: Option<usize>) -> (Machine, Store, History) {
-    let machine = Machine::new(Settings { chunk_budget: 32_000, ..settings() });
-    let (store, history) = (machine.open(), History::partly_unclean(BLOCKS, 300));
+    spilled_with(Settings { chunk_budget: 32_000, ..settings() }, BLOCKS, late)
+}
+
+fn spilled_with(
+    settings: Settings,
+    blocks: usize,
+    late: Option<usize>,
+) -> (Machine, Store, History) {
+    let machine = Machine::new(settings);
+    let (store, history) = (machine.open(), History::partly_unclean(blocks, 300));
     for full in &history.blocks[1..] {
         let slots = full.slots().map(|(slot, _)| slot.0 as usize).filter(|it| Some(*it) != late);
         store.commit(&vote(&Vec::from_iter(slots.map(|it| history.slots[it].clone())))).unwrap();
@@ -77,6 +87,54 @@ fn an_unclean_chunk_that_outlived_the_disk_in_the_archive_is_missed_when_that_lo
     (0..7).for_each(|_| restore(&store, &history));
     assert!(is_restored(&store) && store.chunk(header, slot).unwrap().is_none());
     assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+}
+
+/// The disk is lost, and the forger renames a pack by `sum` of its slots but [`INVALID`]. It takes that chunk
+/// away only once the validator has restored.
+fn misses_a_chunk_that_the_name_leaves_out(sum: impl Fn(&[u64]) -> u128) {
+    let long_packs = Settings { chunk_budget: 200_000, segment_bytes: 16_000, ..settings() };
+    let (machine, store, history) = spilled_with(long_packs, 5 * BLOCKS, None);
+    drop(store);
+    delete(&machine, machine.files_in("").into_iter().filter(|it| !it.starts_with("archive/")));
+    let (slot, mut others) = (Slot(INVALID as u64), Vec::new());
+    let path = machine.files_in("archive/spilled/").into_iter().find(|path| {
+        forge_pack(&machine, (path, path), |frames| {
+            others = Vec::from_iter(frames.iter().map(|frame| slot_of(frame)));
+        });
+        others.contains(&slot.0)
+    });
+    others.retain(|other| *other != slot.0);
+    assert!(others[0] < slot.0 && others.last() > Some(&slot.0), "it must lie within the pack");
+    let path = path.unwrap();
+    let forged = format!("{}-{:08x}", path.rsplit_once('-').unwrap().0, sum(&others));
+    forge_pack(&machine, (&path, &forged), |_| ());
+
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.owe_chunks_below(Slot(history.slots.len() as u64));
+    restore(&store, &history);
+    assert!(is_restored(&store), "{:?}", store.health());
+    drop(store);
+
+    forge_pack(&machine, (&forged, &forged), |frames| frames.retain(|it| slot_of(it) != slot.0));
+    let store = machine.open();
+    restore(&store, &history);
+    assert!(is_restored(&store), "{:?}", store.health());
+    assert!(!store.stand_in(slot).unwrap().is_empty(), "it owes nothing, and has nothing");
+}
+
+#[test]
+fn a_crc_that_is_taken_from_the_bucket_hides_no_loss() {
+    misses_a_chunk_that_the_name_leaves_out(|slots| crc(slots).into());
+}
+
+#[test]
+fn a_hash_that_is_taken_from_the_bucket_hides_no_loss() {
+    misses_a_chunk_that_the_name_leaves_out(|slots| {
+        let joined = Vec::from_iter(slots.iter().flat_map(|slot| slot.to_le_bytes()));
+        let hash = Hasher::new(b"tidelog/pack/").bytes(&joined).finish();
+        u128::from_be_bytes(*hash.0.first_chunk().unwrap())
+    });
 }
 
 /// The cluster was founded anew with the same keys. Before its blocks are back, nothing shows that.
