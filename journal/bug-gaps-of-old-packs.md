@@ -26,3 +26,6 @@ These failed before: `nor_can_a_forger_match_the_crc_of_a_pack_with_a_gap_that_a
 
 No format changes, and a validator without such packs pays nothing. One that only votes downloads the log once, up to its last such gap or until that is released, and its cue waits for that and for a search.
 Until then `fsck` lists the gaps as missing chunks. Each scrub looks at each gap again. An unclean batch whose chunk lies in a damaged pack with gaps may get a stand-in that it did not need.
+
+Four real validators that all only vote were upgraded together from 9fda282, under load, with about 1,000 slots, a liar's batches and gaps in every archive. They went on saving, downloaded 366 to 686 slots each, and
+had all given the cue after 22 s. `fsck` was then clean, and a restart downloaded nothing more. From 77a5a8b, with three that only vote, it took 17 s. Each was run once, on a busy machine.
