@@ -9,10 +9,12 @@ Repairs are appended among new slots, and in any order if clients are reading. A
 Up to 39 packs lay over each slot. A read fetches all of those, and a peer's request may cost only 16.
 
 ## Fix
-Slots that are more than four apart go into different packs. So only a few packs lie over a slot, besides those of its earlier copies.
+A segment is cut at its two widest steps between slots. In the testers' two cases at most 4 and 5 packs then lay over a slot, and with two validators down all 4,013 slots were read in 11 s.
+
+A first fix cut at every step of over four slots. That made five times as many packs, and in one run on a busy machine the restoring took over 90 s, where it had taken 4 to 10.
 
 ## Test
 `repairs_that_come_among_new_slots_leave_no_pile_of_packs_over_the_slots_between`, in the store's `whole_log.rs`. Without the fix, 35 packs lie over its slot.
 
 ## Cost
-Scattered repairs take a pack each, so their segment takes longer to archive. That was not measured. Packs that earlier releases wrote stay as they are, and so stay slow.
+A segment with repairs takes up to two more puts. Packs that earlier releases wrote stay as they are, and so stay slow.

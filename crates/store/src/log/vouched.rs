@@ -11,16 +11,17 @@ use tidelog_core::{Digest, Slot};
 use super::{Archived, Row, WholeLog};
 use crate::{ArchiveKey, Result, Retention, archive::packs::Section};
 
-/// Slots that are further apart go into different packs. A segment has repairs of any old slots among its new
-/// ones, and a pack is fetched by every reader of a slot between its first and its last.
-const WIDEST_STEP: u64 = 4;
+/// A segment has repairs of old slots among its new ones, and a pack is fetched by every reader of a slot between
+/// its first and its last. So a segment is cut at its widest steps: only at a few, since each takes one more put.
+const MOST_CUTS: usize = 2;
+const WIDEST_UNCUT_STEP: u64 = 16;
 
 impl WholeLog {
     /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
     pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, Archived>) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
-        let slots = Vec::from_iter(slots);
-        slots.chunk_by(|(one, _), (next, _)| **next <= one.plus(WIDEST_STEP)).try_for_each(|run| {
+        let (slots, cuts) = (Vec::from_iter(slots), cuts(slots.keys().copied()));
+        slots.chunk_by(|_, (next, _)| !cuts.contains(next)).try_for_each(|run| {
             let tagged = run.iter().map(|(slot, archived)| (**slot, (archived, tag(archived))));
             self.packs.put(Section::Log, &tagged.collect())
         })
@@ -95,4 +96,12 @@ impl WholeLog {
         }
         Ok(copy)
     }
+}
+
+/// The slots with which a new pack begins.
+fn cuts(slots: impl Iterator<Item = Slot> + Clone) -> Vec<Slot> {
+    let steps = slots.clone().zip(slots.skip(1)).map(|(one, next)| (next.0 - one.0, next));
+    let mut wide = Vec::from_iter(steps.filter(|(step, _)| *step > WIDEST_UNCUT_STEP));
+    wide.sort_unstable();
+    wide.iter().rev().take(MOST_CUTS).map(|(_, next)| *next).collect()
 }
