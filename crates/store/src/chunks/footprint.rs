@@ -104,7 +104,7 @@ impl Index {
     fn has_true_start(&self, journaled: &Footprint, decided: BlockNumber) -> bool {
         let evicted = self.before_first().zip(journaled.sizes.keys().next_back().copied());
         let Some((segment, last)) = evicted else { return true };
-        // Evictions alone can go past all segments that the journal knows, but not past its newest block.
+        // Evictions alone can go past all segments that the journal knows, but not past the newest block.
         if segment >= last && self.progress.newest_block > decided.0.max(journaled.newest_block) {
             return false;
         }
@@ -133,7 +133,7 @@ impl Chunks {
         Footprint { sizes, newest_block: index.progress.newest_block, sums }
     }
 
-    /// Lists a loss unless the store has grown from the one that the journal knows, whose newest block is `decided`.
+    /// Lists a loss unless the store has grown from the one that the journal knows. `decided` is the newest block.
     pub fn compare_footprint(&self, journaled: &Footprint, decided: BlockNumber) -> Result<()> {
         let unlike = self.index.lock().first_unlike(journaled);
         if let Some(segment) = unlike {
@@ -144,7 +144,9 @@ impl Chunks {
         }
         let has_true_start = self.index.lock().has_true_start(journaled, decided);
         if !has_true_start && self.losses.look(|lost| lost.chunks.is_none()) {
-            self.losses.add(Loss::Chunks(Manifest::<()>::path(FOLDER)));
+            let manifest = Manifest::<()>::path(FOLDER);
+            self.files.report_damage(&manifest);
+            self.losses.add(Loss::Chunks(manifest));
         }
         self.losses.save()
     }

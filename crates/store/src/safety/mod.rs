@@ -131,7 +131,9 @@ impl Safety {
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
                 Ok(_) | Err(Loss::Damaged) => self.give_up()?,
             };
-            self.chunks.compare_footprint(&state.chunks, state.newest_block)?;
+            // A kill can come between a block and the journal's word of it.
+            let decided = state.newest_block.max(blocks.newest_number().unwrap_or_default());
+            self.chunks.compare_footprint(&state.chunks, decided)?;
             let mut state = State { was_opened: true, chunks: self.chunks.footprint(0), ..state };
             if log_length < state.log_length {
                 // The log may have grown after the last commit, as far as the blocks go.

@@ -110,9 +110,9 @@ fn tell(
     let is_refused = || validator.first_unserved().is_some();
     // Old blocks may be in their cache, until the peers' first round has pushed them out. If a read has
     // seen the damage, that round must be enough.
-    let was_cached =
-        || path.starts_with("blocks/") && validator.store.health().damaged_files.is_empty();
-    let is_met = has_read_all || is_refused() || was_cached() && is_refused();
+    let is_seen = || !validator.store.health().damaged_files.is_empty();
+    let is_met =
+        has_read_all || is_refused() || path.starts_with("blocks/") && (is_seen() || is_refused());
     if restarts {
         validator = validator.restart();
         if !is_met {

@@ -151,7 +151,32 @@ fn so_is_a_manifest_that_begins_later_than_its_own() {
     drop(validator);
     assert!(machine.files_in("chunks/0")[0] < earlier.files_in("chunks/0")[0]);
     put_back(&machine, &earlier, &["chunks/manifest"]);
+    assert_eq!(machine.fsck().damaged_files, ["chunks/manifest"]);
     assert!(machine.open().chunk_losses() > 0);
+}
+
+#[test]
+fn a_store_may_evict_everything_as_of_a_block_that_a_kill_kept_out_of_the_journal() {
+    let (history, mut machine) = (history(), Machine::new(settings()));
+    let store = machine.open();
+    for batch in history.slots.chunks(1).skip(20).take(100) {
+        store.commit(&vote(batch)).unwrap();
+    }
+    store.commit(&record("votes", "many")).unwrap();
+    store.blocks().backfill(&history.blocks[1..2]).unwrap();
+    drop(store);
+
+    let last = machine.files_in("chunks/0").pop();
+    machine.settings.chunk_budget = 16_000;
+    let store = machine.open();
+    for _ in 0..1000 {
+        if machine.files_in("chunks/0").first() > last.as_ref() {
+            break;
+        }
+        store.maintain(Maintenance::Chunks).unwrap();
+    }
+    assert!(machine.files_in("chunks/0").first() > last.as_ref());
+    assert_eq!(machine.snapshot().open().chunk_losses(), 0);
 }
 
 #[test]
