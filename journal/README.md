@@ -126,6 +126,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Scattered damage was repaired at one run of slots a second](bug-scattered-damage.md)
 - [Repairs of a lost archive filled the disk](bug-repairs-that-filled-the-disk.md)
 - [A restored archive served its slots up to a hundred times slower](bug-repairs-in-overlapping-packs.md)
+- [The check of the chunk store raised a false alarm, and kept a true one from `fsck`](bug-check-of-the-chunk-stores-start.md)
 - [The chunks of an earlier disk passed for those of its successor](bug-chunks-of-an-earlier-disk.md)
 - [One answer of a liar took 2 GB](bug-answer-takes-gigabytes.md)
 - [Four liars stopped a validator from serving downloads](bug-greedy-archive-requests.md)
@@ -210,6 +211,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A stranger's denial kept a search from reading whole slots](bug-denial-that-ended-a-search.md)
 - [A follower never again asked a validator that had once only voted](bug-follower-and-a-former-voter.md)
 - [A stalled upload was refused for good, though its key was paid](bug-stalled-upload-called-malformed.md)
+- [Python took an answer that broke off in its headers for a lie](bug-answer-cut-in-its-headers.md)
 - [A line that was retried by itself was paid again](bug-line-retried-by-itself.md)
 - [An export of an empty topic looked complete](bug-export-of-an-empty-topic.md)
 - [Resent payments stalled the gateway](bug-resent-payments-stall.md)

@@ -233,3 +233,10 @@ def test_pings_whose_answers_a_liar_does_not_read_do_not_pile_up(monkeypatch):
 
     with pytest.raises(Unproven, match="does not read"):
         stream_to(answer, timeout=120)
+
+
+@pytest.mark.parametrize("head", [b"HTTP/1.1 200 OK\r\n", b"HTTP/1.1 200 OK\r\ncontent-le"])
+def test_an_answer_that_breaks_off_in_its_headers_is_no_lie(head):
+    answers = chain([[head]], repeat([OK, b"true"]))
+    with port(lambda _: next(answers)) as address:
+        assert servers.Servers([address], None, None, 60).ask("/", lambda it: it) is True

@@ -174,7 +174,7 @@ impl Reader {
                 let why = format!("slot {} is not proven in time", self.next);
                 return Some(Err(Error::unavailable(asked, why)));
             }
-            if matches!(error, Error::VoteOnly { .. }) {
+            if matches!(error, Error::VoteOnly { .. }) && self.rotation.present() != asked {
                 continue;
             }
             self.interruptions = self.interruptions.saturating_add(1);

@@ -70,7 +70,10 @@ impl Rotation {
         self.readmit();
         let failed = self.present();
         match error {
-            Error::VoteOnly { .. } if self.candidates.len() == 1 => return false,
+            // A follower waits until it may ask the others again.
+            Error::VoteOnly { .. } if self.candidates.len() == 1 => {
+                return self.tries.is_none() && !self.left_out.is_empty();
+            }
             // Any number of validators may only vote, so they do not count among the failures.
             Error::VoteOnly { .. } => {
                 self.left_out.push((self.candidates.remove(0), Instant::now()));

@@ -43,7 +43,9 @@ def exchange(
             while part := answer.read1(1 << 16):
                 body += part
                 require(len(body) <= most, "the answer is too long")
-            if answer.length:
+            # The library takes a connection that ends in the headers for an answer with no length and no body.
+            is_cut = answer.status == 200 and answer.length is None and not body
+            if answer.length or is_cut:
                 raise IncompleteRead(b"", answer.length)
     finally:
         # Hanging up at the deadline can look like any failure, or like the end of the answer.

@@ -108,6 +108,18 @@ async fn a_follower_goes_back_to_a_validator_that_once_only_voted() {
 }
 
 #[tokio::test]
+async fn also_if_for_a_moment_all_only_vote() {
+    let asked = AtomicUsize::new(0);
+    let answer = move |request: ReadRequest| match asked.fetch_add(1, Relaxed) {
+        ..6 => vec![Err(Status::failed_precondition("it only votes"))],
+        _ => vec![Ok(Log::new(&[]).page(request.from))],
+    };
+    let client = Script::Read(Box::new(answer)).client(true);
+    let page = client.read(Read { follow: true, ..Read::default() }).next().await;
+    assert!(matches!(page, Some(Ok(_))), "{page:?}");
+}
+
+#[tokio::test]
 async fn a_current_read_ends_at_its_barrier_though_the_stream_stays_open() {
     let answer = |request: ReadRequest| {
         stream::iter([Ok(Log::new(&request.challenge).page(0))]).chain(stream::pending()).boxed()
