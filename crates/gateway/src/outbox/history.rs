@@ -53,12 +53,12 @@ impl History {
     ) -> Result<Self, Error> {
         let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
         let (first, last) = log.segments().into_inner();
-        let mut index = Index::open(&folder.join("index"), name)?;
+        let mut index = Index::open(&folder.join("index"), name, first)?;
         // The records were put back from a backup, and the index was not.
         if index.end_time(last)?.is_some() {
             return Err(Error::PutBack(FOLDER));
         }
-        index.forget_before(first);
+        index.merge_pile(last)?;
         let mut history = Self {
             log,
             index,

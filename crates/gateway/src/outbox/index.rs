@@ -3,8 +3,12 @@
 //! The index is only derived. It takes one closed segment of the history at a time, atomically, and
 //! together with an entry that says so. What it lacks is read again at the next start, and an index
 //! that is damaged is deleted and made anew.
+//!
+//! Each segment adds a run of tables, and a thread of fjall's merges the runs. That thread ends at its
+//! first error, so the outbox then halts, and its next opening starts another.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -14,7 +18,7 @@ use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
 use fjall::config::PartitioningPolicy;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,6 +33,9 @@ const CACHE_BYTES: u64 = 128 << 20;
 /// A lack of disk, memory or descriptors says nothing about the index, and may pass.
 const SHORTAGES: [Errno; 6] =
     [Errno::NOSPC, Errno::DQUOT, Errno::FBIG, Errno::NOMEM, Errno::MFILE, Errno::NFILE];
+/// So many unmerged runs are a pile: one for every second segment, but within these bounds. fjall begins
+/// to merge at 4, and its list of tables counts the runs in one byte.
+const PILE: RangeInclusive<usize> = 8..=128;
 
 /// The first half of the hash of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -64,19 +71,21 @@ pub struct Index {
     /// Under a key's hash or alias its place, and under a segment's number the time of its last record
     /// and whether it has aliases. Each value starts with the number of the segment that it is about.
     tree: Keyspace,
-    _database: Database,
+    database: Database,
     floor: Floor,
     /// Declared last, so that it acts when the database is closed.
     folder: Folder,
 }
 
 impl Index {
-    /// Opens the index of the outbox called `name`. That of another is ignored.
-    pub fn open(path: &Path, name: u64) -> Result<Self, Error> {
-        let (floor, mut folder) = (Floor::default(), Folder { path: path.into(), keep: true });
+    /// Opens the index of the outbox called `name`, whose history begins with the segment `first`. That
+    /// of another outbox is ignored.
+    pub fn open(path: &Path, name: u64, first: u32) -> Result<Self, Error> {
+        let floor = Floor(Arc::new(first.into()));
+        let mut folder = Folder { path: path.into(), keep: true };
         folder.watch(check_lists_of_tables(path).map_err(Into::into))?;
         let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
-        Ok(Self { tree, _database: database, floor, folder })
+        Ok(Self { tree, database, floor, folder })
     }
 
     pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {
@@ -120,7 +129,23 @@ impl Index {
             }
             ingestion.finish()
         };
-        self.folder.watch(ingest())
+        self.folder.watch(ingest())?;
+        self.merge_pile(segment)?;
+        // Only this call tells that the thread has ended. It does not tell why, so the index is kept.
+        let is_compacted = self.database.persist(PersistMode::Buffer);
+        is_compacted.map_err(|_| Error::Index("its compaction has stopped".into()))
+    }
+
+    /// Merges the runs here and now if they have piled up. `last` is the history's last segment.
+    pub fn merge_pile(&mut self, last: u32) -> Result<(), Error> {
+        let segments = last.saturating_sub(self.floor.0.load(Relaxed)) as usize;
+        if self.tree.tree.l0_run_count() < (segments / 2).clamp(*PILE.start(), *PILE.end()) {
+            return Ok(());
+        }
+        let merged = self.tree.major_compact();
+        // Even for a lack of room it is given up, since the pile itself may be what takes the room.
+        self.folder.keep &= merged.is_ok();
+        self.folder.watch(merged)
     }
 
     /// Hides the keys of earlier segments at once. Compaction frees their room later.
