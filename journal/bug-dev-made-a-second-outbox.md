@@ -13,9 +13,12 @@ A tester found it on real processes. After `dev-gateway/` was deleted, the next 
 It passes `--new` only while no validator has ordered a slot. That needs no file of its own, so it also holds for folders of earlier releases, and for those made with `--no-run`.
 Otherwise the gateway refuses to start and gives its remedy, and the validators run on.
 
+That fix had a race, which a tester found on real processes: a client that submitted while the very first `dev` started left it without a gateway, for good.
+So `dev` now makes the outbox before it starts the validators, if the data folder of each shows that it has never held a block.
+
 ## Test
 
-`dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second`.
+`dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second` and `the_first_dev_gets_a_gateway_although_a_client_submits_while_it_starts`.
 
 ## Cost
 

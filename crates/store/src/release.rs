@@ -9,7 +9,7 @@ use tidelog_core::{Ack, Checkpoint, Slot};
 
 use crate::{Result, disk::Files, format::note, losses::Losses, start_files::report};
 
-const PATH: &str = "release";
+pub(crate) const PATH: &str = "release";
 
 type Acks = Option<(Checkpoint, Vec<Ack>)>;
 

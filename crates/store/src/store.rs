@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    path::Path,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
@@ -16,13 +17,14 @@ use crate::{
     Archive, ArchivePlace, Blocks, Commit, Disk, Error, Found, Health, OwnBatch, Result, Settings,
     WholeLog,
     archive::{ownership::Ownership, packs::Packs},
+    blocks,
     chunks::Chunks,
     disk::Files,
     foreign::own_frames,
-    format::note,
+    format::{Draft, note, segment_path},
     losses::{Loss, Losses, Lost},
     no_room::thin_without_room,
-    release::Release,
+    release::{self, Release},
     reserve::Reserve,
     restored::Restored,
     safety::Safety,
@@ -77,6 +79,16 @@ impl Store {
     /// start differs from one on an empty disk. Never call it to replace a lost disk.
     pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
         Safety::create(&Files::new(disk), settings)
+    }
+
+    /// Whether the stores in `folder` were created, and have never held a block. It only looks, and
+    /// says no when in doubt.
+    pub fn is_unused(folder: &Path) -> bool {
+        let segment = |number| folder.join(segment_path(blocks::FOLDER, number));
+        segment(0).metadata().is_ok_and(|it| it.len() == Draft::EMPTY)
+            && [segment(1), folder.join(release::PATH)]
+                .iter()
+                .all(|it| matches!(it.try_exists(), Ok(false)))
     }
 
     /// Opens the stores, whatever state they are in. That takes time in proportion to the chunk

@@ -9,14 +9,17 @@ mod children;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Rules, ValidatorId, Verifier};
 use tidelog_gateway::outbox::Outbox;
+use tidelog_node::Config;
 use tidelog_node::config::{Listen, NodeFile};
 use tidelog_node::found::Dealt;
+use tidelog_store::{Disk, FolderDisk, Store};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 
@@ -54,6 +57,10 @@ impl Args {
         self.dir.join(format!("node-{id}"))
     }
 
+    fn outbox(&self) -> PathBuf {
+        self.dir.join("dev-gateway")
+    }
+
     fn validator(&self, id: impl std::fmt::Display) -> Child {
         let config = self.dir.join(format!("node-{id}/node.toml"));
         Child {
@@ -66,7 +73,7 @@ impl Args {
     fn gateway(&self, cluster: &Cluster, log_is_empty: bool) -> Option<Child> {
         let base: usize = cluster.addresses[0].client.rsplit_once(':')?.1.parse().ok()?;
         let listen = format!("127.0.0.1:{}", base + 2 * cluster.addresses.len());
-        let (file, folder) = (self.cluster_file().into(), self.dir.join("dev-gateway"));
+        let (file, folder) = (self.cluster_file().into(), self.outbox());
         let word = if folder.exists() {
             // The outbox lies beside its validators, so it is never older than their log.
             let is_old = Outbox::awaits_upgrade(&folder, cluster.committee.id());
@@ -147,6 +154,9 @@ async fn supervise(
     children: &mut Children,
     mut hangups: unix::Signal,
 ) -> Result<()> {
+    if let Err(error) = create_first_outbox(args, cluster) {
+        eprintln!("cannot make the gateway's outbox: {error}");
+    }
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
     }
@@ -178,6 +188,20 @@ async fn supervise(
             }
         }
     }
+}
+
+/// Makes an outbox if no validator has ever held a block. Once they run, a client can put an end to that
+/// at any moment, and a missing outbox then looks like a lost one.
+fn create_first_outbox(args: &Args, cluster: &Cluster) -> Result<()> {
+    let is_unused = |id| {
+        let config = Config::load(&args.folder(id).join("node.toml"));
+        config.is_ok_and(|it| Store::is_unused(it.data()))
+    };
+    if !args.outbox().exists() && cluster.committee.thresholds().validators().all(is_unused) {
+        let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(args.outbox())?);
+        Outbox::create(&disk, cluster.committee.id())?;
+    }
+    Ok(())
 }
 
 /// Returns the most slots that any of them had ordered by then.

@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tidelog_core::Validity;
 
@@ -78,6 +79,24 @@ async fn dev_makes_an_outbox_in_a_folder_that_has_never_run_and_never_a_second()
     let gateway = TcpStream::connect(("127.0.0.1", cluster.spare_port()));
     assert!(gateway.is_err(), "a gateway that knows no key would pay each again");
     assert_eq!(cluster.log(0).len(), 1);
+}
+
+#[tokio::test]
+async fn the_first_dev_gets_a_gateway_although_a_client_submits_while_it_starts() {
+    let cluster = Cluster::created(4);
+    let mut command = cluster.command(&["dev"]);
+    let dev = Process(command.stdout(Stdio::null()).spawn().unwrap());
+    let signal = |signal| kill_process(Pid::from_child(&dev.0), signal).unwrap();
+    // It is held up once its validators are started, so that the client always comes first.
+    until("the last validator is started", || cluster.path(".tidelog/node-3.pid").exists());
+    signal(Signal::STOP);
+    until("all validators serve", || (0..4).all(|node| serves(&cluster, node)));
+    cluster.submit(0, "early");
+    signal(Signal::CONT);
+
+    until("the gateway serves", || TcpStream::connect(("127.0.0.1", cluster.spare_port())).is_ok());
+    let app = App::at(format!("http://127.0.0.1:{}", cluster.spare_port()));
+    position(&app.pay("invoice-1", "", "pay alice 10").await);
 }
 
 #[test]
