@@ -76,6 +76,8 @@ pub enum Refusal {
     CannotRead,
     #[error("this key is taken, but its record cannot be read: {0}")]
     Unreadable(String),
+    #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
+    ReadFailed(String),
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
     Cluster(String),
     #[error(
@@ -96,6 +98,7 @@ impl Refusal {
                 | Self::Outdated(_)
                 | Self::CannotRead
                 | Self::Unreadable(_)
+                | Self::ReadFailed(_)
         )
     }
 
@@ -117,6 +120,7 @@ impl Refusal {
             | Self::Outdated(_)
             | Self::NotReady(_)
             | Self::Halted(_)
+            | Self::ReadFailed(_)
             | Self::CannotRead
             | Self::Interrupted(_)
             | Self::Cluster(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),

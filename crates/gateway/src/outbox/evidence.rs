@@ -128,13 +128,17 @@ impl Outbox {
     }
 
     /// Whether it is certain that `key` has no envelope here which `fits`. A damaged record may have one.
+    /// A read that fails proves nothing either way, so it is refused, and the slot is inspected again.
     fn lacks(&mut self, key: KeyHash, fits: impl Fn(&Payment) -> bool) -> Result<bool, Refusal> {
         if let Some((payment, _)) = self.pending.get(key) {
             return Ok(!fits(payment));
         }
         let place = self.history.place(key);
         let Some(place) = self.or_halt(place)? else { return Ok(true) };
-        let Ok(settlement) = self.history.read(place.record) else { return Ok(false) };
+        let settlement = match self.settlement_at(place) {
+            Err(Refusal::Unreadable(_)) => return Ok(false),
+            read => read?,
+        };
         let payment = Payment::parse(settlement.envelopes[place.offset as usize].clone());
         Ok(payment.is_some_and(|it| !fits(&it)))
     }

@@ -15,7 +15,7 @@ use tidelog_store::Disk;
 use super::conversion::Conversion;
 use super::history::{self, History};
 use super::identity::{Draft, Identity};
-use super::index::KeyHash;
+use super::index::{KeyHash, Place};
 use super::label::{Label, Origin};
 use super::pending::{Pending, Promise};
 use super::seal::Sealer;
@@ -261,10 +261,18 @@ impl Outbox {
         let Some(place) = self.or_halt(place)? else {
             return standing.doubt().map_or(Ok(None), Err);
         };
-        // One bad record must not stop the answers about all others.
-        let settlement = self.history.read(place.record);
-        let settlement = settlement.map_err(|error| Refusal::Unreadable(error.to_string()))?;
-        Ok(Some(Known::Settled(settlement, place.offset as usize)))
+        Ok(Some(Known::Settled(self.settlement_at(place)?, place.offset as usize)))
+    }
+
+    /// It never halts the outbox, since one bad record must not stop the answers about all others.
+    pub(super) fn settlement_at(&mut self, place: Place) -> Result<Arc<Settlement>, Refusal> {
+        self.history.read(place.record).map_err(|error| match error {
+            // Only bytes that were read can show damage.
+            Error::Store(tidelog_store::Error::Disk { .. }) => {
+                Refusal::ReadFailed(error.to_string())
+            }
+            _ => Refusal::Unreadable(error.to_string()),
+        })
     }
 
     /// Gives the oldest payments without a validity this one, and returns them for sending.

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use axum::response::IntoResponse;
 use tidelog_core::Digest;
 use tidelog_gateway::outbox::{Known, Outbox};
 use tidelog_gateway::{Error, Refusal};
-use tidelog_store::Disk;
+use tidelog_store::{Disk, ReadFault};
 
 use crate::fixture::{Folder, LIMITS, at, offer, outcome, pay, saved_at, validity};
 
@@ -139,4 +140,15 @@ fn a_damaged_last_record_after_a_power_cut_does_not_pass_for_a_torn_tail() {
         folder.disk.flip_bit(path, 8 * folder.disk.files()[path] - 1);
         assert!(folder.open_with(LIMITS).is_err(), "it would give the key a second envelope");
     }
+}
+
+#[test]
+fn a_read_that_fails_for_a_while_is_not_called_damage() {
+    let folder = used();
+    let mut outbox = folder.open();
+    folder.disk.fail_reads(Some(ReadFault::NoDescriptors));
+    let refusal = offer(&mut outbox, "0", 0).unwrap_err();
+    assert_eq!(refusal.into_response().status(), 503);
+    folder.disk.fail_reads(None);
+    assert_eq!(outcome(&mut outbox, 0), Some(at(0)));
 }

@@ -4,7 +4,7 @@ use futures::FutureExt;
 use tidelog_core::{Payment, Slot, Validity, codec};
 use tidelog_gateway::Refusal;
 use tidelog_gateway::outbox::{Answer, Limits, Outbox, Standing};
-use tidelog_store::RecordLog;
+use tidelog_store::{ReadFault, RecordLog};
 
 use crate::fixture::{Folder, HOUR, LIMITS, at, offer, outcome, pay, saved_at, validity};
 
@@ -75,6 +75,23 @@ fn a_backup_of_a_running_outbox_is_outdated_for_good_by_its_next_payment() {
     }
     assert_eq!(outbox.stamp(validity(30)).unwrap(), []);
     assert_eq!(outbox.unsettled().len(), 4);
+}
+
+#[test]
+fn a_seal_is_not_passed_while_a_read_of_its_record_fails() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open();
+    let payment = sent(&mut outbox, "key");
+    outbox.settle(saved_at(11, &payment), 0).unwrap();
+    outbox.inspect(&[], Slot(6)).unwrap();
+    outbox.sync().unwrap();
+
+    folder.disk.fail_reads(Some(ReadFault::NoDescriptors));
+    let seals = outbox.sealer().seals(&payment).into_iter().map(|seal| (Slot(11), seal));
+    assert!(outbox.inspect(&Vec::from_iter(seals), Slot(12)).is_err());
+    assert_eq!(outbox.unread(), Some(Slot(6)));
+    folder.disk.fail_reads(None);
+    assert_eq!(show(&mut outbox, 11, &payment), Standing::AtHome);
 }
 
 /// It looks just like a restart, so that waits for the log too.
