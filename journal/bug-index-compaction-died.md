@@ -14,12 +14,13 @@ fjall's one worker ends at its first error. Neither a lookup nor an ingestion re
 - After each segment the index asks whether the worker lives. If not, the outbox halts, and its next opening starts a new one.
 - Unmerged runs are bounded: one for every second segment, at least 8 and at most 128. At that bound, at an opening or after a segment, the outbox merges them itself.
   If that fails, the index is deleted and made anew from `settled/`, which frees what forgotten keys took.
+- An opening that finds no room for its records deletes what a failed compaction has left, and an index with 8 runs or more, and tries again. So an outbox that an earlier release has filled starts too.
 
-A list that an earlier release wrote with over 255 runs cannot hide a key. The byte is that of the first level, where each run is one segment together with the entry that says it is indexed, and what follows it no longer parses.
+A list that an earlier release wrote with over 255 runs cannot hide a key, by reading: each run of the first level is one segment together with the entry that says it is indexed, and the later levels are lost whole. In each case that was tried, the index was made anew or knew every key.
 
 ## Test
 
-`an_outbox_whose_index_is_no_longer_compacted_halts_and_goes_on_when_it_is_opened_again` and `a_pile_of_tables_that_cannot_be_compacted_is_given_up`.
+`an_outbox_whose_index_is_no_longer_compacted_halts_and_goes_on_when_it_is_opened_again`, `an_opening_on_a_full_disk_gives_up_a_pile_of_tables_but_no_compact_index` and `a_pile_of_tables_that_cannot_be_compacted_is_given_up`.
 `a_pile_of_more_than_255_tables_makes_no_key_unknown` passed before the fix too. In the tester's case the gateway now halts once, and its index stays at 12 to 16 MB.
 
 ## Cost

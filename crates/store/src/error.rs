@@ -55,7 +55,8 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn is_for_want_of_room(&self) -> bool {
+    /// Whether the disk or the quota is full.
+    pub fn is_for_want_of_room(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, Self::Disk { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }

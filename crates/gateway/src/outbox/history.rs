@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Payment, Slot};
 use tidelog_store::{Disk, Location, RecordLog};
 
-use super::index::{Index, KeyHash, Place};
+use super::index::{self, Index, KeyHash, Place};
 use super::settlement::{Outcome, Settlement};
 use crate::Error;
 
@@ -53,7 +53,7 @@ impl History {
     ) -> Result<Self, Error> {
         let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
         let (first, last) = log.segments().into_inner();
-        let mut index = Index::open(&folder.join("index"), name, first)?;
+        let mut index = Index::open(&folder.join(index::FOLDER), name, first)?;
         // The records were put back from a backup, and the index was not.
         if index.end_time(last)?.is_some() {
             return Err(Error::PutBack(FOLDER));

@@ -28,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
 
+pub const FOLDER: &str = "index";
 /// Holds the Bloom filters of about 100 million keys. Beyond that, a new key costs a read.
 const CACHE_BYTES: u64 = 128 << 20;
 /// A lack of disk, memory or descriptors says nothing about the index, and may pass.
@@ -86,6 +87,25 @@ impl Index {
         folder.watch(check_lists_of_tables(path).map_err(Into::into))?;
         let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
         Ok(Self { tree, database, floor, folder })
+    }
+
+    /// Frees room on a full disk, where nobody has the index at `path` open. What a failed compaction
+    /// has left is deleted, and so is an index whose runs have piled up.
+    pub fn free_room(path: &Path) {
+        let mut folder = Folder { path: path.into(), keep: true };
+        // A damaged list of tables must never be opened.
+        if !path.exists() || folder.watch(check_lists_of_tables(path).map_err(Into::into)).is_err()
+        {
+            return;
+        }
+        // A worker would fill the room again at once.
+        let Ok(database) = Database::builder(path).worker_threads_unchecked(0).open() else {
+            return;
+        };
+        let names = database.list_keyspace_names();
+        let trees =
+            names.iter().flat_map(|it| database.keyspace(it, KeyspaceCreateOptions::default));
+        folder.keep = trees.map(|it| it.tree.l0_run_count()).sum::<usize>() < *PILE.start();
     }
 
     pub fn place(&mut self, key: KeyHash) -> Result<Option<Place>, Error> {

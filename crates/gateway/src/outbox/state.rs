@@ -15,7 +15,7 @@ use tidelog_store::Disk;
 use super::conversion::Conversion;
 use super::history::{self, History};
 use super::identity::{Draft, Identity};
-use super::index::{KeyHash, Place};
+use super::index::{self, Index, KeyHash, Place};
 use super::label::{Label, Origin};
 use super::pending::{Pending, Promise};
 use super::seal::Sealer;
@@ -87,6 +87,10 @@ impl Outbox {
         match Self::open_once(disk.clone(), folder, cluster, limits) {
             // An index that was found damaged is gone by now, and is made anew.
             Err(Error::Index(_)) => Self::open_once(disk, folder, cluster, limits),
+            Err(Error::Store(error)) if error.is_for_want_of_room() => {
+                Index::free_room(&folder.join(index::FOLDER));
+                Self::open_once(disk, folder, cluster, limits)
+            }
             opened => opened,
         }
     }

@@ -51,7 +51,16 @@ fn an_outbox_whose_index_is_no_longer_compacted_halts_and_goes_on_when_it_is_ope
 /// The keys 0 to 44 are saved, and nobody has compacted `runs` more tables, as in earlier releases.
 fn piled_up(runs: u32) -> Folder {
     let folder = Folder::new(0);
-    pay(&mut folder.open(), 0..45, 0).unwrap();
+    let mut outbox = folder.open();
+    pay(&mut outbox, 0..45, 0).unwrap();
+    // The next opening has to write, to make this record durable.
+    offer(&mut outbox, "last", 0).unwrap();
+    let last = outbox.stamp(validity(45)).unwrap().remove(0);
+    outbox.sync().unwrap();
+    outbox.settle(saved_at(45, &last), 0).unwrap();
+    folder.disk.fail_sync_after(0);
+    outbox.sync().unwrap_err();
+    drop(outbox);
     let index = Database::builder(folder.real.path().join("index"));
     let index = index.worker_threads_unchecked(0).open().unwrap();
     let name = index.list_keyspace_names().remove(0);
@@ -78,6 +87,22 @@ fn a_pile_of_tables_that_cannot_be_compacted_is_given_up() {
     let mut outbox = folder.open();
     assert!(tables(&folder).len() < 20);
     assert!((0..45).all(|key| outcome(&mut outbox, key) == Some(at(key))));
+}
+
+#[test]
+fn an_opening_on_a_full_disk_gives_up_a_pile_of_tables_but_no_compact_index() {
+    for (runs, is_kept) in [(0, true), (40, false)] {
+        let folder = piled_up(runs);
+        let witness = folder.real.path().join("index/witness");
+        fs::write(&witness, "goes with the index").unwrap();
+        folder.disk.set_full(true);
+        assert!(folder.open_unchecked(LIMITS).is_err());
+        assert_eq!(witness.exists(), is_kept);
+
+        folder.disk.set_full(false);
+        let mut outbox = folder.open();
+        assert!((0..45).all(|key| outcome(&mut outbox, key) == Some(at(key))));
+    }
 }
 
 /// The list of tables counts them in one byte.
