@@ -8,6 +8,7 @@ import threading
 import time
 from base64 import b64decode
 from pathlib import Path
+from uuid import uuid4
 
 from outside import envelopes
 from promises.harness import clients, payers
@@ -207,7 +208,7 @@ def lost_outbox(world):
         world.kill("old")
         pay_and_hang_up(doubted[40:])
         world.gateway("new", node=1, new=True)
-        first = _proven_slot(world, "lost-outbox")
+        first = _proven_slot(world, f"head-{uuid4()}")
         time.sleep(world.random.uniform(0, 10))
     for number in itertools.count():
         if _proven_slot(world, f"move-{number}") > first + lifetime:

@@ -111,6 +111,17 @@ fn so_is_the_end_of_the_blocks() {
     }
 }
 
+/// A power cut can leave just the same, since those rows are not synced.
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_is_an_index_that_has_only_rows_of_the_last_segment() {
+    let (machine, history) = (Machine::new(settings()), History::of(1, 100));
+    machine.open().commit(&decide(&history.blocks[1])).unwrap();
+    machine.disk.remove("blocks/index").unwrap();
+    assert!(machine.snapshot().open().blocks().get(BlockNumber(1)).unwrap().is_some());
+    assert!(machine.fsck().has_losses(), "known issue: it passes");
+}
+
 #[test]
 fn it_misses_a_whole_folder_that_is_gone() {
     let aged = aged(&Workload::new());
