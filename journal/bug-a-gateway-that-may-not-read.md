@@ -3,6 +3,7 @@
 ## How it showed
 A gateway with `--via` a validator that only votes was restarted with a payment in flight. That payment stayed pending for good,
 while new ones were saved. `/readyz` said 200, and no alert fired.
+An independent review found it.
 
 ## Cause
 Only a read of the log shows the first copy of a payment that was sent twice, and the one validator that the gateway could use serves none.

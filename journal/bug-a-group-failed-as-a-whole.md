@@ -4,6 +4,7 @@
 
 By reading. Over gRPC, retries of known keys got `RESOURCE_EXHAUSTED` if a request with a new key arrived just after them.
 A key whose record could not be read did the same.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 A validator's reason wiped the line of `read`, `status` and `submit`, and printed "saved at 17.0" in its place. With two of four
 validators dead, a liar reported them well, and `status` exited with 0.
+An independent review found it.
 
 ## Cause
 Only the table of `status` cleaned text. Its exit code counted rows, and one validator fills in the rows of all that do not answer.

@@ -4,6 +4,7 @@
 
 `fsck --rebuild` exited with 0 when all of `log/` was gone. And with one bad sector in a segment of the blocks, 197 of 200 blocks
 could be read before a rebuild, and 114 after it.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 With its own validator away, a gateway or a command sent its firm's token to the other firms' ports, which could then submit and read in
 its name. `--node` cancelled `--via` without a word. Python did the same with a list of validators.
+An independent review found it.
 
 ## Cause
 Every connection got the same credentials, and a command without `--node` looked for its home by showing the token to all.

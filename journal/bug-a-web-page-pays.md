@@ -4,6 +4,7 @@
 
 A page of another site sent a POST to a gateway's gRPC path on loopback, which needs no preflight, and it was paid. At a
 validator's open port a page could submit in the same way, and read the log through a name that it had pointed at loopback.
+An independent review found it.
 
 ## Cause
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 The frozen one kept the lock on the position, and the spare waited for it for ever.
+An independent review found it.
 
 ## Cause
 The server's timeouts cover idle sessions and dead machines. This session is neither.

@@ -2,6 +2,7 @@
 
 ## How it showed
 One answer of 16 MB took 4.2 GB in a reader or a gateway. A validator that refused everything and read nothing made a pipeline take 3 GB in 4 s.
+An independent review found it.
 
 ## Cause
 Only a message's length had a limit, and two bytes decode to an empty slot of 500. A refusal counted also for requests that were

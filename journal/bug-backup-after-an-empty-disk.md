@@ -4,6 +4,7 @@
 
 A validator was started on an empty disk, stopped once it had its horizon, and given a backup. It voted at once with that old
 disk, although every peer showed it a stamp that the disk did not list.
+An independent review found it.
 
 ## Cause
 

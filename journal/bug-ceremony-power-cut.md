@@ -4,6 +4,7 @@
 
 After `found finish` had reported success, a power cut left `node.toml` and `cluster.toml` empty or gone. The step could not be taken again, since `node.key` was there.
 After `check`, a cut made `finish` tell everybody to start again.
+An independent review found it.
 
 ## Cause
 

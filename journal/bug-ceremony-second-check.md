@@ -3,6 +3,7 @@
 ## How it showed
 
 A cheat sent a "corrected" dealing, a member took `check` again, and the cheat closed with the approval of its first dealing. That member's `finish` failed while the others' succeeded.
+An independent review found it.
 
 ## Cause
 

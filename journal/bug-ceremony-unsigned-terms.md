@@ -4,6 +4,7 @@
 
 Whoever carried the files could point a member's name at another firm's port, even in that member's own cluster file, with equal fingerprints and no warning.
 And a member could add `batches_per_s = 10000` to its file, which entered every cluster file unseen.
+An independent review found it.
 
 ## Cause
 

@@ -5,6 +5,7 @@
 No loss was counted when all segments were gone and the manifest was there, when the two newest were gone and `fsck --rebuild`
 ran, or when the reopening after a failed write cut off a damaged segment. The test that walks every file through every harm
 then showed a fourth way: a segment that is put back to an earlier content.
+An independent review found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 One of 3,000 histories with a damaged validator failed at another one, whose disk had only had power cuts: it had dropped a chunk
 that it voted for, of an ordered batch (rule S1).
+The simulator found it.
 
 ## Cause
 

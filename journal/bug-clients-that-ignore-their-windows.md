@@ -3,6 +3,7 @@
 ## How it showed
 
 Beside five listed clients that sent all that their rates allow, a light client was refused in 13 of 16 requests.
+An independent review found it.
 
 ## Cause
 

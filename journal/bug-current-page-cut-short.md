@@ -4,6 +4,7 @@
 Beside a slow validator, `GET /v1/log?current=true` at a gateway ended after 10 s, without a payment that had been saved
 before, and said `current: true`. Its only cue was `retrieved`, which was the validator's word: a liar that overstated it kept
 Python's `Gateway.read` going for ever, and one that understated it gave a page whose `next` was beyond it.
+An independent review found it.
 
 ## Cause
 The time limit of a page did not ask whether the read had reached its barrier, and `retrieved` was passed on unchecked.

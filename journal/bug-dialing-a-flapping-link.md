@@ -3,6 +3,7 @@
 ## How it showed
 A validator's link was up for 1 s in every 10 (`scenarios/real/flapping-4.toml`). It was connected in few of those seconds, so the p99 of all receipts
 was 145, 165 and 173 s in three runs. In an earlier run its transactions took 181 s to be readable.
+A run of the lab found it.
 
 ## Cause
 A dial waited for the kernel to repeat its SYN, once a second at best, which left too little of the spell. And a handshake that began at the end of a spell

@@ -4,6 +4,7 @@
 
 With no fault and no cap, a validator that was 1.1 s of round trip away from three others had 13,082 of 18,927 slots a minute
 after the load, and 881 of its 3,037 transactions had no receipt.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 `read --follow` and `export --follow` exited after 26 s of an idle log if other firms' ports denied them. With one liar they exited 3 s into a
 restart of the others.
+An independent review found it.
 
 ## Cause
 A follower gave up after n denials or lies, and counted the same validator again in each round.

@@ -4,6 +4,7 @@
 
 A liar's mended batch that was thinned before [archives had tags](bug-forged-packs.md) had only its pack to vouch for the root of its recoding. In the simulator, with k of seven
 archives forged, honest validators took a batch of zeros for it, and got another leaf than they had signed.
+An independent review found it.
 
 ## Cause
 

@@ -5,6 +5,7 @@
 Operators replace the next disk once `status` names nothing to restore. It named nothing after a running log was cut back,
 after an eviction or a thinning had deleted a damaged segment and the validator restarted, after `fsck --rebuild`, and
 after a peer's request had met damage in the archive. Three such validators in turn lost a saved transaction, with no liar.
+An independent review found it.
 
 ## Cause
 

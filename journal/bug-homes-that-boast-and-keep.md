@@ -3,6 +3,7 @@
 ## How it showed
 A home that boasted of its link, held a lone payment for 3.7 s and then refused it, kept it for ever. Five of 16 that boasted and swallowed held 64% of
 the load for more than 8 s. Three tests had been loosened, and one deleted.
+An independent review found it.
 
 ## Cause
 Beside a boast every honest link looked thin, so only liars got the load and the probes. What they swallowed exceeded the retry budget, and waited 30 s.

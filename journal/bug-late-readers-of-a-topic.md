@@ -3,6 +3,7 @@
 ## How it showed
 Under 50,000 payments a second, sixteen readers that started late, each with a topic of its own, fell further and further behind, while one
 that was never late kept up.
+An independent review found it.
 
 ## Cause
 A validator keeps the topic indexes of its newest 64 MB. For older slots it read and hashed whole batches again for each reader, on one thread

@@ -3,6 +3,7 @@
 ## How it showed
 Checking must not be the bottleneck at 500 inconsistent batches a second. The liar of the simulator and the lab offered that many, but far fewer were ordered. So a scenario that was
 written for [a real bottleneck](bug-large-proof-read-again.md) could pass with that bug in place.
+An independent review found it.
 
 ## Cause
 The default quota allows 100 a second at most. With that lifted, the liar got in its own way. It takes over its lane in a new generation, so the first block with one of its batches fences it (L10). That spoilt the

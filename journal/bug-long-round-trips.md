@@ -3,6 +3,7 @@
 ## How it showed
 
 With 2.1 s each way, two restarted validators never connected again, and the log halted. The guarantees say that the bound on delays need not be known.
+An independent review found it.
 
 ## Cause
 

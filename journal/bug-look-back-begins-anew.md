@@ -3,6 +3,7 @@
 ## How it showed
 One tiny payment whose validity began long ago makes a reader look back over 32,768 slots. An exporter that was killed more often than that
 takes wrote nothing, and a payee that changed its gateway did not catch up. The outside check's forger had been made to hold that attack back.
+An independent review found it.
 
 ## Cause
 What a look back had found was only in the memory of its one reader.

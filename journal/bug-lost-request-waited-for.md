@@ -4,6 +4,7 @@
 
 In a random history of seven validators, one was cut off again and again for four minutes, by faults that lose messages and break no
 connection. It then stayed at one slot for the three minutes that the simulator allows.
+The simulator found it.
 
 ## Cause
 

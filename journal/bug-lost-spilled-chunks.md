@@ -4,6 +4,7 @@
 
 Three of four validators that only vote had their spilled chunks damaged in turn. Each said that it was restored, and
 saved transactions could then no longer be read. In the simulator one gave 18 of its 189 chunks, with nothing to restore.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 A gateway's validator was cut off from its peers. With 64 payees polling, each got its payments from another validator.
 With 65, none ever did, and every request was answered with 200.
+An independent review found it.
 
 ## Cause
 A reader turned to another validator after 5 s without news from home, and a new reader began that wait anew.

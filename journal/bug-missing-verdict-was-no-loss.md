@@ -4,6 +4,7 @@
 
 Of 1,500 histories with a damaged validator, the slowest took 131 simulated seconds to converge. Its validator had nothing on its
 list of losses, fetched nothing, and yet gave no cue, until the scrub came round. For a large log that can take a day.
+The simulator found it.
 
 ## Cause
 

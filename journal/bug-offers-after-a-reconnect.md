@@ -3,6 +3,7 @@
 ## How it showed
 
 A validator was connected for one second in every ten. What it had accepted reached the log only when the cuts ended, after 193 s.
+An independent review found it.
 
 ## Cause
 

@@ -2,6 +2,7 @@
 
 ## How it showed
 A firm whose port certificate was in `--ca` signed one for another firm's host. On the path to that host it was taken for that firm, and got the token.
+An independent review found it.
 
 ## Cause
 All of `--ca` became roots, and rustls does not hold a root to `CA:FALSE`.

@@ -3,6 +3,7 @@
 ## How it showed
 
 After a pause of 3 s, the estimate of a link of 200 Mbps fell to under 2, and in the model it took 17 minutes to heal.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 A plain `fsck` finds an old slot damaged, and the operator starts the validator without the `--rebuild` that the remedy asks for. The validator
 then gave the cue until its scrub reached that slot.
+An independent review found it.
 
 ## Cause
 A plain `fsck` promises to write nothing. So the disk is the same, bit for bit, whether or not it has run.

@@ -3,6 +3,7 @@
 ## How it showed
 A home that took a current read for one that follows kept `export` and `read --current` going for ever. One that served a true slot every
 few seconds held a follower, a polling payee, and Python's `outcome`.
+An independent review found it.
 
 ## Cause
 Only the end of the stream ended a read, and only silence made a reader move on.

@@ -3,6 +3,7 @@
 ## How it showed
 
 One of 16 validators had 1 Mbps. Its transactions were in the log after 17 s, but their receipts came only when the cap was lifted, after 150 s.
+An independent review found it.
 
 ## Cause
 

@@ -5,6 +5,8 @@
 A lying leader had an empty cut decided, and showed the proof only to a validator that was recovering. That one stayed
 `recovering`, and refused its clients, for the whole simulated hour.
 
+An independent review found it.
+
 ## Cause
 
 It touched no lane until it had the block that its horizon was counted from. So it sealed no empty batches, and nobody else had a

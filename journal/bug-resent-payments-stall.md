@@ -3,6 +3,7 @@
 ## How it showed
 After its validator hung or died, or after a restart, a busy gateway left payments pending for minutes, and took gigabytes of memory
 and disk. While fewer than f + 1 validators kept up with the log, a resent payment was not answered at all.
+An independent review found it.
 
 ## Cause
 - Each payment whose first copy was not its receipt's fetched a receipt of its own, and asked home first, for 5 s.

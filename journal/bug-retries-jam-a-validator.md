@@ -4,6 +4,7 @@
 
 A client resent transactions from 2,000 old blocks. Under a third had a receipt after three minutes, and other clients' verified reads
 were refused meanwhile. After 6,000 retries the validator still sent 16,000 messages a second ten minutes after the client had gone.
+An independent review found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 
 Seed 7071800, alone among 100,000, "waited in vain for all that was accepted to be read". A release build ended there without naming the seed.
+The simulator found it.
 
 ## Cause
 

@@ -4,6 +4,8 @@
 
 `a_second_process_with_one_key_is_reported_…` failed twice in 21 runs on a busy machine: the peers raised their alert, and the owner never did.
 
+Repeated runs of the tests found it.
+
 ## Cause
 
 The owner learns of a second process only from its peers' bulletins. The two processes displace each other, and their back-offs can lock into a cycle in

@@ -4,6 +4,7 @@
 
 6,000 idle sockets delayed payments by up to 11 s, and 70 stalled uploads by 14 s. One connection without the token held 1 GB in unfinished
 health checks. Eight requests of empty payments held 1 GB, and 100 pages that nobody took 1.2 GB.
+An independent review found it.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 With two of four disks gone, the runbook says to stop the survivors, copy their folders, start them again and run `tidelog read`.
 That printed nothing: "too few validators answer this one to prove slot 0". Before the stop it had worked.
+An independent review found it.
 
 ## Cause
 

@@ -4,6 +4,8 @@
 
 `a_port_in_use_is_named_with_its_key` failed twice in 21 runs on a busy machine: the validator named the peer port when the test had squatted the client port.
 
+Repeated runs of the tests found it.
+
 ## Cause
 
 The test was wrong. A child that another test's thread is spawning holds a copy of every socket until its `exec`, so the squatter of the first round

@@ -4,6 +4,7 @@
 
 Of the first 300 histories in which the simulator damaged a running validator, two never converged. In both a validator
 that only votes waited for ever to be restored.
+The simulator found it.
 
 ## Cause
 

@@ -3,6 +3,7 @@
 ## How it showed
 `tidelog verify` took an array of an object's values for the object. Python took `-0`, a byte order mark and UTF-16. So a liar could hand out a
 receipt that convinced its holder, and not the payee.
+An independent review found it.
 
 ## Cause
 Each verifier inherited its JSON library's leniency, and rule F11 was silent.
