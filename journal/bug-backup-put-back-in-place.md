@@ -2,7 +2,7 @@
 
 ## How it showed
 It was a known issue, and held to be impossible to mend. An independent review, by reading, found the argument unsound. It assumed that a restart must pay while nobody has downloaded the log.
-No promise says so: P2 holds once f + 1 download, and N24 asks only that a start needs no validator. On real processes with one validator that downloads, such a backup paid a retried key again.
+No promise says so: P2 holds once f + 1 download, and N24 asks only that a start needs no validator. (The fix [does break P2](bug-keys-held-after-a-long-stop.md) while old slots cannot be read.) On real processes with one validator that downloads, such a backup paid a retried key again.
 
 ## Cause
 Only a folder in another place read its seals before it paid. One at home read them in the background, and its first payment could be faster.
@@ -18,7 +18,17 @@ Keys are still taken, and what was stamped is still sent, with no validator to r
 
 ## Cost
 The first payment after a start waits for a head and a download: 70 to 150 ms in eight restarts with four idle validators, and 70 to 120 before. While nobody downloads it stays pending.
-After a long stop, the gateway reads its topic in all slots since. That is slow in the archive, strangers can fill that topic, and it was not measured. An outbox whose first run never reached a validator reads from slot 0.
+After a long stop, the gateway reads its topic in all slots since. That is slow in the archive, and strangers can fill that topic. An outbox whose first run never reached a validator reads from slot 0.
+A tester measured it on real processes, in single runs on a busy machine. The stop lasted 200 s, in which the log grew by 25,000 slots at 0.55 MB/s.
+
+| the cluster | the first payment took |
+| --- | --- |
+| archives on disk | 9 s, and 0.1 s under 9fda282 |
+| and one validator down | 5 s |
+| and the gateway's own validator hung | 20 s |
+| a bucket that answers in 30 ms | 19 s |
+
+That is 3 to 10% of the stop. Longer stops were not measured: if it is linear, a night costs 20 to 70 minutes. While those slots cannot be read, [it pays nothing](bug-keys-held-after-a-long-stop.md).
 
 ## What stays open
 A backup pays again while all that it lacks is under way. Two fixes were built, and run through the scenario `folders` of the frozen check of the promises.

@@ -60,8 +60,8 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} was moved or upgraded, and takes no new payment until it has read the log"
-          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`. After an upgrade it waits for 32,768 slots more, unless it is started once with --upgrade.
+          summary: "{{ $labels.instance }} was moved, upgraded or stopped for long, and makes no new payment until it has read the log"
+          description: It needs a validator that downloads, and f + 1 that have reached the head. See `tidelog status`. After a long stop their archives must be readable too, and `/readyz` says how far it has got. After an upgrade it waits for 32,768 slots more, unless it is started once with --upgrade.
 
       - alert: GatewayFull
         expr: tidelog_gateway_full == 1
@@ -77,7 +77,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} pending payments, and gets no outcome for any"
-          description: No validator serves it, the log has stopped, or it is not cleared after an upgrade. Its own log and `tidelog status` say which.
+          description: No validator serves it, the log has stopped, or it is not cleared after an upgrade or a long stop. Its own log and `tidelog status` say which.
 
       - alert: GatewayCannotRead
         expr: tidelog_gateway_cannot_read == 1

@@ -111,13 +111,14 @@ impl Gateway {
     pub async fn serve(self) -> Infallible {
         let read_access = self.shared.payments.read_access.clone();
         read_access.look_first().await;
-        let outbox = self.lookout.outbox.clone();
+        let (outbox, hold) = (self.lookout.outbox.clone(), self.shared.hold.clone());
         tokio::select! {
             never = read_access.watch() => never,
             never = self.listener.serve(port::routes(self.shared)) => never,
             never = self.courier.run() => never,
             never = self.lookout.run() => never,
             never = self.lookout.read_unsealed() => never,
+            never = hold.watch(&outbox) => never,
             never = outbox.keep_time() => never,
         }
     }

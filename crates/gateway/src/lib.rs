@@ -17,6 +17,7 @@ mod courier;
 mod dispatch;
 mod error;
 mod gateway;
+mod hold;
 mod lookout;
 mod metrics;
 pub mod outbox;

@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+use crate::hold::Hold;
 use crate::outbox::{Condition, Limits, Standing};
 
 /// Clones share their values.
@@ -73,7 +74,8 @@ impl Metrics {
         let cannot_read = gauge("cannot_read", "1 while no validator lets the gateway read");
         let searching = gauge("searching", "Pending payments that wait for a search of the log");
         let full = gauge("full", "1 while the outbox is full of keys that are too young to forget");
-        let moved = gauge("moved", "1 while a moved or upgraded outbox waits for the log");
+        let help = "1 while a moved, upgraded or long stopped outbox waits for the log";
+        let moved = gauge("moved", help);
         let outdated = gauge("outdated", "1 if the log has shown the outbox to be old or copied");
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
@@ -116,7 +118,7 @@ impl Metrics {
         }
     }
 
-    pub fn render(&self, outbox: &Condition) -> String {
+    pub fn render(&self, outbox: &Condition, hold: &Hold) -> String {
         self.halted.set(outbox.is_err().into());
         if let Ok(usage) = outbox {
             self.pending.set(usage.pending as i64);
@@ -127,7 +129,8 @@ impl Metrics {
             let oldest_time = usage.oldest_age.map(|age| today.saturating_sub(age).as_secs());
             self.oldest_time.set(oldest_time.unwrap_or(0) as i64);
             self.full.set(usage.is_full.into());
-            self.moved.set(matches!(usage.standing, Standing::Moved | Standing::Converted).into());
+            let is_moved = matches!(usage.standing, Standing::Moved | Standing::Converted);
+            self.moved.set((is_moved || hold.check().is_err()).into());
             let is_outdated =
                 matches!(usage.standing, Standing::Outdated(_) | Standing::Suspect(_));
             self.outdated.set(is_outdated.into());

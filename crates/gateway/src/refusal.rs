@@ -65,6 +65,13 @@ pub enum Refusal {
          operator, who should see \"An outbox of an earlier release\" in docs/gateway.md"
     )]
     Suspect(Slot),
+    #[error(
+        "the outbox has not yet read the log since its last run, to learn that it is no backup, and its new \
+         keys stay pending until then. It has got to slot {0}. If that number rises, wait. If not, see that \
+         a validator downloads the log and can read its archive: \"A start after a long stop\" in \
+         docs/gateway.md"
+    )]
+    Held(Slot),
     #[error("this gateway cannot pay: {0}")]
     NotReady(Box<Self>),
     #[error("the outbox is halted; try again later with the same key. The reason: {0}")]
@@ -118,6 +125,7 @@ impl Refusal {
             | Self::Converted
             | Self::Suspect(_)
             | Self::Outdated(_)
+            | Self::Held(_)
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)

@@ -199,7 +199,7 @@ async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refus
 
 async fn metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
     let condition = shared.payments.outbox.condition().borrow().clone();
-    let text = shared.payments.metrics.render(&condition);
+    let text = shared.payments.metrics.render(&condition, &shared.hold);
     ([(header::CONTENT_TYPE, prometheus_client::encoding::prometheus_text::CONTENT_TYPE)], text)
 }
 

@@ -40,7 +40,7 @@ async fn what_a_hung_home_had_ordered_is_found_without_it_and_shares_its_proofs(
 }
 
 /// Serves no read that begins before this slot.
-struct Withholds(Arc<AtomicU64>);
+pub struct Withholds(pub Arc<AtomicU64>);
 
 impl Tamper for Withholds {
     fn submission(&self, _: &mut SubmitRequest) {}
