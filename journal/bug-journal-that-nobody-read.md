@@ -18,7 +18,7 @@ takes both. Three more faults of the kind were found by reading:
 
 Once a minute, and as the last step of each search, the store holds these files against its memory
 ([`start_files.rs`](../crates/store/src/start_files.rs)). It writes the journal, a note or an unordered own batch anew, and closes a last segment that a start would cut off.
-Each such find begins a search, and no search ends before all of them are sound. These writes are a compaction, a replaced note, an append and a roll,
+Each such find begins a search, and the cue is withheld until all of them are sound. These writes are a compaction, a replaced note, an append and a roll,
 so a power cut can leave no state that it could not leave before.
 
 A reopening takes the records from memory. That leaves out the commit that failed, on which nothing was promised.

@@ -55,6 +55,13 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a read failed in a way that a new file may not, unlike for want of descriptors or memory.
+    pub(crate) fn may_be_bad_sector(&self) -> bool {
+        use rustix::io::Errno;
+        matches!(self, Self::Disk { action: "read", cause, .. }
+            if matches!(Errno::from_io_error(cause), Some(Errno::IO | Errno::BADMSG)))
+    }
+
     /// Whether the disk or the quota is full.
     pub fn is_for_want_of_room(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};

@@ -26,7 +26,8 @@ pub struct Health {
     /// How many blocks were lost to damage. No chunk of their slots can be served.
     pub lost_blocks: u64,
     /// Whether damage was met, and the stores have not been searched for more since. Or whether
-    /// the archive has yet to show that it is the one that was written to (rule S9).
+    /// the archive has yet to show that it is the one that was written to (rule S9). Or whether a file
+    /// that a start needs has yet to be read or mended.
     pub is_searching: bool,
     /// Whether the scrub has yet to read all that the stores held at the opening (rule S5).
     pub is_in_first_pass: bool,

@@ -21,7 +21,7 @@ use crate::{
     Result,
     disk::Files,
     format::{Runs, note},
-    start_files::report,
+    start_files::Seen,
 };
 
 pub(crate) const PATH: &str = "losses/list";
@@ -161,17 +161,15 @@ impl Losses {
 
     /// Writes the list anew if its file is not what was saved.
     pub fn mend(&self) -> Result<()> {
-        let mut saved = self.saved.lock();
-        if let Some(lost) = &*saved
-            && !note::holds(&self.files, PATH, lost)?
-        {
-            *saved = None;
-            drop(saved);
-            report(&self.files, self, PATH);
-        } else {
-            drop(saved);
-        }
-        self.save()
+        let saved = self.saved.lock();
+        let seen =
+            Seen::by(|| saved.as_ref().map_or(Ok(true), |it| note::holds(&self.files, PATH, it)))?;
+        drop(saved);
+        let outcome = seen.mend((&self.files, self), PATH, || {
+            *self.saved.lock() = None;
+            Ok(())
+        })?;
+        self.save().and(outcome)
     }
 
     /// Reads the list. It waits for no disk.

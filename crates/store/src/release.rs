@@ -7,7 +7,7 @@
 use parking_lot::Mutex;
 use tidelog_core::{Ack, Checkpoint, Slot};
 
-use crate::{Result, disk::Files, format::note, losses::Losses, start_files::report};
+use crate::{Result, disk::Files, format::note, losses::Losses, start_files::Seen};
 
 pub(crate) const PATH: &str = "release";
 
@@ -58,16 +58,19 @@ impl Release {
     /// Writes the acks anew if their file has lost what was saved.
     pub fn mend_from_memory(&self, losses: &Losses) -> Result<()> {
         let mut saved = self.saved.lock();
-        // There need be no file before the first release.
-        if let Some(covered) = *saved
-            && (covered > Slot(0) || self.files.size(PATH)? > 0)
-            && note::read_flawless(&self.files, PATH)?.is_none_or(|it| slots(&it) < covered)
-        {
-            report(&self.files, losses, PATH);
+        let seen = Seen::by(|| match *saved {
+            // There need be no file before the first release.
+            Some(covered) if covered > Slot(0) || self.files.size(PATH)? > 0 => {
+                Ok(note::read_flawless(&self.files, PATH)?.is_some_and(|it| slots(&it) >= covered))
+            }
+            _ => Ok(true),
+        })?;
+        let outcome = seen.mend((&self.files, losses), PATH, || {
             *saved = None;
-        }
+            Ok(())
+        })?;
         drop(saved);
-        self.save()
+        self.save().and(outcome)
     }
 
     /// Runs `work`, which may replace another file of the same folder. Such files share one draft.

@@ -7,7 +7,7 @@
 //! After a new loss, all passes begin afresh and go faster. That is a **search**. It is repeated until
 //! one has read everything and found nothing new, and only then is the list of losses complete.
 //!
-//! The [files that only a start reads](crate::start_files) are read once a minute, and at the end of each search.
+//! The [files that only a start reads](crate::start_files) are read at the end of each search.
 //!
 //! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
 //! validator is not sound either until the **first pass** after each start has read everything.
@@ -107,10 +107,6 @@ impl Scrub {
         }
         let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(store);
         self.steps += 1;
-        if self.steps.is_multiple_of(SHORTEST_REST) {
-            // A read that fails raises its own alarm, and damage that stays unmended has begun a search.
-            store.mend_start_files().ok();
-        }
         let pace = if self.search.is_some() || is_early { SEARCH_PACE } else { 1 };
 
         let share = pace * DISK_BYTES;
@@ -157,8 +153,8 @@ impl Scrub {
             passes.into_iter().for_each(|pass| pass.rest = pass.rest.saturating_sub(1));
         } else if let Some(number) = search.take_if(|_| passes.iter().all(|pass| pass.rest > 0))
             && !passes.iter().any(|pass| pass.has_skipped)
-            && store.mend_start_files().is_ok()
         {
+            store.look_at_start_files();
             losses.searched(number);
         }
     }

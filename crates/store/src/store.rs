@@ -30,6 +30,7 @@ use crate::{
     safety::Safety,
     scrub::Scrub,
     stand_ins::Wanted,
+    start_files::Watch,
     survey::Survey,
     turns::{AnyTime, Turns},
 };
@@ -49,6 +50,7 @@ pub struct Store {
     scrub: Mutex<Scrub>,
     /// What the scrub last said, since `status` must not wait for its step.
     is_in_first_pass: AtomicBool,
+    pub(crate) watch: Watch,
     survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
@@ -63,8 +65,8 @@ pub struct Store {
     accused: Mutex<BTreeMap<ValidatorId, bool>>,
 }
 
-/// The two kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
-/// archive does not hold up deleting chunks.
+/// The kinds of maintenance. Each wants a thread of its own, so that waiting for a slow
+/// archive does not hold up the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Maintenance {
     /// Keeps the chunk store within its budget, and follows how far lost chunks are restored.
@@ -72,6 +74,13 @@ pub enum Maintenance {
     /// Keeps the whole log within its budget, and the archive free of released chunks. It also
     /// reads all stores and the archive, slowly and again and again, to find damage.
     Archive,
+    /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
+    StartFiles,
+}
+
+impl Maintenance {
+    /// A running validator needs them all.
+    pub const ALL: [Self; 3] = [Self::Chunks, Self::Archive, Self::StartFiles];
 }
 
 impl Store {
@@ -141,6 +150,7 @@ impl Store {
             packs,
             scrub: Scrub::new().into(),
             is_in_first_pass: true.into(),
+            watch: Watch::default(),
             survey: Survey::default(),
             inherited_below: OnceLock::new(),
             reserve,
@@ -356,6 +366,10 @@ impl Store {
             self.release(acked);
         }
         let has_more = match kind {
+            Maintenance::StartFiles => {
+                self.watch_start_files();
+                false
+            }
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();
@@ -420,6 +434,8 @@ impl Store {
         let is_in_first_pass = self.is_in_first_pass.load(SeqCst);
         let is_archive_in_doubt = self.survey.is_in_doubt(self);
         let lost = self.losses.look(Lost::clone);
+        // This comes after, since it is set before a search ends.
+        let has_unmended_files = self.watch.is_failing();
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
@@ -431,7 +447,7 @@ impl Store {
             damaged_slots: lost.slots.count(),
             lost_spilled: lost.spilled.count(),
             lost_blocks: lost.blocks.count(),
-            is_searching: lost.unknown || is_archive_in_doubt,
+            is_searching: lost.unknown || is_archive_in_doubt || has_unmended_files,
             is_in_first_pass,
             archive_alarm: self.packs.alarm(),
             read_alarm: self.files.read_alarm(),

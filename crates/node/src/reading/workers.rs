@@ -56,7 +56,7 @@ impl Workers {
         let serving = pool("serving", SERVING_THREADS, Some(archive))?;
         let looking = pool("looking-up", LOOKING_THREADS, None)?;
         let (maintenance, ended) = crossbeam_channel::bounded(0);
-        for job in [Maintenance::Chunks, Maintenance::Archive] {
+        for job in Maintenance::ALL {
             let (stores, ended) = (stores.clone(), ended.clone());
             let turns = BucketTurns::new(mesh.clone());
             threads.spawn("maintenance", move || maintain(job, &stores, turns, &ended))?;

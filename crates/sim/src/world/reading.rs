@@ -83,8 +83,8 @@ impl World {
             stores.note_summary(&summary);
         }
         let Some(process) = &self.hosts[host].process else { return };
-        let [chunks, archive] = [Maintenance::Chunks, Maintenance::Archive]
-            .map(|job| process.store.maintain(job).unwrap_or(false));
+        let [chunks, archive, _] =
+            Maintenance::ALL.map(|job| process.store.maintain(job).unwrap_or(false));
         if chunks {
             self.check_holding(host);
         }

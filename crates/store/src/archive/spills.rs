@@ -23,7 +23,7 @@ use crate::{
     disk::Files,
     format::note,
     losses::{Loss, Losses},
-    start_files::report,
+    start_files::Seen,
 };
 
 pub(crate) const INDEX: &str = "spilled/index";
@@ -112,11 +112,9 @@ impl Spills {
                 && found.released >= index.released
                 && found.is_partial >= index.is_partial
         };
-        if note::read_flawless(&self.files, INDEX)?.is_some_and(is_current) {
-            return Ok(());
-        }
-        report(&self.files, &self.losses, INDEX);
-        self.change(&mut index, |_| ())
+        let seen =
+            Seen::by(|| Ok(note::read_flawless(&self.files, INDEX)?.is_some_and(is_current)))?;
+        seen.mend((&self.files, &self.losses), INDEX, || self.change(&mut index, |_| ()))?
     }
 
     pub fn edition(&self) -> u64 {

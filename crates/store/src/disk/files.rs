@@ -1,6 +1,10 @@
 //! A disk as the stores use it: errors name their file, and damage and failed reads are noted.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +19,7 @@ pub(crate) struct Files {
     disk: Arc<dyn Disk>,
     damaged: Arc<Mutex<BTreeSet<String>>>,
     failed_read: Arc<Mutex<Option<FailedRead>>>,
+    remembered: Arc<Mutex<BTreeMap<String, Bytes>>>,
 }
 
 /// How many damaged files the log and the status name. All are remembered.
@@ -33,7 +38,23 @@ struct FailedRead {
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, damaged: Arc::default(), failed_read: Arc::default() }
+        Self {
+            disk,
+            damaged: Arc::default(),
+            failed_read: Arc::default(),
+            remembered: Arc::default(),
+        }
+    }
+
+    /// Keeps the content of a small file for [`Self::restore`], since a failed write takes its writer's memory.
+    pub fn remember(&self, path: &str, content: Bytes) {
+        self.remembered.lock().insert(path.to_owned(), content);
+    }
+
+    /// Writes `path` anew as it is remembered, if a bad sector may be why reading it gave `error`.
+    pub fn restore(&self, path: &str, error: Error) -> Result<()> {
+        let content = self.remembered.lock().get(path).cloned();
+        self.replace(path, &content.filter(|_| error.may_be_bad_sector()).ok_or(error)?)
     }
 
     /// Notes that a file does not hold what was synced to it.

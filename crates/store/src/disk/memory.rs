@@ -361,6 +361,9 @@ impl Disk for MemoryDisk {
         state.draw_power()?;
         let adds = Some((to.to_owned(), state.number(from)?));
         state.name(Naming { removes: Some(from.to_owned()), adds });
+        state
+            .read_fault
+            .take_if(|it| matches!(it, ReadFault::BadSectorUntilReplaced(file, _) if file == to));
         Ok(())
     }
 

@@ -22,6 +22,8 @@ pub enum ReadFault {
     NoDescriptors,
     /// Every read that touches these bytes of this file fails.
     BadSector(String, Range<u64>),
+    /// The same, until another file is renamed to this name.
+    BadSectorUntilReplaced(String, Range<u64>),
 }
 
 impl ReadFault {
@@ -33,7 +35,7 @@ impl ReadFault {
                 (*good, *bad) = (good.saturating_sub(1), *bad - u64::from(fails));
                 fails
             }
-            Self::BadSector(file, bad) => {
+            Self::BadSector(file, bad) | Self::BadSectorUntilReplaced(file, bad) => {
                 file == path && bytes.start.max(bad.start) < bytes.end.min(bad.end)
             }
             Self::Passing { .. } | Self::NoDescriptors => return self.open(),
@@ -45,7 +47,7 @@ impl ReadFault {
     pub(super) fn open(&self) -> io::Result<()> {
         match self {
             Self::NoDescriptors => Err(io::Error::from_raw_os_error(EMFILE)),
-            Self::Passing { .. } | Self::BadSector(..) => Ok(()),
+            _ => Ok(()),
         }
     }
 }

@@ -70,9 +70,16 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
         format!("{folder}/manifest")
     }
 
-    /// Reads the manifest, or rebuilds it from the files that are there and returns `false`.
+    fn remember(&self, files: &Files, folder: &str) {
+        files.remember(&Self::path(folder), note::encode(&Self::path(folder), self));
+    }
+
+    /// Reads the manifest, or rebuilds it from the files that are there and returns `false`. It may write
+    /// if this process has opened the series before, so then only the writer may call it.
     pub fn read(files: &Files, folder: &str) -> Result<(Self, bool)> {
-        if let Some(manifest) = note::read::<Self>(files, &Self::path(folder))? {
+        let read = || note::read::<Self>(files, &Self::path(folder));
+        let restore = |error| files.restore(&Self::path(folder), error).and_then(|()| read());
+        if let Some(manifest) = read().or_else(restore)? {
             // A manifest is ignored if none of its last segments exists, since it could name
             // billions of them.
             let size = |back| files.size(&segment_path(folder, manifest.last.saturating_sub(back)));
@@ -129,7 +136,10 @@ pub(crate) struct Series<S> {
 
 impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     pub fn open(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
-        let (manifest, found) = Manifest::read(files, folder)?;
+        let (manifest, found) = Manifest::<S>::read(files, folder)?;
+        if found {
+            manifest.remember(files, folder);
+        }
         let path = segment_path(folder, manifest.last);
         let is_new = !found && manifest.last == 0 && files.size(&path)? <= Draft::EMPTY;
         let last =
@@ -169,11 +179,11 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         Written { manifest_path, manifest, last_path, last_size: self.last_size() }
     }
 
-    /// Puts an empty segment in the place of a last one that is gone, so that it can be closed. Roll next:
+    /// Puts an empty segment in the place of a last one that is gone or empty. If it had frames, roll next:
     /// the owner still has locations in the old one.
     pub fn replace_missing_last(&mut self) -> Result<()> {
         let path = segment_path(self.folder, self.manifest.last);
-        if self.files.size(&path)? == 0 {
+        if self.last_size() == Draft::EMPTY || self.files.size(&path)? == 0 {
             self.last = Segment::replace(&self.files, Draft::new(&path))?;
         }
         Ok(())
@@ -223,6 +233,8 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Makes the manifest durable as it now is.
     pub fn save(&self) -> Result<()> {
-        note::write(&self.files, &Manifest::<S>::path(self.folder), &self.manifest)
+        note::write(&self.files, &Manifest::<S>::path(self.folder), &self.manifest)?;
+        self.manifest.remember(&self.files, self.folder);
+        Ok(())
     }
 }

@@ -1,53 +1,65 @@
 //! Writing the journal and the unordered own batches again from memory: see [`crate::start_files`].
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use tidelog_core::Digest;
 
 use super::{
     OWN_FOLDER, Safety, Writing,
     journal::{self, Change, Kept, State},
+    open_own,
 };
 use crate::{
     Error, Result,
-    format::{Draft, Series, segment_path},
+    format::{Draft, Manifest, Segment, Series, note, segment_path},
     losses::Loss,
-    start_files::{mend_series, report},
+    start_files::{Seen, mend_series, report},
 };
 
-fn stopped() -> Result<Writing> {
-    Err(Error::Stopped)
-}
+/// An own batch that a start would not get.
+type Missing = (Digest, Kept, Seen);
 
 impl Safety {
+    /// Makes a writer from memory after a mending has failed, since an idle validator would never reopen.
+    /// A mending changes no promise, so no commit rests on it. After a failed commit, later ones may.
+    fn resume(&self) -> Result<Writing> {
+        if self.is_stopped.load(SeqCst) {
+            return Err(Error::Stopped);
+        }
+        let mut own = self.reopen_own()?;
+        let state = self.remembered_state(&mut own)?;
+        self.writing(&state, own)
+    }
+
     pub fn mend_journal(&self) -> Result<()> {
+        let resume = || self.resume();
         // The state changes only under the writer's lock, and only once the journal has the change.
         let expected = |writing: &Writing| (writing.journal.size(), self.state.read().encode());
-        let is_sound = |(size, state): (u64, Vec<u8>)| {
-            Ok(State::read_flawless(&self.files, size)?.is_some_and(|it| it.encode() == state))
+        let is_sound = |(size, state): &(u64, Vec<u8>)| {
+            Ok(State::read_flawless(&self.files, *size)?.is_some_and(|it| it.encode() == *state))
         };
-        let seemed_sound = is_sound(self.writer.with(stopped, |writing| Ok(expected(writing)))?)?;
-        self.writer.with(stopped, |writing| {
-            let look = || {
-                Ok(self.files.size(journal::PATH)? == writing.journal.size()
-                    && (seemed_sound || is_sound(expected(writing))?))
+        let earlier = self.writer.with(resume, |writing| Ok(expected(writing)))?;
+        let seen = Seen::by(|| is_sound(&earlier))?;
+        self.writer.with(resume, |writing| {
+            let seen = match self.files.size(journal::PATH) {
+                Ok(size) if size != writing.journal.size() => Ok(Seen::Damaged),
+                size => size.and_then(|_| seen.confirm(|| is_sound(&expected(writing)))),
             };
-            match look() {
-                Ok(true) => {}
-                Ok(false) => {
-                    report(&self.files, &self.losses, journal::PATH);
-                    writing.journal = self.rewrite(&self.state.read())?;
-                }
+            let rewrite = || self.rewrite(&self.state.read()).map(|new| writing.journal = new);
+            match seen {
+                Ok(seen) => seen.mend((&self.files, &self.losses), journal::PATH, rewrite),
                 // A read that fails must not stop the voting.
-                Err(error) => return Ok(Err(error)),
+                Err(error) => Ok(Err(error)),
             }
-            Ok(Ok(()))
         })?
     }
 
     pub fn mend_own(&self) -> Result<()> {
+        let resume = || self.resume();
         // This comes first, so that no batch is appended where a start would not find it.
         mend_series(
             (&self.files, &self.losses),
-            (&self.writer, stopped),
+            (&self.writer, resume),
             |writing| &mut writing.own,
             |_| Loss::Unknown,
             |writing| writing.own.roll().map(|()| writing.batches_in_segment = 0),
@@ -57,10 +69,11 @@ impl Safety {
         if lost.is_empty() {
             return Ok(());
         }
-        self.writer.with(stopped, |writing| {
+        self.writer.with(resume, |writing| {
             // A batch may have been retired and deleted since.
             let unordered = self.state.read().unordered();
-            let lost = unordered.into_iter().filter(|it| lost.contains(it));
+            let lost =
+                lost.into_iter().filter(|(root, kept, _)| unordered.contains(&(*root, *kept)));
             let moved = self.write_again(&mut writing.own, lost)?;
             writing.batches_in_segment += moved.len();
             let changes = moved.into_iter().map(|(root, kept)| Change::OwnBatch(root, Some(kept)));
@@ -68,30 +81,59 @@ impl Safety {
         })
     }
 
+    /// Opens the series of own batches. If memory has the unordered ones, a last segment that cannot be
+    /// read is left as it is, and another is begun.
+    pub(super) fn reopen_own(&self) -> Result<Series<()>> {
+        let files = &self.files;
+        let open = || open_own(files, &self.settings);
+        match open() {
+            Err(error) if error.may_be_bad_sector() && self.state.read().was_opened => {}
+            opened => return opened,
+        }
+        // The manifest may be an old copy.
+        let (mut manifest, _) = Manifest::<()>::read(files, OWN_FOLDER)?;
+        let numbers = files.list(OWN_FOLDER)?.into_iter().filter_map(|name| name.parse().ok());
+        manifest.last = numbers.fold(manifest.last, u32::max);
+        if files.size(&segment_path(OWN_FOLDER, manifest.last))? > Draft::EMPTY {
+            manifest.last += 1;
+        }
+        Segment::replace(files, Draft::new(&segment_path(OWN_FOLDER, manifest.last)))?;
+        note::write(files, &Manifest::<()>::path(OWN_FOLDER), &manifest)?;
+        open()
+    }
+
     /// What the journal says at a start, and what memory says after a failed commit. Nothing was promised
     /// on that commit, so it may be left out, and the file may have been damaged or put back meanwhile.
     pub(super) fn last_state(&self, own: &mut Series<()>) -> Result<Result<State, journal::Loss>> {
-        let found = State::read(&self.files)?;
+        let found = State::read(&self.files);
         if !self.state.read().was_opened {
-            return Ok(found);
+            return found;
         }
-        if found.is_err() {
-            report(&self.files, &self.losses, journal::PATH);
+        match found {
+            Ok(Err(_)) => report(&self.files, &self.losses, journal::PATH),
+            Err(error) if !error.may_be_bad_sector() => return Err(error),
+            _ => {}
         }
+        self.remembered_state(own).map(Ok)
+    }
+
+    /// The state in memory, once all its unordered batches are on the disk.
+    fn remembered_state(&self, own: &mut Series<()>) -> Result<State> {
         let unordered = self.state.read().unordered();
         let moved = self.write_again(own, self.not_on_disk(unordered)?)?;
         // Memory learns of the copies before the journal, or each reopening that fails would add more.
         let mut state = self.state.write();
         state.own.extend(moved);
-        Ok(Ok(state.clone()))
+        Ok(state.clone())
     }
 
-    /// Those of `batches` that are not where they are said to be.
-    fn not_on_disk(&self, batches: Vec<(Digest, Kept)>) -> Result<Vec<(Digest, Kept)>> {
+    /// Those of `batches` that cannot be read where they are said to be.
+    fn not_on_disk(&self, batches: Vec<(Digest, Kept)>) -> Result<Vec<Missing>> {
         let mut lost = Vec::new();
         for (root, kept) in batches {
-            if self.find_own(&root, &kept)?.is_none() {
-                lost.push((root, kept));
+            match Seen::by(|| Ok(self.find_own(&root, &kept)?.is_some()))? {
+                Seen::Sound => {}
+                seen => lost.push((root, kept, seen)),
             }
         }
         Ok(lost)
@@ -101,13 +143,14 @@ impl Safety {
     fn write_again(
         &self,
         own: &mut Series<()>,
-        lost: impl IntoIterator<Item = (Digest, Kept)>,
+        lost: impl IntoIterator<Item = Missing>,
     ) -> Result<Vec<(Digest, Kept)>> {
         let mut moved = Vec::new();
-        for (root, kept) in lost {
+        for (root, kept, seen) in lost {
             let Some(bytes) = self.unordered.lock().get(&root).cloned() else { continue };
-            let path = segment_path(OWN_FOLDER, kept.location.segment);
-            report(&self.files, &self.losses, &path);
+            if matches!(seen, Seen::Damaged) {
+                report(&self.files, &self.losses, &segment_path(OWN_FOLDER, kept.location.segment));
+            }
             let frame = (root, bytes);
             if own.is_full_for(Draft::size_of(&frame)) {
                 own.roll()?;

@@ -9,7 +9,13 @@
 pub(crate) mod journal;
 mod mend;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -68,6 +74,8 @@ pub(crate) struct Safety {
     losses: Arc<Losses>,
     chunks: Arc<Chunks>,
     writer: Writer<Writing>,
+    /// Whether only [`Self::reopen`] may make a writer. It changes under the writer's lock.
+    is_stopped: AtomicBool,
 }
 
 struct Writing {
@@ -119,13 +127,15 @@ impl Safety {
             losses,
             chunks,
             writer: Writer::new(),
+            is_stopped: true.into(),
         }
     }
 
     /// Call it last, when all other series are open.
     pub fn reopen(&self, blocks: &Blocks, log_length: Slot) -> Result<Found> {
         self.writer.reset(|| {
-            let mut own = open_own(&self.files, &self.settings)?;
+            self.is_stopped.store(true, SeqCst);
+            let mut own = self.reopen_own()?;
             let state = match self.last_state(&mut own)? {
                 Ok(state) if self.is_backed(&state, blocks, log_length)? => state,
                 Err(Loss::Empty) => State::new(self.settings.owner(), Some(Loss::Empty)),
@@ -141,12 +151,11 @@ impl Safety {
                 state.log_length = state.log_length.max(ordered.unwrap_or_default());
                 self.losses.add(losses::Loss::LogEnd(state.log_length));
             }
-            let journal = self.rewrite(&state)?;
-            let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
-            let batches_in_segment = state.own.values().filter(in_last).count();
+            let writing = self.writing(&state, own)?;
             self.unordered.lock().retain(|root, _| state.own.contains_key(root));
             *self.state.write() = state;
-            Ok(Writing { journal, own, batches_in_segment })
+            self.is_stopped.store(false, SeqCst);
+            Ok(writing)
         })?;
         let state = self.state.read();
         Ok(match state.loss {
@@ -154,6 +163,13 @@ impl Safety {
             Some(Loss::Empty) => Found::Empty,
             Some(Loss::Damaged) => Found::Damaged,
         })
+    }
+
+    /// Makes a writer, with a new journal that says `state`.
+    fn writing(&self, state: &State, own: Series<()>) -> Result<Writing> {
+        let in_last = |kept: &&Kept| kept.location.segment == own.manifest.last;
+        let batches_in_segment = state.own.values().filter(in_last).count();
+        Ok(Writing { journal: self.rewrite(state)?, own, batches_in_segment })
     }
 
     /// Whether the disk has each unordered batch that `state` refers to. Ordering fetches a lost newest
@@ -200,7 +216,11 @@ impl Safety {
             }
             Ok(goes_on)
         };
-        self.writer.with(|| Err(Error::Stopped), work)
+        let stop = |error| {
+            self.is_stopped.store(true, SeqCst);
+            error
+        };
+        self.writer.with(|| Err(stop(Error::Stopped)), |writing| work(writing).map_err(stop))
     }
 
     fn write(&self, writing: &mut Writing, commit: &Commit, log_length: Slot) -> Result<()> {

@@ -121,7 +121,9 @@ impl Running {
 }
 
 fn maintain(store: &Store, steps: usize) {
-    (0..steps).for_each(|_| drop(store.maintain(Maintenance::Archive)));
+    for _ in 0..steps {
+        drop([Maintenance::Archive, Maintenance::StartFiles].map(|kind| store.maintain(kind)));
+    }
 }
 
 #[test]
@@ -282,6 +284,114 @@ fn a_journal_that_cannot_be_read_withholds_the_cue_and_stops_no_commit() {
     running.machine.disk.fail_reads(None);
     maintain(&running.store, STEPS_TO_SEARCH);
     assert!(!running.store.health().is_searching);
+}
+
+/// The other kinds of maintenance get no step, as when they wait for a bucket that hangs.
+#[test]
+fn the_journal_is_mended_within_a_minute_however_slow_the_archive_is() {
+    let running = Running::new(&Workload::new(), 0);
+    running.inflict(JOURNAL, Harm::Zeroed);
+    (0..600).for_each(|_| drop(running.store.maintain(Maintenance::StartFiles)));
+    running.restart("a minute later");
+}
+
+#[test]
+fn a_mending_that_fails_is_tried_again_though_nothing_is_committed() {
+    let workload = Workload::new();
+    for (harm, which) in HARMS.into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let running = Running::new(&workload, 0);
+        let Running { machine, store, .. } = &running;
+        let path = [JOURNAL, "own/manifest", &running.last_segment("own")][which].to_owned();
+        if !running.inflict(&path, harm) {
+            continue;
+        }
+        machine.disk.set_full(true);
+        maintain(store, STEPS_TO_SCRUB);
+        assert!(store.health().is_searching, "{path}, {harm:?}");
+        machine.disk.set_full(false);
+        maintain(store, STEPS_TO_SCRUB);
+        assert!(!store.health().is_searching, "{path}, {harm:?}");
+        store.commit(&Commit::default()).unwrap();
+        running.restart(&format!("{path}, {harm:?}"));
+    }
+}
+
+#[test]
+fn no_mending_lets_a_commit_follow_one_that_was_refused() {
+    for has_mending_failed in [false, true] {
+        let running = Running::new(&Workload::new(), 0);
+        let Running { machine, store, .. } = &running;
+        running.inflict(JOURNAL, Harm::Zeroed);
+        machine.disk.set_full(true);
+        maintain(store, if has_mending_failed { STEPS_TO_SCRUB } else { 0 });
+        store.commit(&record("never", "promised")).unwrap_err();
+        machine.disk.set_full(false);
+        maintain(store, STEPS_TO_SCRUB);
+        store.commit(&record("rests", "on it")).unwrap_err();
+        assert_eq!(store.reopen().unwrap(), running.records);
+    }
+}
+
+/// Each file that memory can replace, and each way in which it comes to that.
+#[test]
+fn what_lies_in_a_sector_that_cannot_be_read_is_written_anew_whenever_the_power_is_cut() {
+    let workload = Workload::new();
+    let own = Running::new(&workload, 0).last_segment("own");
+    for path in [JOURNAL, &own].into_iter().chain(NOTES) {
+        for (reopens, cuts) in [(false, false), (true, false), (false, true), (true, true)] {
+            for cut in 0.. {
+                let case = format!("{path}, reopens: {reopens}, cuts: {cuts}, write {cut}");
+                let running = Running::new(&workload, cut);
+                let Running { machine, store, records, .. } = &running;
+                let fault = ReadFault::BadSectorUntilReplaced(path.into(), 0..u64::MAX);
+                machine.disk.fail_reads(Some(fault));
+                if reopens {
+                    machine.disk.fail_writes(Some(""));
+                    store.commit(&record("never", "promised")).unwrap_err();
+                    store.reopen().unwrap_err();
+                    machine.disk.fail_writes(None);
+                }
+                let end = machine.disk.changes() + cut;
+                if cuts {
+                    machine.disk.cut_power_after(cut);
+                }
+                let reopened = reopens.then(|| store.reopen().ok());
+                maintain(store, STEPS_TO_SCRUB + STEPS_TO_SEARCH);
+                assert_eq!(store.health().damaged_files, [""; 0], "{case}");
+                if cuts && machine.disk.changes() > end {
+                    // The error turns out to be a passing one, so it must have cost nothing.
+                    machine.disk.fail_reads(None);
+                    running.restart(&case);
+                    continue;
+                }
+                assert!(reopened.is_none_or(|it| it.as_ref() == Some(records)), "{case}");
+                assert!(!store.health().is_searching, "{case}");
+                running.restart(&case);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_spell_of_failed_reads_is_no_damage_and_withholds_the_cue_only_while_it_lasts() {
+    let every_read = ReadFault::Passing { prefix: String::new(), good: 0, bad: u64::MAX };
+    for fault in [ReadFault::NoDescriptors, every_read] {
+        let running = Running::new(&Workload::new(), 0);
+        let Running { machine, store, .. } = &running;
+        maintain(store, STEPS_TO_SCRUB);
+        machine.disk.fail_reads(Some(fault));
+        maintain(store, STEPS_TO_SCRUB);
+        let files = machine.disk.files();
+        maintain(store, 2 * STEPS_TO_SCRUB);
+        assert_eq!(machine.disk.files(), files, "they grow");
+        assert!(store.health().is_searching && store.health().read_alarm.is_some());
+        store.commit(&Commit::default()).unwrap();
+        machine.disk.fail_reads(None);
+        maintain(store, 64);
+        assert_eq!((store.health().is_searching, store.health().damaged_files), (false, vec![]));
+        running.restart("after the spell");
+    }
 }
 
 #[test]

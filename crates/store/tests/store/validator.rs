@@ -159,6 +159,7 @@ impl<'a> Validator<'a> {
     pub fn maintain(&mut self) {
         self.store.maintain(Maintenance::Chunks).ok();
         self.store.maintain(Maintenance::Archive).ok();
+        self.store.maintain(Maintenance::StartFiles).ok();
     }
 
     /// What `status` makes of the stores.
