@@ -63,6 +63,8 @@ impl Caller {
     pub async fn over(socket: TcpStream, token: &'static str, window: u32) -> Self {
         let mut builder = h2::client::Builder::new();
         builder.initial_window_size(window).initial_connection_window_size(1 << 24);
+        // By default it hangs up on some 35,000 small frames that a starved test has yet to take.
+        builder.data_frame_budget(1 << 30);
         let (requests, connection) = builder.handshake(socket).await.unwrap();
         Self { token, requests, driver: tokio::spawn(async { _ = connection.await }) }
     }
