@@ -143,6 +143,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Late readers of a topic never caught up (partly open)](bug-late-readers-of-a-topic.md)
 - [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
 - [One reader of thinned slots held up the others](bug-recalls-without-turns.md)
+- [A reader with a rate got tiny thinned slots at a few percent of it](bug-recalls-charged-for-their-room.md)
 
 **Disks and archives**
 
@@ -270,6 +271,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Tests had been loosened until they passed](bug-loosened-tests.md)
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
 - [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)
+- [A test's client hung up on many small frames](bug-test-client-and-small-frames.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
 - [A test took the quorum away, and failed on the warning](bug-test-that-took-the-quorum-away.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)

@@ -13,12 +13,14 @@ use std::time::{Duration, Instant};
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
 use tidelog_core::{Body, CheckpointProof, Slot, ValidatorId};
-use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, Storage, slot_bytes};
+use tidelog_protocol::retrieval::{
+    Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
+};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::log_stores::LogStores;
-use super::recalls::{Payer, Recalls, Run, Turn};
+use super::recalls::{Payer, Recalls, Run, Turn, Weight};
 
 /// The newest entries stay in memory, where followers and receipts want them.
 const RECENT_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
@@ -264,12 +266,13 @@ impl Reader {
             return Ok(());
         }
         let (end, allowance) = (*self.0.retrieved.borrow(), self.0.recalls.allowance(payer, from));
-        let (slots, bytes) = self.on_disk(move |stores| plan(stores, from..end, allowance)).await?;
+        let (slots, weight) =
+            self.on_disk(move |stores| plan(stores, from..end, allowance)).await?;
         if slots.is_empty() {
             return Ok(());
         }
-        let turn = self.0.recalls.turn(payer, bytes).await;
-        let run = self.0.recalls.begin(payer.share, slots.clone(), bytes);
+        let turn = self.0.recalls.turn(payer, weight).await;
+        let run = self.0.recalls.begin(payer.share, slots.clone(), weight.room);
         for slot in (slots.start.0..slots.end.0).map(Slot) {
             self.in_memory(slot, None).inspect(|entry| run.offer(entry));
         }
@@ -374,7 +377,10 @@ impl Reader {
             if !is_certified {
                 if turn.is_none() {
                     let _place = payer.share.queue.lock().await;
-                    turn = Some(self.0.recalls.turn(payer, entry.header.length as usize).await);
+                    let bytes = entry.header.length as usize;
+                    turn = Some(
+                        self.0.recalls.turn(payer, Weight { room: bytes, download: bytes }).await,
+                    );
                 }
                 self.request(Input::RecallEvidence(slot))?;
             }
@@ -423,19 +429,23 @@ impl Reader {
 
 /// The start of `slots` that weighs at most `allowance`, or else the first slot, and its weight. It is
 /// empty while the first slot's block is missing.
-fn plan(stores: &LogStores, slots: Range<Slot>, allowance: usize) -> (Range<Slot>, usize) {
-    let overhead = slot_bytes(stores.store().thresholds());
-    let (mut end, mut bytes, mut block) = (slots.start, 0, stores.block_of(slots.start));
+fn plan(stores: &LogStores, slots: Range<Slot>, allowance: Weight) -> (Range<Slot>, Weight) {
+    let thresholds = stores.store().thresholds();
+    let (mut end, mut weight) = (slots.start, Weight::default());
+    let mut block = stores.block_of(slots.start);
     while end < slots.end {
         block = block.filter(|it| it.block.contains(end)).or_else(|| stores.block_of(end));
         let Some(header) = block.as_ref().and_then(|it| it.header(end)) else { break };
-        let more = bytes + header.length as usize + overhead;
-        if bytes > 0 && more > allowance {
+        let more = Weight {
+            room: weight.room + header.length as usize + slot_bytes(thresholds),
+            download: weight.download + header.length as usize + download_overhead(thresholds),
+        };
+        if end > slots.start && (more.room > allowance.room || more.download > allowance.download) {
             break;
         }
-        (end, bytes) = (end.next(), more);
+        (end, weight) = (end.next(), more);
     }
-    (slots.start..end, bytes)
+    (slots.start..end, weight)
 }
 
 /// The entries at the start of `slots`, until one is missing or they weigh `max_bytes`.

@@ -74,6 +74,15 @@ pub struct Payer<'a> {
     pub bytes_per_s: Option<u64>,
 }
 
+/// What some slots take, or may take.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Weight {
+    /// Their room in the buffer, of which even a tiny slot takes much.
+    pub room: usize,
+    /// Their bytes on the link, which count against the client's rate.
+    pub download: usize,
+}
+
 impl Share {
     /// The run that has or awaits `slot`, which is hereby asked for.
     pub(super) fn ask(&self, slot: Slot) -> Option<Arc<Run>> {
@@ -210,15 +219,15 @@ impl Recalls {
         kept.iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// How many bytes a run from `slot` may have. It has that slot in any case.
-    pub fn allowance(&self, payer: Payer<'_>, slot: Slot) -> usize {
+    /// What a run from `slot` may weigh. It has that slot in any case.
+    pub fn allowance(&self, payer: Payer<'_>, slot: Slot) -> Weight {
         let is_under_way = |it: &&Arc<Run>| it.state.lock().done_at.is_none();
         let under_way = self.under_way.lock().iter().filter(is_under_way).count();
         let kept: usize = self.kept().iter().map(|run| run.held()).sum();
         let runs = payer.share.runs.lock();
         let Some((last, done_at)) = runs.iter().find_map(|it| Some((it, it.leads_to(slot)?)))
         else {
-            return 0;
+            return Weight::default();
         };
         let earned = match done_at.elapsed() {
             took if took < PROMPT => (GROWTH * last.bytes).max(LEAST_AHEAD),
@@ -229,15 +238,15 @@ impl Recalls {
         let is_ahead = |it: &&Arc<Run>| it.held() > 0 && it.slots.start.next() < it.slots.end;
         let own = runs.iter().filter(is_ahead).filter(|it| !Arc::ptr_eq(it, last)).count();
         let part = ONE_RECALL_BYTES / (1 + under_way.max(own));
-        let by_rate = payer.bytes_per_s.map_or(usize::MAX, |rate| rate as usize);
+        let download = payer.bytes_per_s.map_or(usize::MAX, |rate| rate as usize);
         let free = (KEPT_BYTES_OF_ALL + last.held()).saturating_sub(kept);
-        earned.min(part).min(free / 2).min(by_rate)
+        Weight { room: earned.min(part).min(free / 2), download }
     }
 
-    /// Waits until `bytes` may be recalled for `payer`, and charges them. The caller holds the client's queue.
-    pub async fn turn(&self, payer: Payer<'_>, bytes: usize) -> Turn {
+    /// Waits until `weight` may be recalled for `payer`, and charges it. The caller holds the client's queue.
+    pub async fn turn(&self, payer: Payer<'_>, weight: Weight) -> Turn {
         let take = async |room: &Arc<Semaphore>, least| {
-            let bytes = bytes.clamp(least, ONE_RECALL_BYTES) as u32;
+            let bytes = weight.room.clamp(least, ONE_RECALL_BYTES) as u32;
             room.clone().acquire_many_owned(bytes).await.expect("it is never closed")
         };
         // Only its debts are waited for, so a client that hangs up here has spent nothing.
@@ -245,7 +254,10 @@ impl Recalls {
         let own = take(&payer.share.room, LEAST_OF_CLIENT).await;
         let common = take(&self.room, LEAST_OF_ALL).await;
         if let Some(rate) = payer.bytes_per_s {
-            payer.share.rate.overdraw(Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64));
+            payer
+                .share
+                .rate
+                .overdraw(Duration::from_secs_f64(weight.download as f64 / rate.max(1) as f64));
         }
         [own, common]
     }

@@ -32,10 +32,17 @@ pub const RECALL_BYTES: usize = 32 << 20;
 pub const ONE_RECALL_BYTES: usize = RECALL_BYTES / 2;
 /// The least that a slot is charged beyond its bytes, which bounds their number too.
 const SLOT_BYTES: usize = 16 << 10;
+/// A generous guess at what an answer adds to each chunk and its path.
+const CHUNK_FRAMING_BYTES: usize = 128;
 /// About the most that one task judges, so that several threads can share a range.
 const JUDGE_BYTES: usize = 2 << 20;
 /// About the most that one task appends.
 const APPEND_BYTES: usize = 16 << 20;
+
+/// About what it takes beyond a batch's bytes to download it as chunks: their paths and their framing.
+pub fn download_overhead(thresholds: Thresholds) -> usize {
+    thresholds.k * (path_bytes(thresholds) + CHUNK_FRAMING_BYTES)
+}
 
 /// What a slot is charged in the buffer beyond its bytes.
 pub fn slot_bytes(thresholds: Thresholds) -> usize {

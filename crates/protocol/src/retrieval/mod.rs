@@ -36,7 +36,9 @@ mod ticket;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::backlog::Backlog;
-pub use self::buffer::{BUFFER_BYTES, ONE_RECALL_BYTES, RECALL_BYTES, slot_bytes};
+pub use self::buffer::{
+    BUFFER_BYTES, ONE_RECALL_BYTES, RECALL_BYTES, download_overhead, slot_bytes,
+};
 pub(crate) use self::buffer::{DownloadBuffer, Failed};
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::holdings::Holdings;

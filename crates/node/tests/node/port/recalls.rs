@@ -12,10 +12,11 @@ use tidelog_core::{Slot, ValidatorId};
 use tidelog_node::port::ClientEntry;
 
 use super::raw::{client, listing};
-use crate::cluster::{Cluster, eventually, own_address, pinned};
+use crate::cluster::{Cluster, LONG, eventually, own_address, pinned};
 
 const BATCH_BYTES: u64 = 500_000;
 const SLOW_BYTES_PER_S: u64 = 300_000;
+const FRUGAL_BYTES_PER_S: u64 = 2000;
 /// More than one recall takes.
 const THINNED: usize = 40;
 
@@ -29,12 +30,21 @@ struct Thinned {
 
 impl Thinned {
     async fn new() -> Self {
+        Self::after_tiny_slots(0).await
+    }
+
+    /// The log has `tiny` more slots after the own one.
+    async fn after_tiny_slots(tiny: u64) -> Self {
         let slow = ClientEntry { read_bytes_per_s: Some(SLOW_BYTES_PER_S), ..client("slow") };
-        let clients = listing([client("light"), client("hog"), slow]);
+        let frugal = ClientEntry { read_bytes_per_s: Some(FRUGAL_BYTES_PER_S), ..client("frugal") };
+        let clients = listing([client("light"), client("hog"), slow, frugal]);
         let mut cluster = Cluster::start_at(own_address(), clients, None);
         cluster.restart_with_log_budget(0, 16);
         let (light, home) = (light(&cluster), cluster.pinned(1));
         let own = light.submit("own".into()).await.unwrap().position.slot;
+        for number in 0..tiny {
+            home.submit(number.to_string().into()).await.unwrap();
+        }
         let mut others = Vec::new();
         for number in 0..THINNED as u8 + 26 {
             let saved = home.submit(vec![number; BATCH_BYTES as usize].into()).await.unwrap();
@@ -101,6 +111,18 @@ async fn what_is_fetched_for_a_client_is_held_to_its_rate() {
     // It may be ahead by a burst and a batch.
     let allowed = (start.elapsed().as_secs() + 2) * SLOW_BYTES_PER_S + BATCH_BYTES;
     assert!(downloaded < allowed, "{downloaded} bytes in {:?}", start.elapsed());
+}
+
+#[tokio::test]
+async fn a_tiny_slot_is_charged_what_it_takes_to_download_and_not_its_room_in_memory() {
+    let log = Thinned::after_tiny_slots(30).await;
+    // Their downloads take 7 s of its rate, and their room would take four minutes.
+    let all = async {
+        for tiny in 1..=30 {
+            log.served("frugal", log.own.plus(tiny)).await;
+        }
+    };
+    tokio::time::timeout(LONG, all).await.unwrap();
 }
 
 #[tokio::test]
