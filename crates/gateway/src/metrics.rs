@@ -80,7 +80,7 @@ impl Metrics {
         let pending = gauge("pending", "Payments without an outcome");
         let pending_bytes = gauge("pending_bytes", "Their memory");
         gauge("pending_limit_bytes", "The limit of that").set(limits.pending_bytes as i64);
-        let disk_bytes = gauge("disk_bytes", "The outbox's records, without the index");
+        let disk_bytes = gauge("disk_bytes", "The outbox's records, and the excess of their index");
         gauge("disk_limit_bytes", "The limit of that").set(limits.disk_bytes as i64);
         let disk_free_bytes = gauge("disk_free_bytes", "The room on the outbox's disk");
         let help = "When the keys that will be forgotten next were settled, or 0";

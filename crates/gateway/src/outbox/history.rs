@@ -25,6 +25,7 @@ struct Record {
 
 struct ClosedSegment {
     bytes: u64,
+    keys: u64,
     end_time: u64,
 }
 
@@ -34,6 +35,7 @@ pub struct History {
     /// From the log's first segment on. All of them are in the index.
     closed: VecDeque<ClosedSegment>,
     closed_bytes: u64,
+    closed_keys: u64,
     /// The synced keys of the segment after those, and the time of its latest record.
     recent: HashMap<KeyHash, Place>,
     recent_time: u64,
@@ -51,9 +53,9 @@ impl History {
         name: u64,
         segment_bytes: u64,
     ) -> Result<Self, Error> {
-        let log = RecordLog::open(disk, FOLDER, segment_bytes)?;
+        let log = RecordLog::open(disk.clone(), FOLDER, segment_bytes)?;
         let (first, last) = log.segments().into_inner();
-        let mut index = Index::open(&folder.join(index::FOLDER), name, first)?;
+        let mut index = Index::open(disk, &folder.join(index::FOLDER), name, first)?;
         // The records were put back from a backup, and the index was not.
         if index.end_time(last)?.is_some() {
             return Err(Error::PutBack(FOLDER));
@@ -64,6 +66,7 @@ impl History {
             index,
             closed: VecDeque::new(),
             closed_bytes: 0,
+            closed_keys: 0,
             recent: HashMap::new(),
             recent_time: 0,
             last_with_aliases: None,
@@ -77,7 +80,8 @@ impl History {
                 if has_aliases {
                     history.last_with_aliases = Some(segment);
                 }
-                history.count_closed(end_time)?;
+                let keys = history.index.keys(segment, last - first)?;
+                history.count_closed(end_time, keys)?;
                 continue;
             }
             for (location, record) in history.log.scan(segment)? {
@@ -156,19 +160,25 @@ impl History {
     fn close_recent(&mut self) -> Result<(), Error> {
         let (segment, end_time) = (self.recent_segment(), std::mem::take(&mut self.recent_time));
         let has_aliases = self.last_with_aliases == Some(segment);
+        let keys = self.recent.len() as u64;
         self.index.add(segment, end_time, has_aliases, self.recent.drain())?;
-        self.count_closed(end_time)
+        self.count_closed(end_time, keys)
     }
 
-    fn count_closed(&mut self, end_time: u64) -> Result<(), Error> {
+    fn count_closed(&mut self, end_time: u64, keys: u64) -> Result<(), Error> {
         let bytes = self.log.size(self.recent_segment())?;
-        self.closed.push_back(ClosedSegment { bytes, end_time });
+        self.closed.push_back(ClosedSegment { bytes, keys, end_time });
         self.closed_bytes += bytes;
+        self.closed_keys += keys;
         Ok(())
     }
 
     pub fn bytes(&self) -> u64 {
         self.closed_bytes + self.log.last_size()
+    }
+
+    pub fn keys(&self) -> u64 {
+        self.closed_keys + self.recent.len() as u64
     }
 
     pub fn first_segment(&self) -> u32 {
@@ -216,6 +226,7 @@ impl History {
     pub fn forget_oldest(&mut self) -> Result<(), Error> {
         if let Some(segment) = self.closed.pop_front() {
             self.closed_bytes -= segment.bytes;
+            self.closed_keys -= segment.keys;
             self.log.delete_first()?;
             self.index.forget_before(self.first_segment());
         }

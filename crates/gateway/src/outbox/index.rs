@@ -5,7 +5,8 @@
 //! that is damaged is deleted and made anew.
 //!
 //! Each segment adds a run of tables, and a thread of fjall's merges the runs. That thread ends at its
-//! first error, so the outbox then halts, and its next opening starts another.
+//! first error, so the outbox then halts, and its next opening starts another, if the disk has
+//! room for a merge. One that fails would fill the disk, and halt the outbox again.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,12 +19,12 @@ use fjall::compaction::filter::{
     CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
 };
 use fjall::config::PartitioningPolicy;
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, SeqNo};
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, codec};
-use tidelog_store::Location;
+use tidelog_store::{Disk, Location};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Error;
@@ -37,6 +38,10 @@ const SHORTAGES: [Errno; 6] =
 /// So many unmerged runs are a pile: one for every second segment, but within these bounds. fjall begins
 /// to merge at 4, and its list of tables counts the runs in one byte.
 const PILE: RangeInclusive<usize> = 8..=128;
+/// The disk for one key: 40 bytes, as much again while its table is merged, and a margin.
+pub const BYTES_PER_KEY: u64 = 96;
+/// fjall's thread merges a large index in parts, which are smaller than this.
+const LARGEST_MERGE: u64 = 1 << 30;
 
 /// The first half of the hash of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,6 +79,9 @@ pub struct Index {
     tree: Keyspace,
     database: Database,
     floor: Floor,
+    /// Tells how much room there is.
+    disk: Arc<dyn Disk>,
+    has_thread: bool,
     /// Declared last, so that it acts when the database is closed.
     folder: Folder,
 }
@@ -81,12 +89,20 @@ pub struct Index {
 impl Index {
     /// Opens the index of the outbox called `name`, whose history begins with the segment `first`. That
     /// of another outbox is ignored.
-    pub fn open(path: &Path, name: u64, first: u32) -> Result<Self, Error> {
+    pub fn open(disk: Arc<dyn Disk>, path: &Path, name: u64, first: u32) -> Result<Self, Error> {
         let floor = Floor(Arc::new(first.into()));
         let mut folder = Folder { path: path.into(), keep: true };
         folder.watch(check_lists_of_tables(path).map_err(Into::into))?;
-        let (database, tree) = folder.watch(open_tree(path, name, floor.clone()))?;
-        Ok(Self { tree, database, floor, folder })
+        // This deletes what a failed merge has left, so only then is the room known.
+        let (mut database, mut tree) = folder.watch(open_tree(path, name, floor.clone(), 0))?;
+        let has_thread = has_room(&*disk, tree.disk_space().min(LARGEST_MERGE));
+        if has_thread {
+            drop((tree, database));
+            (database, tree) = folder.watch(open_tree(path, name, floor.clone(), 1))?;
+        } else {
+            tracing::warn!("the disk has no room to compact the index of keys");
+        }
+        Ok(Self { tree, database, floor, disk, has_thread, folder })
     }
 
     /// Frees room on a full disk, where nobody has the index at `path` open. What a failed compaction
@@ -122,6 +138,12 @@ impl Index {
         self.get(&name_of_alias_flag(segment))
     }
 
+    /// How many keys `segment` has. If an earlier version has indexed it, its share as one of `segments`.
+    pub fn keys(&mut self, segment: u32, segments: u32) -> Result<u64, Error> {
+        let counted = self.get(&name_of_key_count(segment))?;
+        Ok(counted.unwrap_or_else(|| self.tree.approximate_len() as u64 / u64::from(segments)))
+    }
+
     fn get<T: DeserializeOwned>(&mut self, name: &[u8]) -> Result<Option<T>, Error> {
         let stored = self.folder.watch(self.tree.get(name))?;
         let stored = stored.filter(|stored| self.floor.keeps(stored));
@@ -135,14 +157,18 @@ impl Index {
         segment: u32,
         end_time: u64,
         has_aliases: bool,
-        places: impl Iterator<Item = (KeyHash, Place)>,
+        places: impl ExactSizeIterator<Item = (KeyHash, Place)>,
     ) -> Result<(), Error> {
         let number = segment.to_be_bytes();
+        let count = (name_of_key_count(segment).into(), codec::encode(&(places.len() as u64)));
         let keys = places.map(|(key, place)| (key.0.into(), codec::encode(&place)));
         let marker = (number.into(), codec::encode(&end_time));
         let flag = (name_of_alias_flag(segment).into(), codec::encode(&has_aliases));
-        let entries: BTreeMap<fjall::Slice, _> = keys.chain([marker, flag]).collect();
+        let entries: BTreeMap<fjall::Slice, _> = keys.chain([marker, flag, count]).collect();
         let ingest = || {
+            // fjall would keep merged tables until its next merge has ended, for snapshots. We take none.
+            let tree = &self.tree.tree;
+            tree.get_version_history_lock().maintenance(self.tree.path(), SeqNo::MAX)?;
             let mut ingestion = self.tree.start_ingestion()?;
             for (name, value) in entries {
                 ingestion.write(name, [&number[..], &value].concat())?;
@@ -152,15 +178,29 @@ impl Index {
         self.folder.watch(ingest())?;
         self.merge_pile(segment)?;
         // Only this call tells that the thread has ended. It does not tell why, so the index is kept.
-        let is_compacted = self.database.persist(PersistMode::Buffer);
-        is_compacted.map_err(|_| Error::Index("its compaction has stopped".into()))
+        let has_ended = self.database.persist(PersistMode::Buffer).is_err();
+        // With room to spare, so that the next opening is sure to start one.
+        let needed = self.tree.disk_space().min(LARGEST_MERGE) / 4 * 5;
+        let may_start = !self.has_thread && has_room(&*self.disk, needed);
+        if has_ended || may_start {
+            return Err(Error::Index("its compaction has stopped".into()));
+        }
+        Ok(())
     }
 
     /// Merges the runs here and now if they have piled up. `last` is the history's last segment.
     pub fn merge_pile(&mut self, last: u32) -> Result<(), Error> {
-        let segments = last.saturating_sub(self.floor.0.load(Relaxed)) as usize;
-        if self.tree.tree.l0_run_count() < (segments / 2).clamp(*PILE.start(), *PILE.end()) {
+        let (first, runs) = (self.floor.0.load(Relaxed), self.tree.tree.l0_run_count());
+        let segments = last.saturating_sub(first) as usize;
+        if runs < (segments / 2).clamp(*PILE.start(), *PILE.end()) {
             return Ok(());
+        }
+        // A merge without room ends in a new index, which is smaller only if this has forgotten keys.
+        if runs < *PILE.end() && !has_room(&*self.disk, self.tree.disk_space()) {
+            let forgotten = self.tree.contains_key(first.wrapping_sub(1).to_be_bytes());
+            if !self.folder.watch(forgotten)? {
+                return Ok(());
+            }
         }
         let merged = self.tree.major_compact();
         // Even for a lack of room it is given up, since the pile itself may be what takes the room.
@@ -172,6 +212,15 @@ impl Index {
     pub fn forget_before(&self, segment: u32) {
         self.floor.0.store(segment, Relaxed);
     }
+}
+
+/// A disk that cannot tell is tried.
+fn has_room(disk: &dyn Disk, bytes: u64) -> bool {
+    disk.room().ok().is_none_or(|room| room >= bytes)
+}
+
+fn name_of_key_count(segment: u32) -> Vec<u8> {
+    [&segment.to_be_bytes()[..], b"keys"].concat()
 }
 
 fn name_of_alias_flag(segment: u32) -> Vec<u8> {
@@ -201,10 +250,15 @@ fn check_lists_of_tables(index: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn open_tree(path: &Path, name: u64, floor: Floor) -> fjall::Result<(Database, Keyspace)> {
+fn open_tree(
+    path: &Path,
+    name: u64,
+    floor: Floor,
+    threads: usize,
+) -> fjall::Result<(Database, Keyspace)> {
     let database = Database::builder(path)
         .cache_size(CACHE_BYTES)
-        .worker_threads(1)
+        .worker_threads_unchecked(threads)
         .with_compaction_filter_factories(Arc::new(move |_| Some(Arc::new(floor.clone()))))
         .open()?;
     // A miss in the cache then reads one small part of a table's filter, and not all of it.

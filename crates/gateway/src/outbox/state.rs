@@ -315,7 +315,12 @@ impl Outbox {
     /// How much it holds.
     pub fn usage(&self) -> Usage {
         let (standing, waits) = (self.residence.standing(), self.pending.has_unstamped());
-        let disk_bytes = self.pending.bytes() + self.history.bytes();
+        let records = self.pending.bytes() + self.history.bytes();
+        // A disk that cannot tell counts as full.
+        let disk_free_bytes = self.residence.disk.room().unwrap_or(0);
+        let keys = self.history.keys() + self.pending.count() as u64;
+        let disk_bytes =
+            records + self.limits.index_excess(keys, records.saturating_add(disk_free_bytes));
         let age = |time| Duration::from_secs(self.time().saturating_sub(time));
         let oldest_age = self.history.oldest_time().map(age);
         let may_forget = oldest_age.is_some_and(|age| age >= self.limits.keep);
@@ -325,8 +330,7 @@ impl Outbox {
             has_unstamped: waits && standing == Standing::AtHome,
             has_held: waits && standing != Standing::AtHome,
             disk_bytes,
-            // A disk that cannot tell counts as full.
-            disk_free_bytes: self.residence.disk.room().unwrap_or(0),
+            disk_free_bytes,
             oldest_age,
             is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,
             standing,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::index::BYTES_PER_KEY;
 use super::standing::Standing;
 use crate::Refusal;
 
@@ -10,11 +11,23 @@ use crate::Refusal;
 pub struct Limits {
     /// Memory for pending payments. It can be passed by one request.
     pub pending_bytes: u64,
-    /// Disk for all records. It can be passed by the settlements of what is pending.
+    /// Disk for [`Usage::disk_bytes`]. It can be passed by the settlements of what is pending.
     pub disk_bytes: u64,
     /// How long a key is remembered at the least, from when its payment was settled. Only the
     /// time for which a gateway runs counts.
     pub keep: Duration,
+}
+
+impl Limits {
+    /// What the index of `keys` takes from the budget, if records and free room add up to `disk`.
+    ///
+    /// A disk has a quarter more than the budget. The index has half of that, and all that the disk has
+    /// beyond. The other half is for forgotten keys that it still holds, and the proofs of what is pending.
+    /// Keys are counted and not files, since forgetting does not shrink those at once.
+    pub(super) fn index_excess(&self, keys: u64, disk: u64) -> u64 {
+        let beyond = disk.saturating_sub(self.disk_bytes).saturating_sub(self.disk_bytes / 4);
+        (keys * BYTES_PER_KEY).saturating_sub(self.disk_bytes / 8).saturating_sub(beyond)
+    }
 }
 
 /// How much it holds, and what it waits for.
@@ -28,7 +41,7 @@ pub struct Usage {
     pub has_unstamped: bool,
     /// Whether some wait to be stamped, and its standing forbids that.
     pub has_held: bool,
-    /// The records on the disk.
+    /// The records on the disk, and what their index needs beyond the room that it has.
     pub disk_bytes: u64,
     /// The room on that disk.
     pub disk_free_bytes: u64,

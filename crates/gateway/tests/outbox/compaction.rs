@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
-use fjall::{Database, KeyspaceCreateOptions};
-use tidelog_gateway::outbox::{Limits, Outbox};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use tidelog_gateway::Refusal;
+use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
 
-use crate::fixture::{Folder, LIMITS, at, offer, outcome, pay, saved_at, validity};
+use crate::fixture::{Folder, HOUR, LIMITS, at, offer, outcome, pay, saved_at, validity};
 
 fn tables(folder: &Folder) -> Vec<PathBuf> {
     let found = fs::read_dir(folder.real.path().join("index/keyspaces/1/tables")).unwrap();
@@ -65,6 +66,11 @@ fn piled_up(runs: u32) -> Folder {
     let index = index.worker_threads_unchecked(0).open().unwrap();
     let name = index.list_keyspace_names().remove(0);
     let tree = index.keyspace(&name, KeyspaceCreateOptions::default).unwrap();
+    add_runs(&tree, runs);
+    folder
+}
+
+fn add_runs(tree: &Keyspace, runs: u32) {
     for _ in 0..runs {
         let mut ingestion = tree.start_ingestion().unwrap();
         for key in (0..1000_u32).map(|it| [&[0xff; 12][..], &it.to_be_bytes()].concat()) {
@@ -72,7 +78,6 @@ fn piled_up(runs: u32) -> Folder {
         }
         ingestion.finish().unwrap();
     }
-    folder
 }
 
 #[test]
@@ -111,4 +116,80 @@ fn a_pile_of_more_than_255_tables_makes_no_key_unknown() {
     let folder = piled_up(260);
     let mut outbox = folder.open();
     assert!((0..45).all(|key| outcome(&mut outbox, key) == Some(at(key))));
+}
+
+/// Settles a thousand payments that are so small that their index is a large part of them.
+fn pay_small(outbox: &mut Outbox, first: u64, now: u64) -> Result<(), Refusal> {
+    let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], b"pay 10").unwrap();
+    outbox.accept(&Vec::from_iter((first..first + 1000).map(draft)), now)?;
+    let envelopes = outbox.stamp(validity(0))?.iter().map(|it| it.bytes().clone()).collect();
+    outbox.settle(Settlement::expired(envelopes), now)?;
+    outbox.sync().unwrap();
+    Ok(())
+}
+
+#[test]
+fn a_quarter_more_than_the_budget_holds_small_payments_and_a_merge_of_their_index() {
+    const DISK: u64 = 10_000_000;
+    let limits = Limits { disk_bytes: DISK / 5 * 4, ..LIMITS };
+    let folder = Folder::new(0);
+    folder.disk.leave_room(DISK);
+    let mut outbox = folder.open_with(limits).unwrap();
+    let end = (0..).step_by(1000).find(|first| pay_small(&mut outbox, *first, 0).is_err()).unwrap();
+    drop(outbox);
+
+    let index = Database::builder(folder.real.path().join("index"));
+    drop(index.worker_threads_unchecked(0).open().unwrap());
+    let index: u64 = tables(&folder).iter().map(|it| it.metadata().unwrap().len()).sum();
+    let records: u64 = folder.disk.files().values().sum();
+    assert!((DISK / 2..DISK).contains(&(records + 2 * index)), "{records} and {index}");
+
+    let mut outbox = folder.open_with(limits).unwrap();
+    assert_eq!(pay_small(&mut outbox, end, HOUR - 1), Err(Refusal::Full));
+    assert!((0..end).all(|key| outcome(&mut outbox, key).is_some()));
+    // It forgets no more than it must.
+    pay_small(&mut outbox, end, HOUR).unwrap();
+    assert!((end / 4..end).all(|key| outcome(&mut outbox, key).is_some()));
+}
+
+#[test]
+fn merged_tables_are_deleted_with_the_next_segment() {
+    let folder = piled_up(40);
+    let mut outbox = folder.open();
+    pay(&mut outbox, 100..120, 0).unwrap();
+    assert!(tables(&folder).len() < 20);
+    assert!((0..45).all(|key| outcome(&mut outbox, key) == Some(at(key))));
+}
+
+/// A merge that fails fills the disk, and so would halt the outbox after each opening.
+#[test]
+fn no_merge_is_begun_without_room_for_it() {
+    let folder = Folder::new(0);
+    let limits = Limits { disk_bytes: 8_000_000, ..LIMITS };
+    let mut outbox = folder.open_with(limits).unwrap();
+    (0..20).for_each(|it| pay_small(&mut outbox, it * 1000, 0).unwrap());
+    drop(outbox);
+    let index = Database::builder(folder.real.path().join("index"));
+    let index = index.worker_threads_unchecked(0).open().unwrap();
+    let name = index.list_keyspace_names().remove(0);
+    let tree = index.keyspace(&name, KeyspaceCreateOptions::default).unwrap();
+    tree.major_compact().unwrap();
+    // Enough runs for fjall to merge them, and too few for a pile.
+    add_runs(&tree, 5);
+    drop((tree, index));
+
+    folder.disk.leave_room(100_000);
+    let mut outbox = folder.open_with(limits).unwrap();
+    assert!((0..20_000).all(|key| outcome(&mut outbox, key).is_some()));
+    assert_eq!(tables(&folder).len(), 6);
+    drop(outbox);
+    let mut outbox = folder.open_with(limits).unwrap();
+    assert_eq!(tables(&folder).len(), 6);
+
+    // With room again, it halts once to get its compaction back.
+    folder.disk.leave_room(1 << 40);
+    let halted_at = (20_000..21_000).find(|key| try_to_pay(&mut outbox, *key).is_none()).unwrap();
+    drop(outbox);
+    let mut outbox = folder.open_with(limits).unwrap();
+    assert!((halted_at + 1..halted_at + 1000).all(|key| try_to_pay(&mut outbox, key).is_some()));
 }
