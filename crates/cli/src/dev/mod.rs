@@ -197,7 +197,8 @@ fn create_first_outbox(args: &Args, cluster: &Cluster) -> Result<()> {
         let config = Config::load(&args.folder(id).join("node.toml"));
         config.is_ok_and(|it| Store::is_unused(it.data()))
     };
-    if !args.outbox().exists() && cluster.committee.thresholds().validators().all(is_unused) {
+    // Also if its folder is there, which is all that a kill may have left. An outbox is left as it is.
+    if cluster.committee.thresholds().validators().all(is_unused) {
         let disk: Arc<dyn Disk> = Arc::new(FolderDisk::open(args.outbox())?);
         Outbox::create(&disk, cluster.committee.id())?;
     }

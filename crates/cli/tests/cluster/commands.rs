@@ -100,6 +100,16 @@ async fn the_first_dev_gets_a_gateway_although_a_client_submits_while_it_starts(
 }
 
 #[test]
+fn dev_finishes_an_outbox_that_a_killed_first_dev_has_only_begun() {
+    let cluster = Cluster::created(4);
+    std::fs::create_dir(cluster.path(".tidelog/dev-gateway")).unwrap();
+    let mut dev = Process(cluster.command(&["dev"]).stdout(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+    let greeting: Vec<_> = lines.take_while(|line| !line.contains("Ctrl-C")).collect();
+    assert!(greeting.iter().any(|line| line.contains("The gateway serves")), "{greeting:?}");
+}
+
+#[test]
 fn validators_do_not_outlive_a_dev_that_is_killed() {
     let cluster = Cluster::empty(4);
     drop(dev(&cluster));
