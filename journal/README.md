@@ -126,7 +126,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A log that a repair cut back was not retrieved again](bug-unnoticed-cut-back.md)
 - [Scattered damage was repaired at one run of slots a second](bug-scattered-damage.md)
 - [Repairs of a lost archive filled the disk](bug-repairs-that-filled-the-disk.md)
-- [A restored archive served its slots up to a hundred times slower](bug-repairs-in-overlapping-packs.md)
+- [A restored archive served its slots up to a hundred times slower (partly open)](bug-repairs-in-overlapping-packs.md)
 - [The check of the chunk store raised a false alarm, and kept a true one from `fsck`](bug-check-of-the-chunk-stores-start.md)
 - [The chunks of an earlier disk passed for those of its successor](bug-chunks-of-an-earlier-disk.md)
 - [One answer of a liar took 2 GB](bug-answer-takes-gigabytes.md)

@@ -1,4 +1,4 @@
-# A restored archive served its slots up to a hundred times slower
+# A restored archive served its slots up to a hundred times slower (partly open)
 
 ## How it showed
 Two testers found it independently, on real processes with budgets of 16 MB. After a validator had restored its archive under load, a page of old slots took 21 s in place of 1.3 with one validator down.
@@ -11,10 +11,22 @@ Up to 39 packs lay over each slot. A read fetches all of those, and a peer's req
 ## Fix
 A segment is cut at its two widest steps between slots. In the testers' two cases at most 4 and 5 packs then lay over a slot, and with two validators down all 4,013 slots were read in 11 s.
 
-A first fix cut at every step of over four slots. That made five times as many packs, and in one run on a busy machine the restoring took over 90 s, where it had taken 4 to 10.
-
 ## Test
 `repairs_that_come_among_new_slots_leave_no_pile_of_packs_over_the_slots_between`, in the store's `whole_log.rs`. Without the fix, 35 packs lie over its slot.
 
 ## Cost
 A segment with repairs takes up to two more puts. Packs that earlier releases wrote stay as they are, and so stay slow.
+
+## What is left
+A third tester showed that two cuts are too few beside eight readers of random old slots. Each such read repairs its one slot, since [recalls take turns](bug-recalls-without-turns.md). That also slows the restoration.
+One run each, on a busy machine:
+
+| | most packs over a slot | until the cue | read with two validators down |
+| --- | --- | --- | --- |
+| no cut, before those turns | 39 | 12 to 14 s | 882 slots in 66 s |
+| a cut at every step of over four slots, before them | 3 | 66 to 79 s | not measured |
+| the same, with them | 3 | not within 200 s | not measured |
+| two cuts, with them, as it is now | 40 | 55 to 64 s | 933 slots in 75 s |
+
+A late cue is the greater harm, so the two cuts stay, and `nor_do_repairs_that_readers_cause_here_and_there` is expected to fail.
+Not yet tried: to leave a reader's slot to the repair that goes in order. That should cure both, but a receipt may need that slot's leaf to be written.
