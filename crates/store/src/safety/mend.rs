@@ -16,6 +16,10 @@ use crate::{
     start_files::{Seen, mend_series, report},
 };
 
+/// A batch that cannot be read is written again only so often. If its copies fail too, the fault is not in
+/// one sector, and more of them would fill the disk.
+const MOST_COPIES: u8 = 2;
+
 /// An own batch that a start would not get.
 type Missing = (Digest, Kept, Seen);
 
@@ -127,12 +131,14 @@ impl Safety {
         Ok(state.clone())
     }
 
-    /// Those of `batches` that cannot be read where they are said to be.
+    /// Those of `batches` that cannot be read where they are said to be. It fails if a copy would not help.
     fn not_on_disk(&self, batches: Vec<(Digest, Kept)>) -> Result<Vec<Missing>> {
+        let is_spent = |root| self.copies.lock().get(&root).is_some_and(|it| *it >= MOST_COPIES);
         let mut lost = Vec::new();
         for (root, kept) in batches {
             match Seen::by(|| Ok(self.find_own(&root, &kept)?.is_some()))? {
                 Seen::Sound => {}
+                Seen::Unreadable(error) if is_spent(root) => return Err(error),
                 seen => lost.push((root, kept, seen)),
             }
         }
@@ -145,11 +151,13 @@ impl Safety {
         own: &mut Series<()>,
         lost: impl IntoIterator<Item = Missing>,
     ) -> Result<Vec<(Digest, Kept)>> {
-        let mut moved = Vec::new();
+        let (mut moved, mut unreadable) = (Vec::new(), Vec::new());
         for (root, kept, seen) in lost {
             let Some(bytes) = self.unordered.lock().get(&root).cloned() else { continue };
             if matches!(seen, Seen::Damaged) {
                 report(&self.files, &self.losses, &segment_path(OWN_FOLDER, kept.location.segment));
+            } else {
+                unreadable.push(root);
             }
             let frame = (root, bytes);
             if own.is_full_for(Draft::size_of(&frame)) {
@@ -158,6 +166,13 @@ impl Safety {
             moved.push((root, Kept { location: own.push(&frame), slot: None }));
         }
         own.sync()?;
+        let unordered = self.unordered.lock();
+        let mut copies = self.copies.lock();
+        copies.retain(|root, _| unordered.contains_key(root));
+        for root in unreadable {
+            let count = copies.entry(root).or_default();
+            *count = count.saturating_add(1);
+        }
         Ok(moved)
     }
 }

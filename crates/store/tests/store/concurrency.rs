@@ -145,7 +145,7 @@ fn a_chunk_is_never_missing_while_it_moves() {
     let (store, voted) = (&store, AtomicU64::new(0));
     let is_running = || store.log().len().0 < SLOTS;
     thread::scope(|scope| {
-        for kind in [Maintenance::Chunks, Maintenance::Archive] {
+        for kind in Maintenance::ALL {
             scope.spawn(move || {
                 while is_running() {
                     store.maintain(kind).unwrap();

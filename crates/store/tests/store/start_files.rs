@@ -395,6 +395,25 @@ fn a_spell_of_failed_reads_is_no_damage_and_withholds_the_cue_only_while_it_last
 }
 
 #[test]
+fn a_batch_whose_copies_cannot_be_read_either_is_not_copied_without_end() {
+    const BYTES: u64 = 10_000;
+    let machine = Machine::new(settings());
+    let (store, mut commit) = (machine.open(), Commit::default());
+    commit.put_own_batch(UNORDERED, vec![7; BYTES as usize].into());
+    store.commit(&commit).unwrap();
+    for _ in 0..20 {
+        let has_it = |path: &String| machine.disk.size(path).unwrap() > BYTES;
+        let newest = machine.files_in("own/0").into_iter().rfind(has_it).unwrap();
+        machine.disk.fail_reads(Some(ReadFault::BadSector(newest, 1000..BYTES)));
+        store.reopen().ok();
+        machine.disk.fail_reads(None);
+    }
+    assert!(machine.bytes_in("own/0") < 5 * BYTES, "{} bytes", machine.bytes_in("own/0"));
+    assert!(matches!(store.reopen(), Ok(Found::Intact(_))));
+    assert!(machine.snapshot().open().own_batch(&UNORDERED).unwrap().is_some());
+}
+
+#[test]
 fn sound_files_are_not_taken_for_damaged_while_they_are_written() {
     let (workload, is_done) = (Workload::new(), AtomicBool::new(false));
     let machine = Machine::new(Workload::settings());
