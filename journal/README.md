@@ -205,7 +205,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Two cleared copies of a converted outbox both paid](bug-two-cleared-copies.md)
 - [`tidelog dev` refused payments after an upgrade](bug-dev-after-an-upgrade.md)
 - [A nearly full disk ended the compaction of a gateway's index for good](bug-index-compaction-died.md)
-- [A gateway's index outgrew the quarter that was left for it](bug-index-outgrew-its-quarter.md)
+- [A gateway's index outgrew the quarter that was left for it (partly open)](bug-index-outgrew-its-quarter.md)
 - [A gateway took a failed read for a damaged record](bug-failed-read-taken-for-damage.md)
 - [A wrong clock forgot young keys, or kept the outbox full](bug-keys-aged-by-the-date.md)
 - [Damage to the outbox's last record passed for a torn tail](bug-outbox-torn-tail.md)

@@ -153,6 +153,44 @@ fn a_quarter_more_than_the_budget_holds_small_payments_and_a_merge_of_their_inde
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn it_also_holds_a_burst_of_large_payments_while_they_settle() {
+    const DISK: u64 = 10_000_000;
+    let folder = Folder::new(0);
+    folder.disk.leave_room(DISK);
+    let limits = Limits { disk_bytes: DISK / 5 * 4, pending_bytes: 2 * DISK, ..LIMITS };
+    let mut outbox = folder.open_with(limits).unwrap();
+    let accept = |key: u64| {
+        let draft = outbox.identity().draft(&key.to_string(), &[], &[0; 100_000]).unwrap();
+        outbox.accept(&[draft], 0).map(|_| outbox.sync().unwrap())
+    };
+    assert_eq!((0..).map(accept).find_map(Result::err), Some(Refusal::Full));
+    let stamp = || Some(outbox.stamp(validity(0)).unwrap()).filter(|it| !it.is_empty());
+    let stamped = Vec::from_iter(std::iter::from_fn(stamp).flatten());
+    assert!(stamped.len() > 50, "{}", stamped.len());
+    let mut settle_all = || {
+        stamped.iter().try_for_each(|it| outbox.settle(saved_at(1, it), 0)).ok()?;
+        outbox.sync().ok()
+    };
+    assert!(settle_all().is_some(), "known issue: the disk is full");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_index_that_has_its_96_bytes_a_key_takes_nothing_from_the_budget() {
+    const KEYS: u64 = 30_000;
+    let folder = Folder::new(0);
+    let limits = Limits { disk_bytes: 8_000_000, ..LIMITS };
+    let mut outbox = folder.open_with(limits).unwrap();
+    (0..KEYS).step_by(1000).for_each(|first| pay_small(&mut outbox, first, 0).unwrap());
+    let records = outbox.usage().disk_bytes;
+    // On a real disk the index takes some of the room: twice 38 bytes a key, until merged tables are deleted.
+    let (disk, index) = (limits.disk_bytes / 4 * 5 + 96 * KEYS, 2 * 38 * KEYS);
+    folder.disk.leave_room(disk - records - index);
+    assert_eq!(outbox.usage().disk_bytes, records, "known issue: it is counted twice");
+}
+
+#[test]
 fn merged_tables_are_deleted_with_the_next_segment() {
     let folder = piled_up(40);
     let mut outbox = folder.open();
