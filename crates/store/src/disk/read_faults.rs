@@ -24,8 +24,6 @@ pub enum ReadFault {
     BadSector(String, Range<u64>),
     /// The same, until another file is renamed to this name.
     BadSectorUntilReplaced(String, Range<u64>),
-    /// Every read fails that touches these bytes of any file with this prefix, new ones too.
-    BadInEvery(String, Range<u64>),
 }
 
 impl ReadFault {
@@ -39,9 +37,6 @@ impl ReadFault {
             }
             Self::BadSector(file, bad) | Self::BadSectorUntilReplaced(file, bad) => {
                 file == path && bytes.start.max(bad.start) < bytes.end.min(bad.end)
-            }
-            Self::BadInEvery(prefix, bad) => {
-                path.starts_with(&**prefix) && bytes.start.max(bad.start) < bytes.end.min(bad.end)
             }
             Self::Passing { .. } | Self::NoDescriptors => return self.open(),
         };

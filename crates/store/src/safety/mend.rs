@@ -16,10 +16,6 @@ use crate::{
     start_files::{Seen, mend_series, report},
 };
 
-/// A batch that cannot be read is written again only so often between two looks that find all sound. If its
-/// copies fail too, the fault is not in one sector, and more of them would fill the disk.
-const MOST_COPIES: u8 = 2;
-
 /// An own batch that a start would not get.
 type Missing = (Digest, Kept, Seen);
 
@@ -71,7 +67,6 @@ impl Safety {
         let unordered = self.state.read().unordered();
         let lost = self.not_on_disk(unordered)?;
         if lost.is_empty() {
-            self.copies.lock().clear();
             return Ok(());
         }
         self.writer.with(resume, |writing| {
@@ -132,14 +127,12 @@ impl Safety {
         Ok(state.clone())
     }
 
-    /// Those of `batches` that cannot be read where they are said to be. It fails if a copy would not help.
+    /// Those of `batches` that cannot be read where they are said to be.
     fn not_on_disk(&self, batches: Vec<(Digest, Kept)>) -> Result<Vec<Missing>> {
-        let is_spent = |root| self.copies.lock().get(&root).is_some_and(|it| *it >= MOST_COPIES);
         let mut lost = Vec::new();
         for (root, kept) in batches {
             match Seen::by(|| Ok(self.find_own(&root, &kept)?.is_some()))? {
                 Seen::Sound => {}
-                Seen::Unreadable(error) if is_spent(root) => return Err(error),
                 seen => lost.push((root, kept, seen)),
             }
         }
@@ -152,40 +145,19 @@ impl Safety {
         own: &mut Series<()>,
         lost: impl IntoIterator<Item = Missing>,
     ) -> Result<Vec<(Digest, Kept)>> {
-        let mut unreadable = Vec::new();
-        let write = || {
-            let mut moved = Vec::new();
-            for (root, kept, seen) in lost {
-                let Some(bytes) = self.unordered.lock().get(&root).cloned() else { continue };
-                if matches!(seen, Seen::Damaged) {
-                    let path = segment_path(OWN_FOLDER, kept.location.segment);
-                    report(&self.files, &self.losses, &path);
-                } else {
-                    unreadable.push(root);
-                }
-                let frame = (root, bytes);
-                if own.is_full_for(Draft::size_of(&frame)) {
-                    own.roll()?;
-                }
-                moved.push((root, Kept { location: own.push(&frame), slot: None }));
+        let mut moved = Vec::new();
+        for (root, kept, seen) in lost {
+            let Some(bytes) = self.unordered.lock().get(&root).cloned() else { continue };
+            if matches!(seen, Seen::Damaged) {
+                report(&self.files, &self.losses, &segment_path(OWN_FOLDER, kept.location.segment));
             }
-            own.sync().map(|()| moved)
-        };
-        let moved: Result<_> = write();
-        // A copy whose sync has failed takes room too. One that found none must be tried until there is some.
-        if !moved.as_ref().is_err_and(Error::is_for_want_of_room) {
-            self.count_copies(unreadable);
+            let frame = (root, bytes);
+            if own.is_full_for(Draft::size_of(&frame)) {
+                own.roll()?;
+            }
+            moved.push((root, Kept { location: own.push(&frame), slot: None }));
         }
-        moved
-    }
-
-    fn count_copies(&self, roots: Vec<Digest>) {
-        let unordered = self.unordered.lock();
-        let mut copies = self.copies.lock();
-        copies.retain(|root, _| unordered.contains_key(root));
-        for root in roots {
-            let count = copies.entry(root).or_default();
-            *count = count.saturating_add(1);
-        }
+        own.sync()?;
+        Ok(moved)
     }
 }

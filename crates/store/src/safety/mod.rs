@@ -71,8 +71,6 @@ pub(crate) struct Safety {
     state: RwLock<State>,
     /// The bytes of the unordered own batches. Ordering holds the same buffers, and the quota bounds them.
     unordered: Mutex<BTreeMap<Digest, Bytes>>,
-    /// How often each of them has been written again because it could not be read.
-    copies: Mutex<BTreeMap<Digest, u8>>,
     losses: Arc<Losses>,
     chunks: Arc<Chunks>,
     writer: Writer<Writing>,
@@ -126,7 +124,6 @@ impl Safety {
             settings,
             state,
             unordered,
-            copies: Mutex::default(),
             losses,
             chunks,
             writer: Writer::new(),
