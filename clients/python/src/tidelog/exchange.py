@@ -43,7 +43,7 @@ def exchange(
             while part := answer.read1(1 << 16):
                 body += part
                 require(len(body) <= most, "the answer is too long")
-            # The library takes a connection that ends in the headers for an answer with no length and no body.
+            # To the library, a connection that ends in the headers is an answer with no length or body.
             is_cut = answer.status == 200 and answer.length is None and not body
             if answer.length or is_cut:
                 raise IncompleteRead(b"", answer.length)
