@@ -62,6 +62,37 @@ async fn read_to_end(client: Client, read: Read) {
     timeout(DEADLINE, all).await.unwrap();
 }
 
+/// The HTTP/2 library ends a connection on which some 35,000 small frames wait for their reader.
+#[tokio::test]
+async fn a_pinned_reader_that_pauses_under_very_many_tiny_pages_misses_none() {
+    const PAGES: u64 = 200_000;
+    let (hung_up, mut hang_ups) = tokio::sync::mpsc::unbounded_channel();
+    let answer = move |request: ReadRequest| {
+        let guard = DropNotice(hung_up.clone());
+        let pages = stream::iter(request.from..PAGES).then(move |slot| {
+            let _dropped_with_the_stream = &guard;
+            async move { (tokio::task::yield_now().await, Ok(raw_page(slot..slot + 1))).1 }
+        });
+        pages.boxed()
+    };
+    let mut reader = Script::Stream(Box::new(answer)).client(false).read(raw());
+    for slot in 0..PAGES {
+        assert_eq!(reader.next().await.unwrap().unwrap().slots[0].slot, Slot(slot));
+        if slot == 0 {
+            // The pages do not fit in the window, so only the end of the connection ends their stream.
+            timeout(DEADLINE, hang_ups.recv()).await.unwrap();
+        }
+    }
+}
+
+struct DropNotice(tokio::sync::mpsc::UnboundedSender<()>);
+
+impl Drop for DropNotice {
+    fn drop(&mut self) {
+        _ = self.0.send(());
+    }
+}
+
 /// A reader asks the four in turn, so every fourth request is to the same one.
 #[tokio::test]
 async fn a_follower_outlasts_one_liar_while_the_others_restart() {

@@ -100,6 +100,28 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     assert_eq!(copies(&cluster, 1).await.len(), OFFERED);
 }
 
+/// Each request has a frame of its own, as most of gRPC's libraries send them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn so_is_a_stream_of_very_many_tiny_requests() {
+    /// They fit in the window of HTTP/2, and in no buffer before it.
+    const OFFERED: usize = 80_000;
+    let mut cluster = Cluster::created(4);
+    let (_gateway, app) = start(&cluster, &["--pending-mb", "1"]);
+    let (ended, end) = tokio::sync::oneshot::channel::<()>();
+    let requests = stream::iter(0..OFFERED).then(move |number| {
+        let _dropped_with_the_stream = &ended;
+        let (key, data) = (number.to_string(), vec![b'x'; 20].into());
+        let request = SubmitRequest { payments: vec![Payment { key, data, topics: vec![] }] };
+        async { (tokio::task::yield_now().await, request).1 }
+    });
+    let responses = app.grpc().submit(requests).await;
+    _ = end.await;
+    cluster.start_all();
+    let all = async { responses?.into_inner().try_collect::<Vec<_>>().await };
+    assert_eq!(all.await.expect("known issue: the stream broke").len(), OFFERED);
+}
+
 /// The states in the response to each of `requests`, which go on one stream.
 async fn states<const N: usize>(app: &App, requests: [Vec<Payment>; N]) -> Vec<Vec<State>> {
     let requests = stream::iter(requests.map(|payments| SubmitRequest { payments }));
