@@ -205,7 +205,10 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Two cleared copies of a converted outbox both paid](bug-two-cleared-copies.md)
 - [`tidelog dev` refused payments after an upgrade](bug-dev-after-an-upgrade.md)
 - [A nearly full disk ended the compaction of a gateway's index for good](bug-index-compaction-died.md)
-- [A gateway's index outgrew the quarter that was left for it (partly open)](bug-index-outgrew-its-quarter.md)
+- [A gateway's index outgrew the quarter that was left for it](bug-index-outgrew-its-quarter.md)
+- [A burst of large payments filled a small gateway's disk](bug-burst-filled-a-gateways-disk.md)
+- [A gateway counted its index twice, and said 429 too early](bug-index-counted-twice.md)
+- [An earlier release's index with over 255 runs could stop every start](bug-index-with-over-255-runs.md)
 - [A gateway took a failed read for a damaged record](bug-failed-read-taken-for-damage.md)
 - [A wrong clock forgot young keys, or kept the outbox full](bug-keys-aged-by-the-date.md)
 - [Damage to the outbox's last record passed for a torn tail](bug-outbox-torn-tail.md)
@@ -273,7 +276,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Tests had been loosened until they passed](bug-loosened-tests.md)
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
 - [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)
-- [A test's client hung up on many small frames](bug-test-client-and-small-frames.md)
+- [A test's client hung up on many small frames (open at a gateway's port)](bug-test-client-and-small-frames.md)
 - [A test found a port in use that it had closed](bug-test-ports-in-use.md)
 - [A test took the quorum away, and failed on the warning](bug-test-that-took-the-quorum-away.md)
 - [The fuzzer of the framing spoke an old version](bug-fuzzer-with-an-old-hello.md)

@@ -16,7 +16,7 @@ fjall's one worker ends at its first error. Neither a lookup nor an ingestion re
   If that fails, the index is deleted and made anew from `settled/`, which frees what forgotten keys took.
 - An opening that finds no room for its records deletes what a failed compaction has left, and an index with 8 runs or more, and tries again. So an outbox that an earlier release has filled starts too.
 
-A list that an earlier release wrote with over 255 runs cannot hide a key, by reading: each run of the first level is one segment together with the entry that says it is indexed, and the later levels are lost whole. In each case that was tried, the index was made anew or knew every key.
+An index that an earlier release left [with over 255 runs](bug-index-with-over-255-runs.md) is made anew.
 
 ## Test
 

@@ -28,10 +28,4 @@ On a disk with just a quarter more, the budget holds about an eighth fewer payme
 The index has one more entry for each segment, with its number of keys. Earlier releases ignore it, and for their segments it is estimated.
 The index is opened twice at a start. An outbox that was opened without room halts for a second when the room is back, to start the thread.
 
-## What is left
-A tester of this fix found two more faults, on real processes. Neither loses a key, each has a test in `compaction.rs` that is expected to fail, and no fix has been tried yet.
-
-- A pending payment is counted once, but is on the disk twice while it settles. With `--disk-mb 64` on 80 MB, bursts of 10,000 payments of 2 KB halted the outbox until the disk was grown, as they do under 9fda282.
-  Pending bytes could count twice, or be held to an eighth of the budget.
-- This fix counts the index twice: by its keys, and through the room that its files take. And merged tables go only with the next segment, which a full outbox never adds.
-  On a disk with 96 bytes more for each key it refused at 528,000 keys, and at 592,000 after a restart, where a roomy one held 680,000.
+A tester of this fix found two more faults: [a burst filled the disk](bug-burst-filled-a-gateways-disk.md), and [the index was counted twice](bug-index-counted-twice.md).

@@ -4,7 +4,7 @@
 //! for. But a record that was synced and cannot be read is an error here, and nothing is rewritten
 //! because of it. So the error comes again at every start, until somebody has seen to it.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -20,6 +20,9 @@ pub struct RecordLog {
     folder: &'static str,
     series: Series<()>,
     has_unsynced: bool,
+    /// The size of each closed segment, and their sum. One can pass its limit by a whole record.
+    closed: VecDeque<u64>,
+    closed_bytes: u64,
 }
 
 impl RecordLog {
@@ -43,7 +46,11 @@ impl RecordLog {
             return Err(Error::Damaged(manifest));
         }
         let series = Series::open(&files, folder, segment_bytes)?;
-        Ok(Self { files, folder, series, has_unsynced: false })
+        let closed = (series.manifest.first..series.manifest.last)
+            .map(|segment| files.size(&segment_path(folder, segment)))
+            .collect::<Result<VecDeque<_>>>()?;
+        let closed_bytes = closed.iter().sum();
+        Ok(Self { files, folder, series, has_unsynced: false, closed, closed_bytes })
     }
 
     /// The segments that exist. Records are added to the last.
@@ -51,9 +58,9 @@ impl RecordLog {
         self.series.manifest.first..=self.series.manifest.last
     }
 
-    /// The size of a closed segment in bytes.
-    pub fn size(&self, segment: u32) -> Result<u64> {
-        self.files.size(&segment_path(self.folder, segment))
+    /// The size of all segments, once all that was pushed is synced.
+    pub fn bytes(&self) -> u64 {
+        self.closed_bytes + self.last_size()
     }
 
     /// The size of the last segment, once all that was pushed is synced.
@@ -73,7 +80,11 @@ impl RecordLog {
     /// Syncs the last segment, and starts another.
     pub fn roll(&mut self) -> Result<()> {
         self.sync()?;
-        self.series.roll()
+        let bytes = self.last_size();
+        self.series.roll()?;
+        self.closed.push_back(bytes);
+        self.closed_bytes += bytes;
+        Ok(())
     }
 
     /// Makes all that was pushed durable, and then the mark that says so. Without that mark, damage
@@ -99,8 +110,9 @@ impl RecordLog {
 
     /// Deletes the first segment, unless it is the last.
     pub fn delete_first(&mut self) -> Result<()> {
-        let Manifest { first, last, .. } = self.series.manifest;
-        if first < last { self.series.delete_first() } else { Ok(()) }
+        let Some(bytes) = self.closed.pop_front() else { return Ok(()) };
+        self.closed_bytes -= bytes;
+        self.series.delete_first()
     }
 }
 

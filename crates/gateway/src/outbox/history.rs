@@ -24,7 +24,6 @@ struct Record {
 }
 
 struct ClosedSegment {
-    bytes: u64,
     keys: u64,
     end_time: u64,
 }
@@ -34,7 +33,6 @@ pub struct History {
     index: Index,
     /// From the log's first segment on. All of them are in the index.
     closed: VecDeque<ClosedSegment>,
-    closed_bytes: u64,
     closed_keys: u64,
     /// The synced keys of the segment after those, and the time of its latest record.
     recent: HashMap<KeyHash, Place>,
@@ -65,7 +63,6 @@ impl History {
             log,
             index,
             closed: VecDeque::new(),
-            closed_bytes: 0,
             closed_keys: 0,
             recent: HashMap::new(),
             recent_time: 0,
@@ -81,7 +78,7 @@ impl History {
                     history.last_with_aliases = Some(segment);
                 }
                 let keys = history.index.keys(segment, last - first)?;
-                history.count_closed(end_time, keys)?;
+                history.count_closed(end_time, keys);
                 continue;
             }
             for (location, record) in history.log.scan(segment)? {
@@ -162,19 +159,17 @@ impl History {
         let has_aliases = self.last_with_aliases == Some(segment);
         let keys = self.recent.len() as u64;
         self.index.add(segment, end_time, has_aliases, self.recent.drain())?;
-        self.count_closed(end_time, keys)
-    }
-
-    fn count_closed(&mut self, end_time: u64, keys: u64) -> Result<(), Error> {
-        let bytes = self.log.size(self.recent_segment())?;
-        self.closed.push_back(ClosedSegment { bytes, keys, end_time });
-        self.closed_bytes += bytes;
-        self.closed_keys += keys;
+        self.count_closed(end_time, keys);
         Ok(())
     }
 
+    fn count_closed(&mut self, end_time: u64, keys: u64) {
+        self.closed.push_back(ClosedSegment { keys, end_time });
+        self.closed_keys += keys;
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.closed_bytes + self.log.last_size()
+        self.log.bytes()
     }
 
     pub fn keys(&self) -> u64 {
@@ -225,7 +220,6 @@ impl History {
     /// Forgets the payments of the first closed segment.
     pub fn forget_oldest(&mut self) -> Result<(), Error> {
         if let Some(segment) = self.closed.pop_front() {
-            self.closed_bytes -= segment.bytes;
             self.closed_keys -= segment.keys;
             self.log.delete_first()?;
             self.index.forget_before(self.first_segment());

@@ -25,8 +25,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, codec};
 use tidelog_store::{Disk, Location};
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::tables::check_lists_of_tables;
 use crate::Error;
 
 pub const FOLDER: &str = "index";
@@ -225,29 +225,6 @@ fn name_of_key_count(segment: u32) -> Vec<u8> {
 
 fn name_of_alias_flag(segment: u32) -> Vec<u8> {
     [&segment.to_be_bytes()[..], b"aliases"].concat()
-}
-
-/// fjall writes down the checksum of each tree's list of tables, and never compares it. A table that
-/// drops out of a list takes its keys along, while another table still says that they are indexed.
-fn check_lists_of_tables(index: &Path) -> io::Result<()> {
-    let trees = index.join("keyspaces");
-    if !trees.try_exists()? {
-        return Ok(());
-    }
-    for tree in fs::read_dir(trees)? {
-        let tree = tree?.path();
-        // It begins with the number of the list and its checksum. Without it the tree is made anew.
-        let current = match fs::read(tree.join("current")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-            current => current?,
-        };
-        let (number, rest) = current.split_first_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
-        let list = fs::read(tree.join(format!("v{}", u64::from_le_bytes(*number))))?;
-        if !rest.starts_with(&xxh3_128(&list).to_le_bytes()) {
-            return Err(io::Error::other("a list of tables does not match its checksum"));
-        }
-    }
-    Ok(())
 }
 
 fn open_tree(

@@ -16,6 +16,7 @@
 //! cut its power at every write. Nothing that it returns may be acted on before the next
 //! [`Outbox::sync`]. The thread behind `Handle` sees to that.
 
+mod budget;
 mod conversion;
 mod evidence;
 mod history;
@@ -28,6 +29,7 @@ mod seal;
 mod settlement;
 mod standing;
 mod state;
+mod tables;
 mod thread;
 mod usage;
 

@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use tidelog_core::{Digest, Payment, Slot, Validity};
 use tidelog_store::Disk;
@@ -21,7 +21,7 @@ use super::pending::{Pending, Promise};
 use super::seal::Sealer;
 use super::settlement::{Outcome, Settlement};
 use super::standing::{Residence, Standing};
-use super::usage::{Limits, Usage};
+use super::usage::Limits;
 use crate::{Error, Refusal};
 
 /// A start reads the last segment of the history, and its keys are held in memory.
@@ -64,7 +64,10 @@ pub struct Outbox {
     pub(super) is_unseen: bool,
     /// The time in the last progress that was written.
     noted_at: u64,
-    limits: Limits,
+    pub(super) limits: Limits,
+    /// What its records, the tables of its index and the free room add up to, and when that was measured.
+    pub(super) disk_size: u64,
+    pub(super) measured_at: u64,
     pub(super) pending: Pending,
     pub(super) history: History,
     /// After a failed write, memory and disk may disagree, so nothing more is synced.
@@ -134,7 +137,20 @@ impl Outbox {
         history.date_no_later_than(noted_at);
         let residence = Residence::new(disk, folder, label, origin)?;
         let (is_unseen, failure) = (matches!(origin, Origin::New | Origin::FirstFormat), None);
-        Ok(Self { sealer, residence, is_unseen, noted_at, limits, pending, history, failure })
+        let mut outbox = Self {
+            sealer,
+            residence,
+            is_unseen,
+            noted_at,
+            limits,
+            disk_size: 0,
+            measured_at: 0,
+            pending,
+            history,
+            failure,
+        };
+        outbox.measure_disk();
+        Ok(outbox)
     }
 
     /// What makes the drafts for this outbox.
@@ -173,7 +189,7 @@ impl Outbox {
             let known = self.find(*key)?;
             if known.is_none() && new_keys.insert(*key) {
                 if new.is_empty() {
-                    self.make_room()?;
+                    self.make_room(drafts)?;
                 }
                 new.push((*key, draft.clone()));
             }
@@ -205,24 +221,6 @@ impl Outbox {
             })
         };
         Ok(keys.into_iter().zip(drafts).zip(settled).map(answer).collect())
-    }
-
-    fn make_room(&mut self) -> Result<(), Refusal> {
-        if self.pending.weight() >= self.limits.pending_bytes {
-            return Err(Refusal::Busy);
-        }
-        while self.usage().disk_bytes >= self.limits.disk_bytes {
-            if self.usage().is_full {
-                return Err(Refusal::Full);
-            }
-            let is_released = self.pending.release(self.history.first_segment());
-            if !self.or_halt(is_released)? {
-                return Err(Refusal::Busy);
-            }
-            let forgotten = self.history.forget_oldest();
-            self.or_halt(forgotten)?;
-        }
-        Ok(())
     }
 
     /// Whether [`accept`](Self::accept) would add any of `drafts`.
@@ -309,32 +307,11 @@ impl Outbox {
         self.failure.take().map_or(Ok(()), Err)?;
         self.history.sync(|key, outcome, segment| self.pending.finish(key, outcome, segment))?;
         self.pending.progress.history_end = self.history.end();
-        self.pending.sync()
-    }
-
-    /// How much it holds.
-    pub fn usage(&self) -> Usage {
-        let (standing, waits) = (self.residence.standing(), self.pending.has_unstamped());
-        let records = self.pending.bytes() + self.history.bytes();
-        // A disk that cannot tell counts as full.
-        let disk_free_bytes = self.residence.disk.room().unwrap_or(0);
-        let keys = self.history.keys() + self.pending.count() as u64;
-        let disk_bytes =
-            records + self.limits.index_excess(keys, records.saturating_add(disk_free_bytes));
-        let age = |time| Duration::from_secs(self.time().saturating_sub(time));
-        let oldest_age = self.history.oldest_time().map(age);
-        let may_forget = oldest_age.is_some_and(|age| age >= self.limits.keep);
-        Usage {
-            pending: self.pending.count(),
-            pending_bytes: self.pending.weight(),
-            has_unstamped: waits && standing == Standing::AtHome,
-            has_held: waits && standing != Standing::AtHome,
-            disk_bytes,
-            disk_free_bytes,
-            oldest_age,
-            is_full: disk_bytes >= self.limits.disk_bytes && !may_forget,
-            standing,
+        self.pending.sync()?;
+        if self.measured_at != self.time() {
+            self.measure_disk();
         }
+        Ok(())
     }
 
     /// Whether the next sync is bound to fail. Nothing else may be called then.

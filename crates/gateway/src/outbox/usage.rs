@@ -11,7 +11,8 @@ use crate::Refusal;
 pub struct Limits {
     /// Memory for pending payments. It can be passed by one request.
     pub pending_bytes: u64,
-    /// Disk for [`Usage::disk_bytes`]. It can be passed by the settlements of what is pending.
+    /// Disk for [`Usage::disk_bytes`]. It can be passed by one request, and by the settlements of what
+    /// is pending as far as the disk has room to spare.
     pub disk_bytes: u64,
     /// How long a key is remembered at the least, from when its payment was settled. Only the
     /// time for which a gateway runs counts.
@@ -19,14 +20,15 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// What the index of `keys` takes from the budget, if records and free room add up to `disk`.
+    /// What the index of `keys`, and records of `coming` bytes, take from the budget on a `disk` of this size.
     ///
     /// A disk has a quarter more than the budget. The index has half of that, and all that the disk has
-    /// beyond. The other half is for forgotten keys that it still holds, and the proofs of what is pending.
+    /// beyond. The other half is for forgotten keys that it still holds, one request, and large proofs.
     /// Keys are counted and not files, since forgetting does not shrink those at once.
-    pub(super) fn index_excess(&self, keys: u64, disk: u64) -> u64 {
+    pub(super) fn excess(&self, keys: u64, coming: u64, disk: u64) -> u64 {
         let beyond = disk.saturating_sub(self.disk_bytes).saturating_sub(self.disk_bytes / 4);
-        (keys * BYTES_PER_KEY).saturating_sub(self.disk_bytes / 8).saturating_sub(beyond)
+        let index = (keys * BYTES_PER_KEY).saturating_sub(self.disk_bytes / 8);
+        (index + coming).saturating_sub(beyond)
     }
 }
 

@@ -269,18 +269,17 @@ impl Pending {
         !self.unstamped.is_empty()
     }
 
-    /// About how many bytes of memory the payments take.
+    /// About how many bytes of memory the payments take, and how much of the disk their settlements will.
     pub fn weight(&self) -> u64 {
         self.weight
     }
 
-    /// About how many bytes of the disk the log takes.
+    /// How many bytes of the disk the log takes.
     pub fn bytes(&self) -> u64 {
-        let (first, last) = self.log.segments().into_inner();
-        u64::from(last - first) * self.segment_bytes + self.log.last_size()
+        self.log.bytes()
     }
 }
 
-fn weight(payment: &Payment) -> u64 {
+pub fn weight(payment: &Payment) -> u64 {
     payment.bytes().len() as u64 + OVERHEAD_BYTES
 }

@@ -1,0 +1,90 @@
+//! Keeps the outbox within its [`Limits`](super::Limits), by forgetting old keys or refusing new ones.
+//!
+//! A payment that is accepted must be settled, and it is on the disk twice until its segment of `pending/`
+//! is deleted. A disk that fills meanwhile stays full. So room for both is made before it is accepted.
+
+use std::time::Duration;
+
+use super::identity::Draft;
+use super::standing::Standing;
+use super::state::Outbox;
+use super::usage::Usage;
+use super::{index, pending, tables};
+use crate::Refusal;
+
+impl Outbox {
+    /// How much it holds.
+    pub fn usage(&self) -> Usage {
+        let (standing, waits) = (self.residence.standing(), self.pending.has_unstamped());
+        Usage {
+            pending: self.pending.count(),
+            pending_bytes: self.pending.weight(),
+            has_unstamped: waits && standing == Standing::AtHome,
+            has_held: waits && standing != Standing::AtHome,
+            disk_bytes: self.disk_bytes(0),
+            disk_free_bytes: self.free_bytes(),
+            oldest_age: self.oldest_age(),
+            is_full: !self.has_room_for(0) && !self.may_forget(),
+            standing,
+        }
+    }
+
+    /// Makes room for `drafts`, and for the settlements of those and of all that is pending.
+    pub(super) fn make_room(&mut self, drafts: &[Draft]) -> Result<(), Refusal> {
+        if self.pending.weight() >= self.limits.pending_bytes {
+            return Err(Refusal::Busy);
+        }
+        let twice = drafts.iter().map(|it| it.0.bytes().len() as u64 + pending::weight(&it.0));
+        // One request may pass the budget by an eighth. So a single payment fits unless the outbox is full.
+        let request = twice.sum::<u64>().saturating_sub(self.limits.disk_bytes / 8);
+        while !self.has_room_for(self.pending.weight() + request) {
+            if !self.may_forget() {
+                let is_worth_waiting = self.pending.count() > 0 && self.has_room_for(0);
+                return Err(if is_worth_waiting { Refusal::Busy } else { Refusal::Full });
+            }
+            let is_released = self.pending.release(self.history.first_segment());
+            if !self.or_halt(is_released)? {
+                return Err(Refusal::Busy);
+            }
+            let forgotten = self.history.forget_oldest();
+            self.or_halt(forgotten)?;
+        }
+        Ok(())
+    }
+
+    /// All records must be written, since they would otherwise count as free room too.
+    pub(super) fn measure_disk(&mut self) {
+        // In this order, a table that is deleted meanwhile makes the disk seem smaller and not larger.
+        let free = self.free_bytes();
+        let tables = tables::bytes_of_tables(&*self.residence.disk, index::FOLDER);
+        self.disk_size = free.saturating_add(tables + self.records());
+        self.measured_at = self.time();
+    }
+
+    /// A disk that cannot tell counts as full.
+    fn free_bytes(&self) -> u64 {
+        self.residence.disk.room().unwrap_or(0)
+    }
+
+    fn records(&self) -> u64 {
+        self.pending.bytes() + self.history.bytes()
+    }
+
+    /// What counts against the budget, if `coming` bytes are yet to be written.
+    fn disk_bytes(&self, coming: u64) -> u64 {
+        let keys = self.history.keys() + self.pending.count() as u64;
+        self.records() + self.limits.excess(keys, coming, self.disk_size)
+    }
+
+    fn has_room_for(&self, coming: u64) -> bool {
+        self.disk_bytes(coming) < self.limits.disk_bytes
+    }
+
+    fn oldest_age(&self) -> Option<Duration> {
+        self.history.oldest_time().map(|time| Duration::from_secs(self.time().saturating_sub(time)))
+    }
+
+    fn may_forget(&self) -> bool {
+        self.oldest_age().is_some_and(|age| age >= self.limits.keep)
+    }
+}
