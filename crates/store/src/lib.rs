@@ -50,6 +50,7 @@ mod start_files;
 mod store;
 mod survey;
 mod turns;
+mod unlisted;
 mod upgrade;
 mod writer;
 

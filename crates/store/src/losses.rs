@@ -121,9 +121,9 @@ impl Losses {
         }
     }
 
-    /// Lists one chunk of a loss that is known already, and so begins no search.
-    pub fn owe_chunk(&self, slot: Slot) {
-        self.known.lock().lost.spilled.insert(slot.0..slot.next().0);
+    /// Lists chunks that are owed though no new damage was met, and so begins no search.
+    pub fn owe_chunks(&self, slots: Range<Slot>) {
+        self.known.lock().lost.spilled.insert(slots.start.0..slots.end.0);
     }
 
     /// Has a start miss the first `slots` of the whole log if they are gone, even if all of its files

@@ -58,7 +58,7 @@ impl Restored {
             match log.judged(slot)? {
                 Some(Judged::Clean) => {}
                 Some(Judged::Mended | Judged::Invalid) if slot < owed_below => {
-                    losses.owe_chunk(slot);
+                    losses.owe_chunks(slot..slot.next());
                     first_unclean.get_or_insert((slot, chunk_losses));
                 }
                 _ => break,

@@ -167,6 +167,7 @@ impl Store {
         let found = store.reopen()?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
         store.release(store.release.slots());
+        store.owe_unlisted_chunks()?;
         if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }

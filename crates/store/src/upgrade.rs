@@ -39,6 +39,7 @@ pub(crate) fn upgrade(files: &Files, losses: &Losses, spills: &Spills) -> Result
     spills.release(released)?;
     // The old list ended at 4,096 packs.
     spills.set_partial(true)?;
+    spills.set_accounts_for_all(false)?;
     files.remove(CHUNK_LOSS)?;
     files.remove(SPILLED_PACKS)?;
     files.sync_folder("spilled")

@@ -21,7 +21,7 @@ use super::name::{FOLDER_SLOTS, PackName};
 use crate::{
     Result,
     disk::Files,
-    format::note,
+    format::{default_if_absent, note},
     losses::{Loss, Losses},
     start_files::Seen,
 };
@@ -37,6 +37,10 @@ struct Index {
     folders: BTreeMap<u64, u64>,
     /// Whether the archive may hold packs that should be listed, and are not.
     is_partial: bool,
+    /// Whether every pack that was ever put is listed, released or on the list of losses. No
+    /// [earlier release](crate::unlisted) can say so.
+    #[serde(deserialize_with = "default_if_absent")]
+    accounts_for_all: bool,
     /// Whether a release is still to be written.
     #[serde(skip)]
     is_behind: bool,
@@ -75,7 +79,7 @@ impl Spills {
             losses.add(Loss::Chunks(INDEX.into()));
             losses.save()?;
         }
-        let index = found.unwrap_or(Index { is_partial: is_lost, ..Index::default() });
+        let index = found.unwrap_or(Index { is_partial: is_lost, accounts_for_all: true, ..Index::default() });
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         note::write(files, INDEX, &index)?;
         let last_folder = index.last_folder().into();
@@ -157,6 +161,19 @@ impl Spills {
 
     pub fn set_partial(&self, is_partial: bool) -> Result<()> {
         self.change(&mut self.index.lock(), |index| index.is_partial = is_partial)
+    }
+
+    pub fn accounts_for_all(&self) -> bool {
+        self.index.lock().accounts_for_all
+    }
+
+    pub fn set_accounts_for_all(&self, it_does: bool) -> Result<()> {
+        self.change(&mut self.index.lock(), |index| index.accounts_for_all = it_does)
+    }
+
+    /// Packs that end below this slot may have been deleted.
+    pub fn released(&self) -> Slot {
+        self.index.lock().released
     }
 
     /// The number of the newest folder that must hold packs. It waits for no disk.

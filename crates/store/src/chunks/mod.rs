@@ -17,7 +17,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Slot};
 
 pub(crate) use self::footprint::Footprint;
@@ -25,7 +25,7 @@ use self::{budget::Budget, footprint::Written};
 use crate::{
     Result, Settings,
     disk::Files,
-    format::{Draft, Location, Series},
+    format::{Draft, Location, Series, default_if_absent},
     losses::Losses,
     writer::Writer,
 };
@@ -71,15 +71,6 @@ pub(crate) struct Progress {
     /// The size and the [sum](footprint) of the segment before the first.
     #[serde(deserialize_with = "default_if_absent")]
     evicted: Option<(u64, u32)>,
-}
-
-/// What earlier releases have written ends early.
-fn default_if_absent<'de, D, T>(rest: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Default + Deserialize<'de>,
-{
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 pub(crate) struct Chunks {

@@ -15,6 +15,7 @@ mod table;
 pub(crate) use frame::{Draft, Frame, PREAMBLE, Scan};
 pub(crate) use runs::Runs;
 pub(crate) use segment::Segment;
+use serde::{Deserialize, Deserializer};
 pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path};
 pub(crate) use table::Table;
@@ -26,6 +27,15 @@ const VERSION: u32 = 2;
 /// one there keeps out those that would take today's packs for lost.
 fn version_of(path: &str) -> u32 {
     if path == "owner" { 3 } else { VERSION }
+}
+
+/// What earlier releases have written ends early.
+pub(crate) fn default_if_absent<'de, D, T>(rest: D) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Default + Deserialize<'de>,
+{
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 /// A checksum that also covers where the bytes belong, so that a write or a file in the wrong place

@@ -68,7 +68,6 @@ fn spilled_chunks_that_it_lost_before_its_upgrade_are_missed() {
 
 /// Its list had room for 4,096 packs. This one has had room for none.
 #[test]
-#[should_panic(expected = "known issue")]
 fn so_are_those_of_packs_that_its_list_had_no_room_for() {
     let machine = old_machine(0);
     forge_pack(&machine, ("spilled/packs", "spilled/packs"), |copies| {
@@ -80,7 +79,7 @@ fn so_are_those_of_packs_that_its_list_had_no_room_for() {
     let store = machine.open();
     tidy(&store).unwrap();
     assert_eq!(store.chunk_losses(), 0, "the list must be sound");
-    assert!(store.health().lost_spilled > 0, "known issue: nothing says that they were there");
+    assert!(store.health().lost_spilled > 0, "nothing says that they were there");
 }
 
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.

@@ -1,0 +1,67 @@
+//! Owing the spilled chunks that an earlier release may never have written down (rule S9).
+//!
+//! The release before the [catalogue](crate::archive::spills) listed 4,096 packs at most, and began an
+//! empty list if it found its own damaged. Later ones took that list over, and kept no sign of where it
+//! came from. If the archive has lost a pack that it left out, the disk looks just as if the validator had
+//! not voted for those slots.
+//!
+//! So the first start on a folder of any earlier release owes each unreleased slot, up to the last whose
+//! chunk it cannot account for. They are made up for like lost ones (rule S7). Nothing is deleted and no vote
+//! is withdrawn, so all validators can do this at once.
+
+use std::{ops::Range, sync::Arc};
+
+use tidelog_core::{FullBlock, Slot};
+
+use crate::{Result, Store, blocks, losses::Loss};
+
+impl Store {
+    /// Does so once. The catalogue hears of it last, so after a crash it is simply done again.
+    pub(crate) fn owe_unlisted_chunks(&self) -> Result<()> {
+        let spills = &self.packs.spills;
+        if spills.accounts_for_all() {
+            return Ok(());
+        }
+        // No chunk is spilled before the first eviction.
+        if self.chunks.segments().start > 0 {
+            match self.ordered_end()? {
+                Some(end) => {
+                    let released = self.released().max(spills.released());
+                    let unretrieved = released.max(self.log().len())..end;
+                    self.losses.owe_chunks(released..self.accounted_from(unretrieved));
+                }
+                None => self.losses.add(Loss::Chunks(blocks::FOLDER.into())),
+            }
+            self.losses.save()?;
+        }
+        spills.set_accounts_for_all(true)
+    }
+
+    /// Where the slots end that it has ever known to be ordered, unless its newest block is lost.
+    fn ordered_end(&self) -> Result<Option<Slot>> {
+        let known = self.blocks().newest_number().max(Some(self.safety.newest_block()));
+        let newest = self.blocks().newest()?.filter(|it| Some(it.block.number) >= known);
+        Ok(newest.map(|it| it.block.end_slot()))
+    }
+
+    /// From where on each of `slots` has its chunk in the chunk store, or in a listed pack whose loss
+    /// would show. What cannot be read accounts for nothing.
+    fn accounted_from(&self, slots: Range<Slot>) -> Slot {
+        let (mut from, mut block) = (slots.end, None);
+        while from > slots.start {
+            let slot = from.minus(1);
+            block = block
+                .filter(|it: &Arc<FullBlock>| it.block.contains(slot))
+                .or_else(|| self.blocks().containing(slot).ok()?);
+            let header = block.as_ref().and_then(|it| it.header(slot));
+            if header.is_some_and(|it| it.length == 0 || self.has_chunk(it)) {
+                from = slot;
+                continue;
+            }
+            let packs = self.packs.spills.covering(slot).unwrap_or_default();
+            let Some(pack) = packs.into_iter().find(|it| it.has_no_gaps()) else { break };
+            from = pack.first;
+        }
+        from
+    }
+}
