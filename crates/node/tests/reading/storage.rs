@@ -1,5 +1,7 @@
 //! Whatever the stores have moved, thinned or lost, the log can still be read.
 
+use std::time::Duration;
+
 use tidelog_core::Slot;
 use tidelog_protocol::retrieval::{Input, Task};
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
@@ -119,6 +121,40 @@ fn damage_is_never_served_and_is_repaired_from_peers() {
     cluster.assert_has_log(0);
     assert_eq!(cluster[0].store().blocks().first_gap(), None);
     assert!(cluster[0].store().health().damaged_files.len() >= 2);
+}
+
+#[test]
+fn readers_of_slots_here_and_there_leave_no_pile_of_packs_in_an_archive_that_is_restored() {
+    let mut cluster = Cluster::with_stores(4, |settings| {
+        (settings.log_budget, settings.segment_bytes) = (Some(1_000_000), 8000);
+    });
+    cluster.grow(600, 1000).run_for(seconds(5));
+    // More slots come before these than a repair takes at once.
+    let read = Vec::from_iter((0..160).map(|step| Slot(1100 + step * 37 % 160)));
+    assert!(cluster[0].store().log().thinned_below() > Slot(1260));
+    let archive = cluster[0].archive.clone();
+    archive.files().into_keys().for_each(|path| archive.remove(&path).unwrap());
+    cluster[0].restart();
+    cluster[0].keep_house();
+
+    // The repair in order is under way, and its first slots wait for their verdicts.
+    cluster[0].stuck_judging = Some(Vec::new());
+    cluster.bring_back(0).run_for(seconds(5));
+    let in_order = cluster[0].stuck_judging.take().unwrap();
+    for slot in &read {
+        assert!(cluster[0].store().log().needs_repair(*slot));
+        cluster.tell(0, Input::Recall(*slot..slot.next())).run_for(Duration::from_millis(500));
+        assert_eq!(cluster[0].recalled[slot].batch, cluster.log[slot.0 as usize].1);
+    }
+    let now = cluster.now;
+    in_order.into_iter().for_each(|job| cluster[0].perform(now, job));
+    cluster.grow(300, 1000);
+
+    let store = cluster[0].store();
+    assert_eq!(store.log().first_damaged(), None);
+    assert!(read.iter().all(|slot| store.log().needs_archive(*slot)));
+    let most = read.iter().map(|slot| store.archive_place(*slot).unwrap().packs.len()).max();
+    assert!(most <= Some(5), "{most:?} packs lie over one slot");
 }
 
 #[test]

@@ -3,7 +3,9 @@
 //! New slots enter in order while there is room, and leave when they are durable. Each is gathered,
 //! judged, and appended to the whole log. Slots that are ordered beyond the buffer take no memory.
 //! *Recalled* slots, which were retrieved before and are wanted again (rule R8), have two smaller
-//! budgets of their own, so that readers and repairs leave room for each other.
+//! budgets of their own, so that readers and repairs leave room for each other. One that only readers
+//! want is not written. Repairs here and there would cut the damage into short runs, each with round
+//! trips of its own, and would leave packs in the archive that each span most of the log.
 //!
 //! When the whole log is cut back, the buffer starts afresh while tasks from before may still be
 //! running. So the outcome of a task counts only for the slots that hold its ticket (rule R10).
@@ -57,7 +59,7 @@ pub fn slot_bytes(thresholds: Thresholds) -> usize {
 enum Claim {
     Validator,
     Readers,
-    /// Readers, whose budget it takes. The validator has wanted it since, so they cannot give it up.
+    /// Readers, whose budget it takes. A repair has come as far since, so they cannot give it up.
     Both,
 }
 
@@ -147,12 +149,13 @@ impl DownloadBuffer {
     pub fn recall(&mut self, slots: Range<Slot>, storage: &dyn Storage) -> Vec<(Slot, Header)> {
         let room = if self.recalled_bytes <= ONE_RECALL_BYTES { ONE_RECALL_BYTES } else { 0 };
         let slots = slots.start..slots.end.min(self.retrieved).max(slots.start);
-        for (_, buffered) in self.slots.range_mut(slots.clone()) {
+        let (new, used) = self.enter(slots.clone(), (room, room), Claim::Validator, storage);
+        for slot in (slots.start.0..slots.end.0).map(Slot) {
+            let Some(buffered) = self.slots.get_mut(&slot) else { break };
             if buffered.claim == Claim::Readers {
                 buffered.claim = Claim::Both;
             }
         }
-        let (new, used) = self.enter(slots, (room, room), Claim::Validator, storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
@@ -293,11 +296,26 @@ impl DownloadBuffer {
             }
         }
         if !recalled.is_empty() {
-            let repair = step.start(Task::Repair(recalled.clone()));
-            self.move_on(recalled.iter().map(Entry::slot), || Stage::Repairing(repair.clone()));
+            self.repair(&recalled, step);
             step.events.push(Event::Recalled(recalled));
         }
         failed
+    }
+
+    /// Hands out the writing of those `recalled` entries that the validator wants, and drops the others.
+    fn repair(&mut self, recalled: &[Entry], step: &mut Step) {
+        let mut wanted = Vec::new();
+        for entry in recalled {
+            match self.slots.get(&entry.slot()).map(|it| it.claim) {
+                Some(Claim::Validator | Claim::Both) => wanted.push(entry.clone()),
+                Some(Claim::Readers) | None => self.remove_recalled(entry.slot()),
+            }
+        }
+        if !wanted.is_empty() {
+            let slots = Vec::from_iter(wanted.iter().map(Entry::slot));
+            let ticket = step.start(Task::Repair(wanted));
+            self.move_on(slots, || Stage::Repairing(ticket.clone()));
+        }
     }
 
     fn move_on(&mut self, slots: impl IntoIterator<Item = Slot>, stage: impl Fn() -> Stage) {

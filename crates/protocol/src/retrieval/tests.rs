@@ -190,6 +190,18 @@ fn readers_give_up_only_what_no_repair_waits_for() {
 }
 
 #[test]
+fn a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order() {
+    let (storage, mut buffer) = (OneBlock::of(9), buffer(Slot(9)));
+    for slot in [2, 3, 7].map(Slot) {
+        assert_eq!(buffer.recall_for_readers(slot..slot.next(), &storage).len(), 1);
+    }
+    // The repair comes as far as the first two, and not yet to the third.
+    assert_eq!(buffer.recall(Slot(0)..Slot(9), &storage).len(), 2);
+    assert_eq!([2, 3, 7].map(|slot| call_invalid(&mut buffer, Slot(slot)).len()), [1, 1, 0]);
+    assert_eq!(buffer.recall(Slot(4)..Slot(9), &storage).len(), 5);
+}
+
+#[test]
 fn readers_that_fill_their_budget_leave_room_for_a_repair() {
     let (storage, mut buffer) = (OneBlock::of(5000), buffer(Slot(5000)));
     let mut next = Slot(1);

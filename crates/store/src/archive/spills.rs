@@ -79,7 +79,11 @@ impl Spills {
             losses.add(Loss::Chunks(INDEX.into()));
             losses.save()?;
         }
-        let index = found.unwrap_or(Index { is_partial: is_lost, accounts_for_all: true, ..Index::default() });
+        let index = found.unwrap_or(Index {
+            is_partial: is_lost,
+            accounts_for_all: true,
+            ..Index::default()
+        });
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         note::write(files, INDEX, &index)?;
         let last_folder = index.last_folder().into();

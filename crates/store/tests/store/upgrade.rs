@@ -8,7 +8,7 @@ use tidelog_store::{Disk, MemoryDisk};
 use crate::{
     faults::resume,
     forgery::forge_pack,
-    machine::{Machine, tidy},
+    machine::{Machine, produce, tidy},
     workload::Workload,
 };
 
@@ -66,20 +66,78 @@ fn spilled_chunks_that_it_lost_before_its_upgrade_are_missed() {
     assert!(store.health().lost_spilled > 0);
 }
 
-/// Its list had room for 4,096 packs. This one has had room for none.
-#[test]
-fn so_are_those_of_packs_that_its_list_had_no_room_for() {
-    let machine = old_machine(0);
+/// Its list had room for 4,096 packs. This one has had room for none, and the archive has lost them.
+fn machine_with_unlisted_losses(seed: u64) -> Machine {
+    let machine = old_machine(seed);
     forge_pack(&machine, ("spilled/packs", "spilled/packs"), |copies| {
         let (released, _): (Slot, Vec<(Slot, String)>) = postcard::from_bytes(&copies[0]).unwrap();
         copies
             .fill(tidelog_core::codec::encode(&(released, Vec::<(Slot, String)>::new())).to_vec());
     });
     machine.files_in("archive/spilled").iter().for_each(|path| machine.disk.remove(path).unwrap());
-    let store = machine.open();
+    machine.disk.sync("spilled/packs").unwrap();
+    machine.disk.sync_folder("spilled").unwrap();
+    machine.disk.sync_folder("archive/spilled/000000/000").unwrap();
+    machine
+}
+
+#[test]
+fn so_are_those_of_packs_that_its_list_had_no_room_for() {
+    let store = machine_with_unlisted_losses(0).open();
     tidy(&store).unwrap();
     assert_eq!(store.chunk_losses(), 0, "the list must be sound");
     assert!(store.health().lost_spilled > 0, "nothing says that they were there");
+}
+
+#[test]
+fn each_of_those_is_owed_wherever_the_power_fails_in_its_upgrade() {
+    let (workload, counted) = (Workload::new(), machine_with_unlisted_losses(0));
+    let before = counted.disk.changes();
+    counted.open();
+    for cut in 0..=counted.disk.changes() - before {
+        let machine = machine_with_unlisted_losses(cut);
+        machine.disk.cut_power_after(cut);
+        machine.try_open().ok();
+        machine.disk.power_cut();
+
+        let (store, owed) = (machine.open(), machine.fsck().lost_spilled);
+        let batches = (0..).zip(&workload.history.slots).skip(store.released().0 as usize);
+        let gone = batches.filter(|(slot, batch)| produce(&store, batch, *slot).is_none());
+        let gone = Vec::from_iter(gone.map(|(slot, _)| Slot(slot)));
+        let is_owed = |slot| owed.iter().any(|run| run.contains(slot));
+        assert!(!gone.is_empty() && gone.iter().all(is_owed), "{gone:?} are gone, {owed:?} owed");
+    }
+}
+
+#[test]
+fn all_its_chunks_are_in_doubt_if_it_cannot_tell_how_far_they_went() {
+    let machine = machine_with_unlisted_losses(0);
+    let newest = Workload::new().history.blocks.pop().unwrap();
+    machine.corrupt("blocks/0", &newest.block.parent.0);
+    assert!(machine.open().chunk_losses() > 0);
+}
+
+/// They left a catalogue without its last field, and no trace of the old list.
+#[test]
+fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
+    let machine = machine_with_unlisted_losses(0);
+    let nothing_lost = Machine::new(Workload::settings());
+    nothing_lost.open();
+    let forget_losses = || {
+        let list = nothing_lost.disk.read("losses/list", 0, usize::MAX).unwrap();
+        machine.disk.remove("losses/list").unwrap();
+        machine.disk.write("losses/list", 0, &list).unwrap();
+    };
+    machine.open();
+    forget_losses();
+    assert_eq!(machine.open().health().lost_spilled, 0);
+
+    forge_pack(&machine, ("spilled/index", "spilled/index"), |copies| {
+        copies.iter_mut().for_each(|copy| assert_eq!(copy.pop(), Some(1)));
+    });
+    let store = machine.open();
+    tidy(&store).unwrap();
+    assert!(store.health().lost_spilled > 0 && store.chunk_losses() == 0);
 }
 
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.

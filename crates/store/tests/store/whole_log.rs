@@ -233,29 +233,3 @@ fn repairs_that_come_among_new_slots_leave_no_pile_of_packs_over_the_slots_betwe
     assert_eq!(store.archive_place(Slot(100)).unwrap().packs.len(), 1);
     assert!((0..400).all(|slot| !store.log().needs_repair(Slot(slot))));
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn nor_do_repairs_that_readers_cause_here_and_there() {
-    let settings = Settings { log_budget: Some(4 * BUDGET), segment_bytes: 8000, ..settings() };
-    let (machine, history) = (Machine::new(settings), History::of(400, 200));
-    let append = |store: &Store, slot| {
-        store.log().append(&[history.entry(slot)]).unwrap();
-        tidy(store).unwrap();
-    };
-    let store = machine.open();
-    (0..500).for_each(|slot| append(&store, slot));
-    drop(store);
-    (0..160).for_each(|slot| machine.corrupt("archive", &history.slots[slot].chunk.data));
-
-    let store = machine.open();
-    for slot in (0..160).map(|step| step * 37 % 160) {
-        assert!(store.log().needs_repair(Slot(slot)));
-        store.log().repair(&[history.entry(slot)]).unwrap();
-        tidy(&store).unwrap();
-    }
-    (500..800).for_each(|slot| append(&store, slot));
-    let over = |slot| store.archive_place(Slot(slot)).unwrap().packs.len();
-    let most = (0..160).map(over).max().unwrap();
-    assert!(most <= 5, "known issue: {most} packs lie over one slot");
-}

@@ -19,6 +19,8 @@ const SLOW_BYTES_PER_S: u64 = 300_000;
 const FRUGAL_BYTES_PER_S: u64 = 2000;
 /// More than one recall takes.
 const THINNED: usize = 40;
+/// More clients than the room for recalls holds, if each takes all that it may.
+const CROWD: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 
 /// Validator 0 has thinned these slots, and has none of them in memory.
 struct Thinned {
@@ -37,7 +39,8 @@ impl Thinned {
     async fn after_tiny_slots(tiny: u64) -> Self {
         let slow = ClientEntry { read_bytes_per_s: Some(SLOW_BYTES_PER_S), ..client("slow") };
         let frugal = ClientEntry { read_bytes_per_s: Some(FRUGAL_BYTES_PER_S), ..client("frugal") };
-        let clients = listing([client("light"), client("hog"), slow, frugal]);
+        let clients = [client("light"), client("hog"), slow, frugal];
+        let clients = listing(clients.into_iter().chain(CROWD.map(client)));
         let mut cluster = Cluster::start_at(own_address(), clients, None);
         cluster.restart_with_log_budget(0, 16);
         let (light, home) = (light(&cluster), cluster.pinned(1));
@@ -136,6 +139,19 @@ async fn recalls_that_cannot_end_hold_up_no_other_client() {
     let hog = join_all(log.scattered().map(|slot| log.read("hog", slot)));
     let (_, light) = tokio::join!(hog, log.read("light", log.own));
     assert_eq!(light.status(), StatusCode::OK);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_do_those_of_many_clients_together() {
+    let mut log = Thinned::new().await;
+    (1..4).for_each(|id| log.cluster.stop(id));
+    let crowd = || join_all(CROWD.map(|it| join_all(log.scattered().map(|at| log.read(it, at)))));
+    for answer in crowd().await.into_iter().flatten() {
+        assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
+    }
+    let (_, light) = tokio::join!(crowd(), log.read("light", log.own));
+    assert_eq!(light.status(), StatusCode::OK, "known issue: they have taken all the room");
 }
 
 #[tokio::test]
