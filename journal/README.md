@@ -127,7 +127,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A log that a repair cut back was not retrieved again](bug-unnoticed-cut-back.md)
 - [Scattered damage was repaired at one run of slots a second](bug-scattered-damage.md)
 - [Repairs of a lost archive filled the disk](bug-repairs-that-filled-the-disk.md)
-- [A restored archive served its slots up to a hundred times slower (partly open)](bug-repairs-in-overlapping-packs.md)
+- [A restored archive served its slots up to a hundred times slower](bug-repairs-in-overlapping-packs.md)
 - [The check of the chunk store raised a false alarm, and kept a true one from `fsck`](bug-check-of-the-chunk-stores-start.md)
 - [The chunks of an earlier disk passed for those of its successor](bug-chunks-of-an-earlier-disk.md)
 - [One answer of a liar took 2 GB](bug-answer-takes-gigabytes.md)
@@ -143,7 +143,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A lost request was waited for as long as the outage had lasted](bug-lost-request-waited-for.md)
 - [Late readers of a topic never caught up (partly open)](bug-late-readers-of-a-topic.md)
 - [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
-- [One reader of thinned slots held up the others](bug-recalls-without-turns.md)
+- [One reader of thinned slots held up the others (partly open)](bug-recalls-without-turns.md)
 - [A reader with a rate got tiny thinned slots at a few percent of it](bug-recalls-charged-for-their-room.md)
 
 **Disks and archives**
@@ -182,6 +182,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Forged buckets could mislead the reader of an old mended batch](bug-forged-recodings.md)
 - [A forged pack could hide a loss behind a true leaf or a matching CRC](bug-forged-forms-and-sums.md)
 - [The name of a pack could excuse a gap that a forger had made](bug-gaps-of-old-packs.md)
+- [The cue came though the bucket had lost a pack that was never listed](bug-packs-that-were-never-listed.md)
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)

@@ -15,7 +15,7 @@ A CRC now excuses no gap. Each slot that such a pack skips is listed as lost, un
 Nothing has to note that this was done: what has made up for a slot stays, and each scrub finds it again. The loss has known slots, so no vote is withdrawn.
 A pack that is named by a hash makes up for a lost chunk only while its slots have that hash. Then the name covers that chunk, whoever chose it.
 
-**Still open:** packs that 77a5a8b [never wrote down](../docs/guarantees.md#what-no-protocol-can-do), beyond its first 4,096.
+Packs that 77a5a8b never wrote down, beyond its first 4,096, were [mended later](bug-packs-that-were-never-listed.md).
 
 ## Test
 

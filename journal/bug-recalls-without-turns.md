@@ -1,4 +1,4 @@
-# One reader of thinned slots held up the others
+# One reader of thinned slots held up the others (partly open)
 
 ## How it showed
 A tester found it, on real processes, with 480 MB of thinned log. A client with a rate of 0.1 MB/s asked for random old slots and hung up. At 40 Mbps another client then waited up to 16 s for
@@ -19,5 +19,11 @@ A run does not end with its request, but 2 s later for what is fetched ahead and
 
 ## Cost
 A sequential reader takes up to four more round trips to peers before it reads 16 MiB ahead: the tester's old log took 13.1 s at 200 Mbps, against 13.0 s, on a busy machine with no delay on its links. A client has at most five runs under way, and on an open port all are one client.
-A validator may hold 48 MiB more. Slots that no peer can give keep their room for as long as their clients ask, so several such clients together can still fill it.
+A validator may hold 48 MiB more.
 The search for an unclean batch's chunks is charged and takes a turn, but goes on to its own end (rule R8) when its reader has gone.
+
+## What is left
+Slots that too few validators can give keep their room for as long as their clients ask. Seven clients with five runs each fill it, and so can two with long runs. Another client's recall then waits, though its slot could be had.
+An independent review found that by reading, and `nor_do_those_of_many_clients_together` shows it and is expected to fail. It takes more than f validators that do not answer, since any slot can be had otherwise (R8).
+
+A stuck run could be made to give up its turn. But from outside it looks like a large batch on a thin link, which would then be begun again and again, with no fault at all. That was judged the greater harm, and was not built.

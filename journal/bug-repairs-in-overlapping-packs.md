@@ -1,4 +1,4 @@
-# A restored archive served its slots up to a hundred times slower (partly open)
+# A restored archive served its slots up to a hundred times slower
 
 ## How it showed
 Two testers found it independently, on real processes with budgets of 16 MB. After a validator had restored its archive under load, a page of old slots took 21 s in place of 1.3 with one validator down.
@@ -17,7 +17,7 @@ A segment is cut at its two widest steps between slots. In the testers' two case
 ## Cost
 A segment with repairs takes up to two more puts. Packs that earlier releases wrote stay as they are, and so stay slow.
 
-## What is left
+## Readers here and there
 A third tester showed that two cuts are too few beside eight readers of random old slots. Each such read repairs its one slot, since [recalls take turns](bug-recalls-without-turns.md). That also slows the restoration.
 One run each, on a busy machine:
 
@@ -26,7 +26,14 @@ One run each, on a busy machine:
 | no cut, before those turns | 39 | 12 to 14 s | 882 slots in 66 s |
 | a cut at every step of over four slots, before them | 3 | 66 to 79 s | not measured |
 | the same, with them | 3 | not within 200 s | not measured |
-| two cuts, with them, as it is now | 40 | 55 to 64 s | 933 slots in 75 s |
+| two cuts, with them | 40 | 55 to 64 s | 933 slots in 75 s |
+| the same again, beside the next run | 48 | 68 to 70 s | 453 slots in 75 s |
+| two cuts, and readers repair nothing, as it is now | 5 | 20 s | all 3,870 in 7 s |
 
-A late cue is the greater harm, so the two cuts stay, and `nor_do_repairs_that_readers_cause_here_and_there` is expected to fail.
-Not yet tried: to leave a reader's slot to the repair that goes in order. That should cure both, but a receipt may need that slot's leaf to be written.
+So a slot that only readers want is no longer written (R8). It is on the list of losses, and the repair that goes in order comes to it. That repair takes over a reader's recall only when it has come as far.
+
+`readers_of_slots_here_and_there_leave_no_pile_of_packs_in_an_archive_that_is_restored`, in `node/tests/reading/storage.rs`, has 16 packs over a slot without this.
+`a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order` fails too. The first replaces a test that made the store repair scattered slots, which nothing asks of it any more.
+
+A damaged slot that a reader meets first is now downloaded twice. Until its repair, a proof of a slot whose row is lost too comes from a peer.
+While the oldest damaged slot cannot be had from anybody, readers no longer repair the later ones.

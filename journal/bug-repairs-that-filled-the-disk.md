@@ -16,10 +16,11 @@ An archive that is merely slower than the download falls behind in the same way.
 
 No repair begins while the log is at its budget (R8). Readers recall damaged slots too, and must still be served. What is recalled
 for them is not written once the log is 32 MiB over its budget. That margin lets the repairs that are under way end.
+By now only a search for evidence needs that limit, since [other reads repair nothing](bug-repairs-in-overlapping-packs.md#readers-here-and-there).
 
 ## Test
 
-`repairs_wait_for_an_archive_that_takes_nothing_and_do_not_fill_the_disk`, which fails with either half of the fix taken out.
+`repairs_wait_for_an_archive_that_takes_nothing_and_do_not_fill_the_disk`, which failed with either half of the fix taken out.
 
 ## Cost
 
