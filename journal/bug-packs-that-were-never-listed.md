@@ -24,7 +24,8 @@ Counting the list was not enough. A release shortens a list that was full, and d
 These failed before, in `store/tests/store/upgrade.rs`: `so_are_those_of_packs_that_its_list_had_no_room_for`, `each_of_those_is_owed_wherever_the_power_fails_in_its_upgrade`,
 `they_are_owed_once_if_a_release_between_has_opened_the_folder` and `all_its_chunks_are_in_doubt_if_it_cannot_tell_how_far_they_went`.
 
-The four validators above were upgraded once, on a busy machine: three directly and together, and one by way of a release between. They were killed halfway. They went on saving, and each downloaded the 6,150 slots, which took one to two minutes.
+The four validators above were upgraded once, on a busy machine: three directly and together, and one by way of a release between. They were killed halfway. They went on saving, and each downloaded the 6,150 slots in one to two minutes.
+The deleted slots were then read with two validators down, and a restart downloaded nothing more. With one that only votes and three that download, nothing was downloaded.
 
 ## Cost
 
