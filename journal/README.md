@@ -202,6 +202,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A gateway on a backup could pay twice with no alarm](bug-backups-that-raised-no-alarm.md)
 - [A backup from before seals paid again what it had found](bug-backup-from-before-seals.md)
 - [A backup that was put back in place paid before it had read the log](bug-backup-put-back-in-place.md)
+- [A gateway that woke up paid again what its replacement had paid (two running copies are open)](bug-a-gateway-that-woke-up.md)
 - [After a long stop a gateway paid nothing, and said that it was ready (the wait is open)](bug-keys-held-after-a-long-stop.md)
 - [Two cleared copies of a converted outbox both paid](bug-two-cleared-copies.md)
 - [`tidelog dev` refused payments after an upgrade](bug-dev-after-an-upgrade.md)

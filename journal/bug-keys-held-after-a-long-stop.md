@@ -28,5 +28,9 @@ So whatever lets the first pay that key lets the second pay it again. That rules
 - **To read only the newest slots, or to give up after a while,** misses that one seal. Its payment has counted, however long ago it was valid.
 - **A mark of a clean stop** is in a backup of the stopped folder too.
 - **To read the newest slots first** exposes most backups sooner, but clears no folder sooner.
+- **To skip slots that are older than `--keep-hours`** helps only after a stop of over a day. Slots have no time, so it would rest on the date, and a wrong date would then pay twice.
+- **To wait for only 30 s,** as [a gateway does after a pause](bug-a-gateway-that-woke-up.md), is to give up after a while: a backup would pay again whenever an archive is slow.
+- **To read parts of the range at several validators at once** could shorten the wait by a fixed factor, and not at all while the archives are down. The outbox records one slot up to which all is read,
+  and judges seals in the log's order, so that is no small change. It was not built.
 
 Validators could keep the newest seal of each outbox outside their archives. That is a new protocol, with a state that any submitter can grow, and it was not tried.

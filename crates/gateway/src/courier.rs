@@ -25,10 +25,13 @@ use crate::Refusal;
 use crate::copies::{Copies, Timing};
 use crate::dispatch::Dispatch;
 use crate::metrics::Metrics;
-use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement};
+use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement, Standing};
+use crate::pauses::Pauses;
 
 /// The wait after a failure.
 const PAUSE: Duration = Duration::from_millis(250);
+/// How often it asks how far the lookout has got, while it waits for that.
+const ASK_AGAIN: Duration = Duration::from_millis(20);
 /// Settlements that are handed to the outbox at once.
 const GROUP: usize = 256;
 
@@ -44,6 +47,7 @@ pub struct Courier {
     /// With connections of its own, so that a search never holds up receipts.
     pub searcher: Client,
     pub outbox: Handle,
+    pub pauses: Pauses,
     pub settings: Settings,
     pub metrics: Metrics,
 }
@@ -116,10 +120,29 @@ impl Courier {
         let mut condition = self.outbox.condition();
         loop {
             until_unstamped(&mut condition).await;
+            self.pauses.clear(|| self.until_seals_are_read()).await;
             let head = find_head(|| self.client.head()).await;
             let validity = Validity::after(head, self.settings.lifetime);
-            let stamped = self.outbox.call(move |it, _| it.stamp(validity)).await?;
-            dispatch.send(stamped).await;
+            // A pause can also come while this call waits for its turn.
+            let pauses = self.pauses.clone();
+            let stamp = move |outbox: &mut Outbox, _| {
+                pauses.are_cleared().then(|| outbox.stamp(validity)).transpose()
+            };
+            if let Some(stamped) = self.outbox.call(stamp).await? {
+                dispatch.send(stamped).await;
+            }
+        }
+    }
+
+    /// Waits until the lookout has read all that was saved before this call, or a seal that outdates the outbox.
+    async fn until_seals_are_read(&self) {
+        let head = find_head(|| self.client.fresh_head()).await;
+        let is_done = move |outbox: &mut Outbox, _| {
+            let is_outdated = matches!(outbox.usage().standing, Standing::Outdated(_));
+            Ok(is_outdated || outbox.unread() >= Some(head))
+        };
+        while self.outbox.call(is_done).await != Ok(true) {
+            sleep(ASK_AGAIN).await;
         }
     }
 

@@ -16,6 +16,7 @@ use crate::courier::{Courier, Settings};
 use crate::lookout::Lookout;
 use crate::metrics::Metrics;
 use crate::outbox::{Assurance, Handle, Limits, Outbox};
+use crate::pauses::Pauses;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
 use crate::read_access::ReadAccess;
@@ -98,7 +99,8 @@ impl Gateway {
             sealer,
             metrics: metrics.clone(),
         };
-        let courier = Courier { searcher: client.separate(), client, outbox, settings, metrics };
+        let (searcher, pauses) = (client.separate(), Pauses::new());
+        let courier = Courier { searcher, client, outbox, pauses, settings, metrics };
         Ok(Self { listener, shared, courier, lookout })
     }
 
@@ -112,12 +114,14 @@ impl Gateway {
         let read_access = self.shared.payments.read_access.clone();
         read_access.look_first().await;
         let (outbox, hold) = (self.lookout.outbox.clone(), self.shared.hold.clone());
+        let pauses = self.courier.pauses.clone();
         tokio::select! {
             never = read_access.watch() => never,
             never = self.listener.serve(port::routes(self.shared)) => never,
             never = self.courier.run() => never,
             never = self.lookout.run() => never,
             never = self.lookout.read_unsealed() => never,
+            never = pauses.watch() => never,
             never = hold.watch(&outbox) => never,
             never = outbox.keep_time() => never,
         }

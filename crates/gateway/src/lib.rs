@@ -21,6 +21,7 @@ mod hold;
 mod lookout;
 mod metrics;
 pub mod outbox;
+mod pauses;
 mod payments;
 mod port;
 mod read_access;

@@ -123,7 +123,7 @@ fn a_restart_takes_keys_at_once_and_stamps_them_after_a_check_that_writes_nothin
     assert_eq!(outbox.stamp(validity(20)).unwrap().len(), 1);
 }
 
-/// It has no start, and to read the log before each stamping would make every payment wait for a download.
+/// It has no start, and to read the log before each stamping breaks P2: see journal/bug-a-gateway-that-woke-up.md.
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_running_copy_pays_nothing_before_it_has_read_what_the_other_has_paid() {
