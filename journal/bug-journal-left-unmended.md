@@ -29,7 +29,7 @@ A segment of the chunks, the blocks or the log is not in memory. A start or a re
 
 In `store/tests/store/start_files.rs`: `a_mending_that_fails_is_tried_again_though_nothing_is_committed`,
 `what_lies_in_a_sector_that_cannot_be_read_is_written_anew_whenever_the_power_is_cut` and `the_journal_is_mended_within_a_minute_however_slow_the_archive_is`.
-Two more hold the limits: no commit follows a refused one, and a spell in which all reads fail is no damage and fills no disk. [One in which only some do can](bug-copies-of-unreadable-batches.md).
+Two more hold the limits: no commit follows a refused one, and a spell in which all reads fail is no damage and fills no disk. [One in which only some do could](bug-copies-of-unreadable-batches.md).
 
 ## Cost
 

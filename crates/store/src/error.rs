@@ -9,8 +9,8 @@ use crate::Owner;
 /// The result of anything that reads or writes.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a store could not do what was asked. Damage is among these only for a
-/// [`RecordLog`](crate::RecordLog): a validator's is repaired.
+/// Why a store could not do what was asked. Damage is among these only for a [`RecordLog`](crate::RecordLog),
+/// and for a reopening that cannot read back what it has just mended: a validator's is repaired.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages are the documentation")]
 pub enum Error {

@@ -8,6 +8,7 @@ use crate::{
     chunks::Chunks,
     disk::Files,
     foreign::own_frames,
+    format::Segment,
     fsck::inspect,
     losses::Losses,
     release::Release,
@@ -30,7 +31,7 @@ pub fn rebuild(
     let own_frames = own_frames(settings, blocks.clone());
     let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
     let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
-    safety::open_own(&files, &settings)?;
+    safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     Release::mend(&files)?;
     blocks.rebuild()?;

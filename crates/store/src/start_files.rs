@@ -6,7 +6,7 @@
 //! | damaged, gone, an old copy, or in a sector that cannot be read | is |
 //! | --- | --- |
 //! | the journal, a manifest, `owner`, `release`, the list of losses, the index of spilled packs | written anew from memory |
-//! | an unordered own batch | appended again from memory |
+//! | an unordered own batch | written again from memory |
 //! | a series' last segment, so that a start would cut it off | closed, since a start cuts no other |
 //!
 //! Each of these writes is one that the store may make at any time anyway, under the same lock, so it

@@ -31,8 +31,12 @@ impl Chunks {
     pub(super) fn recover(&self) -> Result<Series<Progress>> {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
         self.list_what_opening_hides(known.is_some())?;
-        let series =
-            Series::<Progress>::open_forgetful(&self.files, FOLDER, self.budget.segment_bytes)?;
+        let series = Series::<Progress>::open_forgetful(
+            &self.files,
+            FOLDER,
+            self.budget.segment_bytes,
+            Segment::reopen,
+        )?;
         let (first, last) = (series.manifest.first, series.manifest.last);
         if known.is_none() {
             self.index.lock().progress = series.manifest.state;

@@ -80,11 +80,14 @@ pub(crate) fn folder_of(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
+/// Where [`replace`] writes first. There is one draft a folder, so that crashes leave no growing litter.
+pub(crate) fn draft_for(path: &str) -> String {
+    path.rsplit_once('/').map_or("draft".into(), |(folder, _)| format!("{folder}/draft"))
+}
+
 /// Puts `bytes` in the place of a file, durably, so that a crash leaves the old or the new.
 pub(crate) fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<()> {
-    // One draft a folder, so that crashes leave no growing litter.
-    let draft =
-        path.rsplit_once('/').map_or("draft".into(), |(folder, _)| format!("{folder}/draft"));
+    let draft = draft_for(path);
     disk.truncate(&draft, 0)?;
     disk.write(&draft, 0, bytes)?;
     disk.sync(&draft)?;

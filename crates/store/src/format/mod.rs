@@ -14,7 +14,7 @@ mod table;
 
 pub(crate) use frame::{Draft, Frame, PREAMBLE, Scan};
 pub(crate) use runs::Runs;
-pub(crate) use segment::Segment;
+pub(crate) use segment::{Reopen, Segment};
 use serde::{Deserialize, Deserializer};
 pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path};

@@ -1,5 +1,6 @@
 //! Appending to a segment, with one sync for any number of frames.
 
+use bytes::Bytes;
 use serde::Serialize;
 
 use super::{
@@ -7,12 +8,15 @@ use super::{
     frame::{mark, opening},
 };
 use crate::{
-    Result,
+    Error, Result,
     disk::{Files, folder_of},
 };
 
 /// How much memory a writer keeps between syncs.
 const KEPT_BUFFER: usize = 1 << 20;
+
+/// [`Segment::reopen`] or [`Segment::reopen_if_sound`].
+pub(crate) type Reopen = fn(&Files, &str) -> Result<Segment>;
 
 /// The writing end of a segment. After an error it must be dropped, and the file reopened.
 pub(crate) struct Segment {
@@ -41,14 +45,28 @@ impl Segment {
     /// Cuts off the torn tail, and makes what is left durable.
     pub fn reopen(files: &Files, path: &str) -> Result<Self> {
         let file = files.read_whole(path)?.unwrap_or_default();
+        Self::go_on_from(files, path, &file, &Scan::new(path, &file)?)
+    }
+
+    /// The same, but if the file seems damaged it changes nothing, and fails with [`Error::Damaged`].
+    pub fn reopen_if_sound(files: &Files, path: &str) -> Result<Self> {
+        let file = files.read_whole(path)?.unwrap_or_default();
         let scan = Scan::new(path, &file)?;
+        if scan.is_damaged() {
+            files.report_damage(path);
+            return Err(Error::Damaged(path.to_owned()));
+        }
+        Self::go_on_from(files, path, &file, &scan)
+    }
+
+    fn go_on_from(files: &Files, path: &str, file: &Bytes, scan: &Scan) -> Result<Self> {
         let end = scan.end();
         if scan.is_damaged() {
             files.report_damage(path);
         }
         if scan.is_cut_short() && file.len() as u64 > end {
             // What follows the damage cannot be parsed, but it was synced and may be good.
-            files.set_aside(path, &file)?;
+            files.set_aside(path, file)?;
         }
         if scan.synced != Some(end) || !scan.has_preamble {
             // Good frames past the mark have two possible causes. A sync failed, and they exist

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Draft, Frame, Scan, Segment, note};
+use super::{Draft, Frame, Reopen, Scan, Segment, note};
 use crate::{Result, disk::Files};
 
 /// Where a frame lies in a series. Later frames compare greater.
@@ -136,14 +136,22 @@ pub(crate) struct Series<S> {
 
 impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     pub fn open(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
+        Self::open_with(files, folder, segment_bytes, Segment::reopen)
+    }
+
+    fn open_with(
+        files: &Files,
+        folder: &'static str,
+        segment_bytes: u64,
+        reopen: Reopen,
+    ) -> Result<Self> {
         let (manifest, found) = Manifest::<S>::read(files, folder)?;
         if found {
             manifest.remember(files, folder);
         }
         let path = segment_path(folder, manifest.last);
         let is_new = !found && manifest.last == 0 && files.size(&path)? <= Draft::EMPTY;
-        let last =
-            if is_new { Segment::create(files, &path)? } else { Segment::reopen(files, &path)? };
+        let last = if is_new { Segment::create(files, &path)? } else { reopen(files, &path)? };
         // A crash can come between a change of the manifest and the removal that goes with it.
         for forgotten in manifest.first.saturating_sub(2)..manifest.first {
             files.remove(&segment_path(folder, forgotten))?;
@@ -159,8 +167,13 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     }
 
     /// Opens a series whose state may be forgotten at no cost, and so replaces a lost manifest.
-    pub fn open_forgetful(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
-        let series = Self::open(files, folder, segment_bytes)?;
+    pub fn open_forgetful(
+        files: &Files,
+        folder: &'static str,
+        segment_bytes: u64,
+        reopen: Reopen,
+    ) -> Result<Self> {
+        let series = Self::open_with(files, folder, segment_bytes, reopen)?;
         if series.state_was_lost {
             series.save()?;
         }

@@ -6,6 +6,7 @@ use tidelog_core::Digest;
 
 use super::{
     OWN_FOLDER, Safety, Writing,
+    copies::Missing,
     journal::{self, Change, Kept, State},
     open_own,
 };
@@ -15,9 +16,6 @@ use crate::{
     losses::Loss,
     start_files::{Seen, mend_series, report},
 };
-
-/// An own batch that a start would not get.
-type Missing = (Digest, Kept, Seen);
 
 impl Safety {
     /// Makes a writer from memory after a mending has failed, since an idle validator would never reopen.
@@ -33,7 +31,7 @@ impl Safety {
 
     pub fn mend_journal(&self) -> Result<()> {
         let resume = || self.resume();
-        // The state changes only under the writer's lock, and only once the journal has the change.
+        // The state changes only under the writer's lock, and no writer is left unless the journal has the change.
         let expected = |writing: &Writing| (writing.journal.size(), self.state.read().encode());
         let is_sound = |(size, state): &(u64, Vec<u8>)| {
             Ok(State::read_flawless(&self.files, *size)?.is_some_and(|it| it.encode() == *state))
@@ -56,6 +54,7 @@ impl Safety {
 
     pub fn mend_own(&self) -> Result<()> {
         let resume = || self.resume();
+        self.forget_needless_copies();
         // This comes first, so that no batch is appended where a start would not find it.
         mend_series(
             (&self.files, &self.losses),
@@ -75,19 +74,25 @@ impl Safety {
             let lost =
                 lost.into_iter().filter(|(root, kept, _)| unordered.contains(&(*root, *kept)));
             let moved = self.write_again(&mut writing.own, lost)?;
-            writing.batches_in_segment += moved.len();
+            if !moved.is_empty() {
+                writing.batches_in_segment = 0;
+            }
             let changes = moved.into_iter().map(|(root, kept)| Change::OwnBatch(root, Some(kept)));
             self.change(writing, changes.collect())
         })
     }
 
-    /// Opens the series of own batches. If memory has the unordered ones, a last segment that cannot be
-    /// read is left as it is, and another is begun.
+    /// Opens the series of own batches. If memory has the unordered ones, a last segment that cannot be read or
+    /// seems damaged is left as it is, and another is begun. Its bytes may be sound, and the journal refers to them.
     pub(super) fn reopen_own(&self) -> Result<Series<()>> {
         let files = &self.files;
-        let open = || open_own(files, &self.settings);
+        if !self.state.read().was_opened {
+            return open_own(files, &self.settings, Segment::reopen);
+        }
+        let open = || open_own(files, &self.settings, Segment::reopen_if_sound);
         match open() {
-            Err(error) if error.may_be_bad_sector() && self.state.read().was_opened => {}
+            Err(Error::Damaged(_)) => {}
+            Err(error) if error.may_be_bad_sector() => {}
             opened => return opened,
         }
         // The manifest may be an old copy.
@@ -120,11 +125,8 @@ impl Safety {
     /// The state in memory, once all its unordered batches are on the disk.
     fn remembered_state(&self, own: &mut Series<()>) -> Result<State> {
         let unordered = self.state.read().unordered();
-        let moved = self.write_again(own, self.not_on_disk(unordered)?)?;
-        // Memory learns of the copies before the journal, or each reopening that fails would add more.
-        let mut state = self.state.write();
-        state.own.extend(moved);
-        Ok(state.clone())
+        self.write_again(own, self.not_on_disk(unordered)?)?;
+        Ok(self.state.read().clone())
     }
 
     /// Those of `batches` that cannot be read where they are said to be.
@@ -137,27 +139,5 @@ impl Safety {
             }
         }
         Ok(lost)
-    }
-
-    /// Syncs new copies of the `lost` batches that are in memory, and says where they are.
-    fn write_again(
-        &self,
-        own: &mut Series<()>,
-        lost: impl IntoIterator<Item = Missing>,
-    ) -> Result<Vec<(Digest, Kept)>> {
-        let mut moved = Vec::new();
-        for (root, kept, seen) in lost {
-            let Some(bytes) = self.unordered.lock().get(&root).cloned() else { continue };
-            if matches!(seen, Seen::Damaged) {
-                report(&self.files, &self.losses, &segment_path(OWN_FOLDER, kept.location.segment));
-            }
-            let frame = (root, bytes);
-            if own.is_full_for(Draft::size_of(&frame)) {
-                own.roll()?;
-            }
-            moved.push((root, Kept { location: own.push(&frame), slot: None }));
-        }
-        own.sync()?;
-        Ok(moved)
     }
 }

@@ -6,6 +6,7 @@
 //! A journal is given up only if checksums show that it, or something it refers to, is lost. Even
 //! then a copy of it is set aside first. A process that has read it once [writes it again](mend) instead.
 
+mod copies;
 pub(crate) mod journal;
 mod mend;
 
@@ -21,14 +22,17 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidelog_core::{BlockNumber, Digest, Slot};
 
-use self::journal::{Change, Journal, Kept, Loss, State};
+use self::{
+    copies::Copies,
+    journal::{Change, Journal, Kept, Loss, State},
+};
 use crate::{
     Commit, Error, Result, Settings,
     blocks::Blocks,
     chunks::Chunks,
     commit::OwnChange,
     disk::Files,
-    format::{Draft, Manifest, Series, segment_path},
+    format::{Draft, Manifest, Reopen, Series, segment_path},
     losses::{self, Losses},
     owner,
     writer::Writer,
@@ -71,6 +75,7 @@ pub(crate) struct Safety {
     state: RwLock<State>,
     /// The bytes of the unordered own batches. Ordering holds the same buffers, and the quota bounds them.
     unordered: Mutex<BTreeMap<Digest, Bytes>>,
+    copies: Mutex<Copies>,
     losses: Arc<Losses>,
     chunks: Arc<Chunks>,
     writer: Writer<Writing>,
@@ -85,7 +90,7 @@ struct Writing {
 }
 
 /// Opens the series of own batches.
-pub(crate) fn open_own(files: &Files, settings: &Settings) -> Result<Series<()>> {
+pub(crate) fn open_own(files: &Files, settings: &Settings, reopen: Reopen) -> Result<Series<()>> {
     // Under an old copy of the manifest, the next roll would overwrite a segment that is in use. A
     // segment gets batches only once a manifest names it, and a lost manifest is made from the names.
     let (manifest, found) = Manifest::<()>::read(files, OWN_FOLDER)?;
@@ -97,7 +102,7 @@ pub(crate) fn open_own(files: &Files, settings: &Settings) -> Result<Series<()>>
     {
         files.remove(&Manifest::<()>::path(OWN_FOLDER))?;
     }
-    Series::open_forgetful(files, OWN_FOLDER, settings.segment_bytes.into())
+    Series::open_forgetful(files, OWN_FOLDER, settings.segment_bytes.into(), reopen)
 }
 
 impl Safety {
@@ -124,6 +129,7 @@ impl Safety {
             settings,
             state,
             unordered,
+            copies: Mutex::default(),
             losses,
             chunks,
             writer: Writer::new(),
@@ -175,13 +181,19 @@ impl Safety {
     /// Whether the disk has each unordered batch that `state` refers to. Ordering fetches a lost newest
     /// block again (rule K2), but if the log was cut too, nothing would tell how much of that is lost.
     fn is_backed(&self, state: &State, blocks: &Blocks, log_length: Slot) -> Result<bool> {
+        let has_run = self.state.read().was_opened;
         for (root, kept) in state.unordered() {
-            let Some(bytes) = self.read_own(&root, &kept)? else { return Ok(false) };
-            self.unordered.lock().insert(root, bytes);
+            match self.read_own(&root, &kept)? {
+                Some(bytes) => drop(self.unordered.lock().insert(root, bytes)),
+                // Memory has lost nothing, and the next reopening writes the batch again.
+                None if has_run => {
+                    return Err(Error::Damaged(segment_path(OWN_FOLDER, kept.location.segment)));
+                }
+                None => return Ok(false),
+            }
         }
         let newest = blocks.newest()?.map_or(BlockNumber(0), |newest| newest.block.number);
         // A process that ran on has listed how long the log was.
-        let has_run = self.state.read().was_opened;
         Ok(has_run || newest >= state.newest_block || log_length >= state.log_length)
     }
 
@@ -334,7 +346,8 @@ impl Safety {
 
     pub fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>> {
         let Some(kept) = self.state.read().own.get(root).copied() else { return Ok(None) };
-        self.read_own(root, &kept)
+        // Ordering would drop an unordered batch that it does not get. The next look mends the disk.
+        Ok(self.read_own(root, &kept)?.or_else(|| self.unordered.lock().get(root).cloned()))
     }
 
     fn read_own(&self, root: &Digest, kept: &Kept) -> Result<Option<Bytes>> {

@@ -395,7 +395,6 @@ fn a_spell_of_failed_reads_is_no_damage_and_withholds_the_cue_only_while_it_last
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_batch_whose_copies_cannot_be_read_either_is_not_copied_without_end() {
     const BYTES: u64 = 10_000;
     let machine = Machine::new(settings());
@@ -415,7 +414,7 @@ fn a_batch_whose_copies_cannot_be_read_either_is_not_copied_without_end() {
     assert!(matches!(store.reopen(), Ok(Found::Intact(_))));
     assert!(machine.snapshot().open().own_batch(&UNORDERED).unwrap().is_some());
     let bytes = machine.bytes_in("own/0");
-    assert!(bytes < 5 * BYTES, "known issue: the copies take {bytes} bytes");
+    assert!(bytes < 5 * BYTES, "the copies take {bytes} bytes");
 }
 
 #[test]
