@@ -108,7 +108,9 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A damaged recent block halted the log at the next restart](bug-damaged-recent-block.md)
 - [A bad sector in the journal went unread until the next start](bug-journal-that-nobody-read.md)
 - [The journal stayed unmended after a failed write, a failed read, or behind a slow bucket](bug-journal-left-unmended.md)
-- [Copies of unreadable own batches fill the disk (open)](bug-copies-of-unreadable-batches.md)
+- [Copies of unreadable own batches filled the disk](bug-copies-of-unreadable-batches.md)
+- [Garbage that was read during a reopening cost accepted transactions](bug-garbage-during-a-reopening.md)
+- [One unreadable batch that was long ordered stopped all submissions](bug-unreadable-ordered-batch.md)
 - [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
 - [Liars could fill the ordering thread with signature checks](bug-signature-checks-without-a-budget.md)

@@ -45,6 +45,10 @@ impl Receipts {
         Self { batch_cache: BatchCache::new(store, log.clone()), log }
     }
 
+    pub fn log(&self) -> &Reader {
+        &self.log
+    }
+
     /// The lane has sealed `batch`.
     pub fn sealed(&self, root: Digest, batch: Batch, pages: Arc<Pages>) {
         if batch.count() > 0 {

@@ -6,13 +6,23 @@
 //! traffic does so in seconds. [`tidelog_api::RETRY_ADVICE`] tells clients these three numbers.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_core::{Batch, Digest, Slot};
-use tidelog_store::Store;
+use tidelog_store::{OwnBatch, Store};
+use tokio::time::{sleep, timeout};
+
+use crate::port::storage::{entry, off_runtime};
+use crate::reading::{Payer, Reader, Share};
 
 const BYTES: usize = 64_000_000;
 const TRANSACTIONS: usize = 400_000;
 const BATCHES: usize = 8192;
+/// How soon a batch that could not be read is tried again.
+const READ_AGAIN: Duration = Duration::from_secs(1);
+/// How long the log may take to give it, before the store has another turn.
+const LOG_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The first 128 bits of a transaction's hash. A second preimage is still out of reach, so nobody
 /// can collide with another's transaction. A client that makes two of its own collide only gets a
@@ -48,18 +58,59 @@ pub struct RetryCache {
 }
 
 impl RetryCache {
-    /// Fills the cache from the store. A batch that is damaged is left out.
-    pub fn load(store: &Store) -> tidelog_store::Result<Self> {
-        let mut retry_cache = Self::default();
-        for own in store.own_batches() {
-            let Some(batch) = store.own_batch(&own.root)?.and_then(Batch::parse) else { continue };
-            let ids = batch.transactions().map(Id::of).collect();
-            retry_cache.add(own.root, 0, ids, batch.bytes().len());
-            if let Some(slot) = own.slot {
-                retry_cache.ordered(own.root, slot);
+    /// Fills the cache from the store, unless `is_needless` says so first. A batch that is damaged is left out.
+    ///
+    /// One that cannot be read is not, or a retry would be taken for new and saved twice. It is taken
+    /// from the `log`, or else waited for.
+    pub async fn load(
+        store: &Arc<Store>,
+        log: &Reader,
+        is_needless: impl Fn() -> bool,
+    ) -> Option<Self> {
+        let (mut cache, mut left) = (Self::default(), VecDeque::from(store.own_batches()));
+        let share = Share::default();
+        loop {
+            let stored = store.clone();
+            let read_on = move || {
+                cache.take_readable(&stored, &mut left);
+                (cache, left)
+            };
+            (cache, left) = off_runtime(read_on).await.ok()?;
+            let Some(&own) = left.front() else { return Some(cache) };
+            if is_needless() {
+                return None;
+            }
+            match timeout(LOG_PATIENCE, from_log(store, log, &share, own)).await {
+                Ok(Some(batch)) => {
+                    let take = move || {
+                        cache.take(own, &batch);
+                        cache
+                    };
+                    cache = off_runtime(take).await.ok()?;
+                    left.pop_front();
+                }
+                _ => sleep(READ_AGAIN).await,
             }
         }
-        Ok(retry_cache)
+    }
+
+    /// Takes the batches that are `left` from the store, up to the first that cannot be read.
+    fn take_readable(&mut self, store: &Store, left: &mut VecDeque<OwnBatch>) {
+        while let Some(&own) = left.front()
+            && let Ok(bytes) = store.own_batch(&own.root)
+        {
+            if let Some(batch) = bytes.and_then(Batch::parse) {
+                self.take(own, &batch);
+            }
+            left.pop_front();
+        }
+    }
+
+    fn take(&mut self, own: OwnBatch, batch: &Batch) {
+        self.add(own.root, 0, batch.transactions().map(Id::of).collect(), batch.bytes().len());
+        if let Some(slot) = own.slot {
+            self.ordered(own.root, slot);
+        }
     }
 
     /// The batch that holds a transaction, and its index there.
@@ -104,4 +155,12 @@ impl RetryCache {
             self.oldest = self.oldest.wrapping_add(1);
         }
     }
+}
+
+/// The batch as the log has it, if it is ordered and this validator keeps a log.
+async fn from_log(store: &Store, log: &Reader, share: &Share, own: OwnBatch) -> Option<Batch> {
+    let ordered_since = || store.own_batches().into_iter().find(|it| it.root == own.root)?.slot;
+    let slot = own.slot.or_else(ordered_since)?;
+    let entry = entry(log, slot, Payer { share, bytes_per_s: None }).await.ok()?;
+    entry.batch.filter(|_| entry.header.root == own.root)
 }

@@ -9,10 +9,8 @@ use crate::port::metrics::{Metrics, StatusSource};
 use crate::port::order_acks::OrderAcks;
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
-use crate::port::storage::off_runtime;
 use bytes::Bytes;
 use std::sync::Arc;
-use std::time::Duration;
 use tidelog_api::Window;
 use tidelog_core::Digest;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
@@ -22,8 +20,6 @@ use tokio::time::MissedTickBehavior;
 
 /// Requests that may wait for the task. Beyond that, sessions stop reading from their clients.
 const INBOX: usize = 64;
-/// How soon a retry cache that could not be read is tried again.
-const READ_AGAIN: Duration = Duration::from_secs(1);
 
 enum Request {
     Submit(Group),
@@ -50,15 +46,8 @@ impl Submissions {
         let (submissions, requests) = mpsc::channel(INBOX);
         let (window, windows) = watch::channel(Window::default());
         tokio::spawn(async move {
-            // With part of the retry cache unread, a retry would be taken for new and saved twice.
-            let retry_cache = loop {
-                let store = store.clone();
-                match off_runtime(move || RetryCache::load(&store)).await.ok()? {
-                    Ok(retry_cache) => break retry_cache,
-                    Err(_) if events.is_closed() => return None,
-                    Err(_) => tokio::time::sleep(READ_AGAIN).await,
-                }
-            };
+            let retry_cache =
+                RetryCache::load(&store, receipts.log(), || events.is_closed()).await?;
             let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
             let task = Task {
                 tracker,

@@ -1,10 +1,12 @@
 //! Guarantee G8 at its edge: a retry is recognised up to the stated volume, and not beyond.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_client::RETRY_ADVICE;
 use tidelog_core::{Batch, Position};
+use tokio::time::timeout;
 
 use crate::cluster::{Cluster, positions, save};
 
@@ -51,4 +53,40 @@ async fn a_retry_is_safe_up_to_64_mb_and_saved_twice_beyond() {
 async fn a_retry_is_safe_up_to_400_000_transactions_and_saved_twice_beyond() {
     assert!(RETRY_ADVICE.contains("400,000 transactions"));
     a_retry_is_safe_until_just_after(&filler(1..400_000, 8)).await;
+}
+
+/// Saves the payment, and restarts validator 0 with the closed segment that holds it unreadable.
+async fn restart_with_an_unreadable_segment(cluster: &mut Cluster) -> Position {
+    let first = submit(cluster, PAYMENT).await;
+    // A start measures the last two segments.
+    save(&cluster.pinned(0), &filler(0..35, 1_000_000)).await;
+    // Once this is accepted, the journal knows that those are ordered, so no start needs them.
+    submit(cluster, "last").await;
+    cluster.stop(0);
+    // A link to itself fails every read as a broken device does, and needs no privilege.
+    let segment = cluster.data_folder(0).join("own/0000000000");
+    std::fs::remove_file(&segment).unwrap();
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+    cluster.run(0);
+    cluster.wait_until_ready().await;
+    first
+}
+
+#[tokio::test]
+async fn own_batches_that_cannot_be_read_hold_up_no_submission_and_are_not_saved_twice() {
+    let mut cluster = Cluster::start();
+    let first = restart_with_an_unreadable_segment(&mut cluster).await;
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
+    assert!(submit(&cluster, "new").await > first);
+}
+
+/// It has no log to take them from.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_do_they_at_a_validator_that_only_votes() {
+    let mut cluster = Cluster::start();
+    cluster.restart_as(0, true);
+    restart_with_an_unreadable_segment(&mut cluster).await;
+    let saved = timeout(Duration::from_secs(10), submit(&cluster, "new")).await;
+    saved.expect("known issue: submissions wait");
 }
