@@ -26,7 +26,7 @@ A batch gets a second copy only if the closing of its segment fails, if that fil
 ## Test
 `a_batch_whose_copies_cannot_be_read_either_is_not_copied_without_end`, in the store's `start_files.rs`, and in `own_copies.rs` `no_spell_leaves_more_than_one_copy_of_a_batch` and `a_copy_that_fails_keeps_no_room`.
 Three more there hold the limits: a bad sector is mended after any spell, nothing else gets into a segment of copies, and no random mix of faults costs a batch.
-In the testers' runs on real processes, 2.4 MB of batches now take 5 MB at the most, and none is lost.
+In the testers' runs on real processes, `own/` now holds one copy of each, and none is lost.
 
 ## Cost
 A copy begins up to two segments. Its batches stay in memory until all in that segment are ordered, and for up to a minute more. While a spell lasts they are still written twice a second. No format changes.

@@ -20,3 +20,6 @@ None.
 A tester's sweep of every file also passed with `blocks/index` harmed or gone while it had only rows of the last segment, with a bit flipped in a file's marks, and with a segment gone that had no frames.
 None of that loses anything. Those rows are synced only when their segment is full, so a power cut may leave them torn or gone, and must pass. Syncing them with each block
 would narrow that to the last row, and cost every block a sync. That was not tried. `so_is_an_index_that_has_only_rows_of_the_last_segment` is expected to fail.
+
+Two of those cases could be told from a power cut, and are not yet. A mark can tear only in a file that is being appended to or overwritten, so not in a note that was renamed into place, nor in a segment that a roll has closed.
+And a segment is durable before its manifest names it, so no power cut takes one that has no frames.
