@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from http.client import HTTPResponse
 from ssl import SSLContext
 from typing import Any, TypeVar
 from urllib.request import Request
@@ -20,6 +21,10 @@ ATTEMPT_SECONDS = 20
 MOST_ANSWER_BYTES = 64 << 20
 # With these, the server asks to be tried again. After 504 the outcome is unknown.
 PASSING_STATUSES = {429, 503, 504}
+# Only a proxy says these, and it does not know what has become of the request.
+PROXY_STATUSES = {408, 502}
+# A proxy that has lost its server may also say these, or any from 500 on.
+SHARED_STATUSES = {404, 410}
 DENYING_STATUSES = {401, 403}
 ONLY_VOTES_STATUS = 421
 
@@ -156,10 +161,17 @@ class Servers:
         with suppress(LookupError, TypeError, ValueError, RecursionError):
             detail = str(json.loads(body)["detail"])
         refusal = Refused(answer.status, detail)
-        if answer.status not in PASSING_STATUSES:
+        if answer.status not in PASSING_STATUSES and not _is_of_proxy(answer):
             raise refusal
         asked = answer.headers.get("Retry-After", "")
         raise _Busy(refusal, float(asked) if asked.isdecimal() else PAUSE_SECONDS)
+
+
+def _is_of_proxy(answer: HTTPResponse) -> bool:
+    """Whether it means only that the server was not reached. A server's own errors are problem documents."""
+    is_problem = answer.headers.get("Content-Type", "").startswith("application/problem+json")
+    is_shared = answer.status in SHARED_STATUSES or answer.status >= 500
+    return answer.status in PROXY_STATUSES or (is_shared and not is_problem)
 
 
 class _Busy(Exception):
