@@ -150,6 +150,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 **Disks and archives**
 
+- [A slow archive stopped the download, and nothing said why](bug-slow-archive-in-silence.md)
+- [A stop took 4 s while the bucket hung](bug-stop-that-took-4-s.md)
 - [A lost archive was never noticed, and the runbook abandoned one](bug-lost-archive.md)
 - [Damage among spilled chunks was never restored](bug-lost-spilled-chunks.md)
 - [Losses were forgotten, and `status` gave the cue too early](bug-forgotten-losses.md)
@@ -238,6 +240,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 **Ports and clients**
 
+- [Survivors said ready though more than f validators did not vote](bug-ready-without-voters.md)
 - [A validator that had not caught up said that the log ends early](bug-answers-before-catching-up.md)
 - [A survivor's export passed for complete while it was still downloading](bug-export-that-passed-for-complete.md)
 - [A web page could pay, and write and read the log](bug-a-web-page-pays.md)

@@ -6,7 +6,7 @@
 
 ## Cause
 
-A stop waits 3 s for the disk's threads and 1 s for the port's, and then stops short, which is as safe as a crash. The end of the process frees the lock.
+A stop then waited 3 s for the disk's threads and 1 s for the port's, and then stopped short, which is as safe as a crash. The end of the process frees the lock.
 The node's tests restart a validator within one process, where such threads go on and hold it. An independent review got the same failure in 3 runs of 3 by delaying a sync for 6 s. The run that first failed did not record how long its stop took.
 
 ## Fix

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use tidelog_api::{Member, Status};
+use tidelog_api::{Member, State, Status};
 use tidelog_core::{Operator, ValidatorId};
 use tidelog_net::{Channel, Mesh};
 
@@ -38,6 +38,13 @@ pub(crate) fn member(mesh: &Mesh, peer: ValidatorId, operator: Operator) -> Memb
 pub(crate) fn keys_used_twice(mesh: &Mesh, peer: ValidatorId) -> Vec<u32> {
     let status = mesh.bulletin(peer).and_then(|it| Status::decode(it.bytes).ok());
     status.map(figures).unwrap_or_default().keys_used_twice
+}
+
+/// Whether `peer` has said on its present connection that it does not vote.
+pub(crate) fn says_it_abstains(mesh: &Mesh, peer: ValidatorId) -> bool {
+    let bulletin = mesh.bulletin(peer).filter(|it| !it.is_outdated);
+    let status = bulletin.and_then(|it| Status::decode(it.bytes).ok());
+    status.is_some_and(|it| it.state() != State::Voting)
 }
 
 /// The status as peers get it.

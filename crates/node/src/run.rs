@@ -11,7 +11,7 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -42,8 +42,11 @@ const PORT_BLOCKING_THREADS: usize = 14;
 const CLIENT_INPUTS: usize = 256;
 /// How often a disk that cannot be read or written is tried again.
 const RETRY: Duration = Duration::from_millis(500);
-/// How long a stop waits for a slow disk or archive. Stopping short is as safe as a crash.
-const GRACE: Duration = Duration::from_secs(3);
+/// How long a stop waits in all for a slow disk or archive, which leaves time to exit within 3 s.
+/// Stopping short is as safe as a crash.
+const GRACE: Duration = Duration::from_millis(2700);
+/// The client port's part of that.
+const PORT_GRACE: Duration = Duration::from_secs(1);
 
 /// Runs the validator of the `node.toml` at `path` until SIGTERM or SIGINT. SIGHUP reloads it.
 pub fn run(path: &Path, hooks: Hooks) -> Result<(), Error> {
@@ -98,11 +101,16 @@ fn run_on(
             Err(error) = serve(&config, hooks, reloads, clients.handle(), &mut running) => Err(error),
         }
     });
-    // This closes the port, which a restart within the same process binds again at once.
-    clients.shutdown_timeout(GRACE / 3);
-    main.spawn_blocking(move || drop(running));
-    main.shutdown_timeout(GRACE);
+    shut_down(clients, main, running);
     outcome.inspect(|()| tracing::info!("stopped"))
+}
+
+fn shut_down(clients: Runtime, main: Runtime, running: Running) {
+    let began = Instant::now();
+    // This closes the port, which a restart within the same process binds again at once.
+    clients.shutdown_timeout(PORT_GRACE);
+    main.spawn_blocking(move || drop(running));
+    main.shutdown_timeout(GRACE.saturating_sub(began.elapsed()));
 }
 
 /// Starts listening for SIGTERM and SIGINT, on the current runtime, and waits for the first.
@@ -145,6 +153,7 @@ async fn serve(
         mesh.clone(),
     ));
     tokio::spawn(board.clone().sample());
+    tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
@@ -316,4 +325,31 @@ fn is_transient(error: &tidelog_store::Error) -> bool {
     use ErrorKind::{FileTooLarge, NotADirectory, PermissionDenied, ReadOnlyFilesystem};
     matches!(error, tidelog_store::Error::Disk { cause, .. }
         if ![PermissionDenied, ReadOnlyFilesystem, NotADirectory, FileTooLarge].contains(&cause.kind()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// A runtime with a thread that waits until the sender is dropped.
+    fn hung() -> (Runtime, mpsc::Sender<()>) {
+        let runtime = main_runtime().unwrap();
+        let ((release, released), (begin, begun)) = (mpsc::channel(), mpsc::channel());
+        runtime.spawn_blocking(move || (begin.send(()), released.recv()));
+        begun.recv().unwrap();
+        (runtime, release)
+    }
+
+    #[test]
+    fn a_stop_takes_under_3_s_though_the_port_and_the_rest_both_hang() {
+        // A busy machine can only add to the time, so one stop that is quick enough shows the bound.
+        assert!((0..10).any(|_| {
+            let ((clients, _port), (main, _rest)) = (hung(), hung());
+            let began = Instant::now();
+            shut_down(clients, main, Running::default());
+            began.elapsed() < Duration::from_secs(3)
+        }));
+    }
 }

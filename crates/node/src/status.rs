@@ -23,6 +23,9 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(6);
 /// How long a sign that a key may be stolen stays in the status, so that no scrape misses it.
 const REMEMBERED: Duration = Duration::from_secs(3600);
+/// The whole log is often full for a moment, and a slow archive often makes room for a moment.
+const STEADY_SAMPLES: u32 = 4;
+const NO_ROOM: &str = "its download waits until more of its whole log is archived";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -58,6 +61,8 @@ struct Notes {
     committing_since: Option<Instant>,
     /// When it last had heard from enough peers to make a quorum with itself.
     quorum_heard: Instant,
+    /// The same without those that say that they do not vote, or when it last saw a block.
+    voters_heard: Instant,
     /// Whether more than f peers say that two processes have used this validator's key.
     key_used_twice: bool,
     /// When it last began to recover although its disk had seemed whole.
@@ -76,6 +81,7 @@ impl StatusBoard {
             reloads: RELOAD_LABELS.map(|outcome| (outcome, 0)).into(),
             committing_since: None,
             quorum_heard: Instant::now(),
+            voters_heard: Instant::now(),
             key_used_twice: false,
             disk_was_old: None,
             up_bits_per_s: 0,
@@ -98,7 +104,11 @@ impl StatusBoard {
     }
 
     pub fn post(&self, summary: Summary) {
-        self.notes.lock().summary = Some((summary, Instant::now()));
+        let (mut notes, now) = (self.notes.lock(), Instant::now());
+        if notes.summary.as_ref().is_none_or(|(before, _)| before.block != summary.block) {
+            notes.voters_heard = now;
+        }
+        notes.summary = Some((summary, now));
     }
 
     pub fn note_old_disk(&self) {
@@ -162,6 +172,10 @@ impl StatusBoard {
                 }
             }
             heard.sort_unstable();
+            // A validator that has halted or is recovering keeps its connections and its heartbeats.
+            let voters =
+                heard.iter().rev().filter(|it| !overview::says_it_abstains(&self.mesh, it.2));
+            let voters_heard = voters.map(|it| it.0).nth(self.thresholds.q - 2);
             let rate = |bytes: u64| (8.0 * bytes as f64 / (now - before.1).as_secs_f64()) as u64;
             let reports = self.peers().filter(|peer| self.says_key_is_used_twice(*peer)).count();
             let mut notes = self.notes.lock();
@@ -170,9 +184,30 @@ impl StatusBoard {
             }
             notes.key_used_twice = reports > self.thresholds.f;
             notes.quorum_heard = heard[self.thresholds.f].0;
+            notes.voters_heard =
+                voters_heard.map_or(notes.voters_heard, |at| at.max(notes.voters_heard));
             notes.up_bits_per_s = rate(traffic.bytes_sent - before.0.bytes_sent);
             notes.down_bits_per_s = rate(traffic.bytes_received - before.0.bytes_received);
             before = (traffic, now);
+        }
+    }
+
+    /// Says so while the download waits for room in the whole log, for ever. An archive that is only
+    /// slow fails no request, and so raises no alarm of its own.
+    pub async fn watch_room(self: Arc<Self>) {
+        let (mut is_waiting, mut contrary_samples) = (false, 0);
+        loop {
+            tokio::time::sleep(SAMPLE_EVERY).await;
+            let Some((store, _)) = self.stores.get() else { continue };
+            let has_changed = store.log().has_room() == is_waiting;
+            contrary_samples = if has_changed { contrary_samples + 1 } else { 0 };
+            if contrary_samples == STEADY_SAMPLES {
+                (is_waiting, contrary_samples) = (!is_waiting, 0);
+                self.set_warning("room", is_waiting.then(|| NO_ROOM.into()));
+                if is_waiting {
+                    tracing::warn!("{NO_ROOM}");
+                }
+            }
         }
     }
 
@@ -240,10 +275,13 @@ impl StatusBoard {
         let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
         let halted = notes.halts.why(Instant::now());
         let mut details = Vec::from_iter(halted.map(String::from));
+        let (needed, without_voters) = (self.thresholds.q - 1, notes.voters_heard.elapsed());
         if lacks_quorum {
             stalls.push(silence);
-            let needed = self.thresholds.q - 1;
             details.push(format!("it hears fewer than the {needed} peers that a quorum needs"));
+        } else if without_voters >= SILENCE {
+            stalls.push(without_voters);
+            details.push(format!("fewer than the {needed} peers that a quorum needs are voting"));
         }
         details.extend(notes.warnings.values().cloned());
         // Up to f peers may lie about their quota, so only more than f are a warning.

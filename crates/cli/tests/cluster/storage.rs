@@ -285,3 +285,29 @@ fn validators_that_only_vote_restore_spilled_chunks_that_they_lose_in_turn() {
     until("it has caught up", || cluster.status(3)["retrieved"].as_u64() >= ordered);
     assert_eq!(cluster.log(3).len(), 300);
 }
+
+#[test]
+fn nobody_is_ready_while_more_than_f_are_connected_and_do_not_vote() {
+    let mut cluster = Cluster::running(4);
+    cluster.submit(0, "pay alice 10");
+    let has_quorum =
+        |cluster: &Cluster| cluster.run(&["status", "--node", "0"], b"").status.success();
+    for node in [2, 3] {
+        cluster.kill(node);
+    }
+    for node in [2, 3] {
+        fs::rename(cluster.data(node), cluster.path(&format!("kept-{node}"))).unwrap();
+        cluster.start(node);
+    }
+    until_detail(&cluster, 0, "that a quorum needs are voting", true);
+    until("`status` fails", || !has_quorum(&cluster));
+
+    for node in [2, 3] {
+        cluster.kill(node);
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+        fs::rename(cluster.path(&format!("kept-{node}")), cluster.data(node)).unwrap();
+        cluster.start(node);
+    }
+    until_detail(&cluster, 0, "quorum", false);
+    until("`status` passes", || has_quorum(&cluster));
+}

@@ -174,3 +174,28 @@ async fn a_read_of_a_thinned_slot_ends_while_the_peers_are_gone_and_works_once_t
         eventually(async || get(&cluster, path).await.error_for_status().ok()).await;
     }
 }
+
+#[tokio::test]
+async fn status_says_that_the_download_waits_for_an_archive_that_is_slow_and_never_fails() {
+    let mut cluster = Cluster::start();
+    cluster.restart_with_log_budget(0, 16);
+    cluster.stop(0);
+    let gate = Arc::<RwLock<()>>::default();
+    let closed = gate.clone().write_owned().await;
+    let hooks = before_each(move |access, path| {
+        if access != Access::Read && path.starts_with("archive/log/") {
+            drop(futures::executor::block_on(gate.read()));
+        }
+    });
+    cluster.run_with(0, hooks);
+    cluster.wait_until_ready().await;
+    let client = cluster.pinned(0);
+    let says_so = async || {
+        Some(client.status(ValidatorId(0)).await.ok()?.detail.contains("its download waits"))
+    };
+
+    pay(&cluster.pinned(1), 2500, 10_000).await;
+    eventually(async || says_so().await.filter(|it| *it)).await;
+    drop(closed);
+    eventually(async || says_so().await.filter(|it| !it)).await;
+}
