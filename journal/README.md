@@ -188,6 +188,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The name of a pack could excuse a gap that a forger had made](bug-gaps-of-old-packs.md)
 - [The cue came though the bucket had lost a pack that was never listed](bug-packs-that-were-never-listed.md)
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
+- [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)

@@ -31,9 +31,11 @@ pub struct Health {
     pub is_searching: bool,
     /// Whether the scrub has yet to read all that the stores held at the opening (rule S5).
     pub is_in_first_pass: bool,
+    /// Whether it may owe something that it has failed to read, on the disk or in the archive (rule S5).
+    pub has_failed_reads: bool,
     /// What is wrong with the archive, if anything.
     pub archive_alarm: Option<String>,
-    /// Which read of the disk failed and why, until it has been repeated with success.
+    /// Which read of the disk or of the scrub failed and why, until it has been repeated with success.
     pub read_alarm: Option<String>,
     /// The files in which damage was met since the store was opened, up to 100 of them.
     pub damaged_files: Vec<String>,

@@ -42,6 +42,7 @@ mod record_log;
 mod release;
 mod reserve;
 mod restored;
+mod retry;
 mod safety;
 mod scrub;
 mod settings;

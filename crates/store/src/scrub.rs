@@ -12,15 +12,20 @@
 //! A plain `fsck` may have found damage while the validator was stopped, and leaves no trace. So the
 //! validator is not sound either until the **first pass** after each start has read everything.
 //!
+//! What a pass fails to read is tried again at growing intervals, also while the pass rests. The validator is
+//! not sound until that has been read, restored or released.
+//!
 //! A bucket is read in [turns](crate::turns) with the validator's peers. A pass that must wait skips nothing.
 
-use std::{mem, ops::Range};
+use std::ops::Range;
 
 use tidelog_core::{BlockNumber, Slot};
 
 use crate::{
-    Result, Store,
+    Result, Store, blocks,
     format::Runs,
+    log,
+    retry::Retry,
     turns::{AnyTime, Turns},
 };
 
@@ -62,15 +67,19 @@ pub(crate) struct Scrub {
 struct Pass {
     /// What is left to read, while a pass is under way.
     left: Option<Runs>,
-    /// What could not be read, and is tried again once nothing is left.
+    /// What could not be read, and why the last such read failed.
     failed: Runs,
-    /// How many parts were last tried again.
-    retried: Option<u64>,
+    error: String,
+    /// What is left of the round in which those are tried again, and when the next is due.
+    again: Runs,
+    retry: Retry,
+    /// How many reads of the disk had failed when the pass under way began, and when the last to end did.
+    news: (u64, u64),
     /// What earlier steps have read beyond their share.
     ahead: u64,
     steps: u64,
-    /// Whether it has given up on some part.
-    has_skipped: bool,
+    /// Whether a pass has come to its end since the start, or since the search began.
+    has_ended: bool,
     /// Whether no pass since the start has read all of the store.
     is_first: bool,
     /// For how many more steps the store is left alone.
@@ -99,6 +108,21 @@ impl Scrub {
             || self.spilled.is_first && store.packs.spills.last_folder().is_some()
     }
 
+    /// Why something could not be read, if it has not been read since.
+    pub fn failure(&self) -> Option<String> {
+        let failing = self.passes().into_iter().find(|pass| !pass.failed.is_empty());
+        failing.map(|pass| pass.error.clone())
+    }
+
+    fn passes(&self) -> [&Pass; 5] {
+        [&self.blocks, &self.log, &self.chunks, &self.thinned, &self.spilled]
+    }
+
+    /// Whether a search is under way, and does not merely wait for what it has failed to read.
+    fn is_searching(&self) -> bool {
+        self.search.is_some() && !self.passes().iter().all(|pass| pass.has_ended)
+    }
+
     pub fn step(&mut self, store: &Store, turns: &mut dyn Turns) {
         let Store { losses, chunks, packs, .. } = store;
         let (blocks, log) = (store.blocks(), store.log());
@@ -107,7 +131,9 @@ impl Scrub {
         }
         let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(store);
         self.steps += 1;
-        let pace = if self.search.is_some() || is_early { SEARCH_PACE } else { 1 };
+        let pace = if self.is_searching() || is_early { SEARCH_PACE } else { 1 };
+        self.blocks.answer_for_segments(blocks::FOLDER, store);
+        self.log.answer_for_segments(log::FOLDER, store);
 
         let share = pace * DISK_BYTES;
         let numbers = || 1..blocks.newest_number().unwrap_or_default().next().0;
@@ -147,15 +173,21 @@ impl Scrub {
             }
         }
 
-        let Self { blocks, log, chunks, thinned, spilled, search, .. } = self;
-        let passes = [blocks, log, chunks, thinned, spilled];
-        if search.is_none() {
-            passes.into_iter().for_each(|pass| pass.rest = pass.rest.saturating_sub(1));
-        } else if let Some(number) = search.take_if(|_| passes.iter().all(|pass| pass.rest > 0))
-            && !passes.iter().any(|pass| pass.has_skipped)
-        {
-            store.look_at_start_files();
-            losses.searched(number);
+        if self.is_searching() {
+            return;
+        }
+        match self.search {
+            Some(number) if self.failure().is_none() => {
+                store.look_at_start_files();
+                losses.searched(number);
+                self.search = None;
+            }
+            // It waits for what it has failed to read, unless a new loss calls for a new search anyway.
+            search => self.search = search.filter(|_| search == losses.search_wanted()),
+        }
+        let Self { blocks, log, chunks, thinned, spilled, .. } = self;
+        for pass in [blocks, log, chunks, thinned, spilled] {
+            pass.rest = pass.rest.saturating_sub(1);
         }
     }
 }
@@ -170,6 +202,21 @@ impl Pass {
         Self { is_first: true, ..Self::default() }
     }
 
+    /// A segment of the blocks or the log may stay unreadable though all that it held has a second copy. Only
+    /// a pass that began after the failure can show that, so this begins one, and reports on the last.
+    fn answer_for_segments(&mut self, folder: &'static str, store: &Store) {
+        let failed_reads = &store.files.failed_reads;
+        if self.has_ended && self.failed.is_empty() {
+            failed_reads.note_full_read(folder, self.news.1);
+            if failed_reads.doubts_segment_in(folder) {
+                self.rest = 0;
+            }
+        }
+        if self.left.is_none() {
+            self.news.0 = failed_reads.news();
+        }
+    }
+
     /// Reads about `share` bytes, unless it rests or its turn ends. `read` takes something off the end
     /// of what is left, and says how many bytes that was.
     fn step(
@@ -179,10 +226,40 @@ impl Pass {
         everything: impl FnOnce() -> Range<u64>,
         read: impl Fn(&mut Range<u64>) -> Result<u64>,
     ) {
-        if self.rest > 0 {
-            return;
+        if self.again.is_empty() && self.retry.step() {
+            self.again = self.failed.clone();
         }
-        let left = self.left.get_or_insert_with(|| vec![everything()].into());
+        if !self.again.is_empty() {
+            let again = std::mem::take(&mut self.again);
+            self.again = self.read_some(again, share, turns, &read);
+            if self.again.is_empty() {
+                self.retry.fail();
+            }
+        }
+        if self.rest == 0 {
+            let left = self.left.take().unwrap_or_else(|| vec![everything()].into());
+            self.left = Some(self.read_some(left, share, turns, &read)).filter(|it| !it.is_empty());
+            self.steps += 1;
+            if self.left.is_none() {
+                self.rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
+                (self.steps, self.ahead, self.has_ended, self.news.1) = (0, 0, true, self.news.0);
+            }
+        }
+        self.ahead = self.ahead.saturating_sub(share);
+        if self.failed.is_empty() {
+            self.retry = Retry::default();
+            self.is_first &= !self.has_ended;
+        }
+    }
+
+    /// Reads from the end of `left`, and returns what is left then.
+    fn read_some(
+        &mut self,
+        mut left: Runs,
+        share: u64,
+        turns: &mut dyn Turns,
+        read: impl Fn(&mut Range<u64>) -> Result<u64>,
+    ) -> Runs {
         while self.ahead < share
             && turns.is_open()
             && let Some(run) = left.last().cloned()
@@ -191,33 +268,20 @@ impl Pass {
             turns.take(&mut || outcome = read(&mut unread));
             let taken = unread.end.max(run.start)..run.end;
             left.remove(taken.clone());
-            // A failed read ends the step, and the next goes on after it: a bad sector must not end
-            // the pass.
-            let Ok(bytes) = outcome else {
-                self.failed.insert(taken);
-                break;
-            };
-            self.ahead += bytes.max(READ_BYTES);
+            match outcome {
+                Ok(bytes) => {
+                    self.failed.remove(taken);
+                    self.ahead += bytes.max(READ_BYTES);
+                }
+                // A failed read ends the step, and the next goes on after it: a bad sector must not end
+                // the pass.
+                Err(error) => {
+                    self.failed.insert(taken);
+                    self.error = error.to_string();
+                    break;
+                }
+            }
         }
-        self.ahead = self.ahead.saturating_sub(share);
-        self.steps += 1;
-        if left.is_empty() {
-            self.retry_or_end();
-        }
-    }
-
-    /// Tries the failed reads again for as long as they get fewer. Over days some read is sure to fail,
-    /// so a pass that began afresh for each would never be complete.
-    fn retry_or_end(&mut self) {
-        let failed = self.failed.count();
-        let has_skipped = failed > 0;
-        if has_skipped && self.retried.is_none_or(|retried| failed < retried) {
-            (self.left, self.retried) = (Some(mem::take(&mut self.failed)), Some(failed));
-        } else if has_skipped && self.is_first {
-            *self = Self::first();
-        } else {
-            let rest = (REST_FACTOR * self.steps).clamp(SHORTEST_REST, LONGEST_REST);
-            *self = Self { rest, has_skipped, ..Self::default() };
-        }
+        left
     }
 }

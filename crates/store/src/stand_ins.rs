@@ -99,10 +99,12 @@ impl Store {
         let (mut wanted, mut unclean, mut struck_any) = (Vec::new(), 0, false);
         for slot in slots.take(SLOTS_AT_ONCE) {
             let is_unclean = matches!(log.judged(slot)?, Some(Judged::Mended | Judged::Invalid));
-            if log.can_encode(slot)? || is_unclean && self.is_covered(slot)? {
+            let is_covered = if is_unclean { self.is_covered(slot).ok() } else { Some(false) };
+            if log.can_encode(slot)? || is_covered == Some(true) {
                 self.losses.strike(|lost| lost.spilled.remove(slot.0..slot.next().0));
                 struck_any = true;
-            } else if is_unclean {
+            } else if is_unclean && is_covered.is_some() {
+                // A stand-in that cannot be read now is not wanted again, or it would be made without end.
                 wanted.push(slot);
             }
             unclean += usize::from(is_unclean);

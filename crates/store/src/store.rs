@@ -31,7 +31,7 @@ use crate::{
     scrub::Scrub,
     stand_ins::Wanted,
     start_files::Watch,
-    survey::Survey,
+    survey::{self, Survey},
     turns::{AnyTime, Turns},
 };
 
@@ -50,6 +50,8 @@ pub struct Store {
     scrub: Mutex<Scrub>,
     /// What the scrub last said, since `status` must not wait for its step.
     is_in_first_pass: AtomicBool,
+    /// Why the scrub has failed to read something, until it has read that.
+    scrub_failure: Mutex<Option<String>>,
     pub(crate) watch: Watch,
     survey: Survey,
     /// Where the packs of the archive ended at the opening, once it has said so.
@@ -150,6 +152,7 @@ impl Store {
             packs,
             scrub: Scrub::new().into(),
             is_in_first_pass: true.into(),
+            scrub_failure: Mutex::default(),
             watch: Watch::default(),
             survey: Survey::default(),
             inherited_below: OnceLock::new(),
@@ -384,6 +387,8 @@ impl Store {
                 self.files.probe();
                 unless_archive(self.find_inherited().map(|()| false))?;
                 self.scrub.lock().step(self, turns);
+                let failure = self.scrub.lock().failure();
+                *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 self.survey.step(self)
@@ -433,6 +438,10 @@ impl Store {
         // These come first, since each lists what it has missed before it goes on.
         let restored = self.restored.slot(&self.losses);
         let is_in_first_pass = self.is_in_first_pass.load(SeqCst);
+        let scrub_failure = self.scrub_failure.lock().clone();
+        let has_failed_reads = scrub_failure.is_some()
+            || self.files.failed_reads.is_in_doubt()
+            || self.packs.has_failed_reads() && survey::last_folder(self).is_some();
         let is_archive_in_doubt = self.survey.is_in_doubt(self);
         let lost = self.losses.look(Lost::clone);
         // This comes after, since it is set before a search ends.
@@ -450,8 +459,9 @@ impl Store {
             lost_blocks: lost.blocks.count(),
             is_searching: lost.unknown || is_archive_in_doubt || has_unmended_files,
             is_in_first_pass,
+            has_failed_reads,
             archive_alarm: self.packs.alarm(),
-            read_alarm: self.files.read_alarm(),
+            read_alarm: self.files.failed_reads.alarm().or(scrub_failure),
             damaged_files: self.files.some_damaged(),
         }
     }

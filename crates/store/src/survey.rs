@@ -52,7 +52,7 @@ impl Survey {
 }
 
 /// No later folder has to hold anything, in either section.
-fn last_folder(store: &Store) -> Option<u64> {
+pub(crate) fn last_folder(store: &Store) -> Option<u64> {
     let of_log = store.log().archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
     of_log.max(store.packs.spills.last_folder())
 }

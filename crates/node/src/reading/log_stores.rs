@@ -79,8 +79,11 @@ impl LogStores {
         let (retrieved, health) = (retrieved.min(self.store.log().len()), self.store.health());
         let released = self.is_vote_only() && vote_only::is_released(summary, &self.store);
         let voted = if released { 0 } else { summary.unrestored(health.restored.min(retrieved)) };
-        // Until the search and ordering have said how far a loss reaches, it counts as one slot.
-        let is_unsure = health.is_searching || self.store.chunk_losses() > summary.chunk_losses;
+        // Until the search and ordering have said how far a loss reaches, it counts as one slot. So does
+        // whatever cannot be read.
+        let is_unsure = health.is_searching
+            || health.has_failed_reads
+            || self.store.chunk_losses() > summary.chunk_losses;
         voted.max(health.lost_slots(retrieved)).max(is_unsure.into())
     }
 

@@ -80,3 +80,15 @@ fn what_lies_in_a_bad_sector_gets_a_second_copy_from_peers() {
         assert_eq!(health.damaged_files, [""; 0]);
     }
 }
+
+#[test]
+fn a_validator_is_not_restored_while_its_chunks_cannot_be_read() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(0, 10).run_until_quiet();
+    cluster.disk(3).fail_reads(Some(ReadFault::BadSector("chunks/0000000000".into(), 40..1000)));
+    cluster.run_until("the scrub", |it| it.stores(3).store().health().read_alarm.is_some());
+    assert!(!cluster.run_for(10 * SECOND).is_restored(3));
+
+    cluster.disk(3).fail_reads(None);
+    cluster.run_until("the cue", |it| it.is_restored(3));
+}

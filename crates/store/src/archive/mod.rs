@@ -6,6 +6,7 @@ pub(crate) mod name;
 pub(crate) mod ownership;
 pub(crate) mod packs;
 pub(crate) mod spills;
+mod unreadable;
 
 use std::io;
 

@@ -22,12 +22,13 @@ use super::{
     name::{FOLDER_SLOTS, PackName},
     ownership::Ownership,
     spills::Spills,
+    unreadable::Unreadable,
 };
 use crate::{
     Error, Result,
     disk::{Files, folder_of},
     format::{Draft, Frame, Scan},
-    losses::Losses,
+    losses::{Loss, Losses},
     upgrade::upgrade,
 };
 
@@ -79,6 +80,7 @@ pub struct ArchivePlace {
 
 type Listing = Vec<(PackName, String)>;
 
+#[derive(Default)]
 struct Pack {
     frames: BTreeMap<Slot, Frame>,
     memory: u64,
@@ -89,6 +91,7 @@ pub(crate) struct Packs {
     archive: Arc<dyn Archive>,
     files: Files,
     ownership: Ownership,
+    losses: Arc<Losses>,
     pub spills: Spills,
     seen: Mutex<Seen>,
 }
@@ -101,6 +104,7 @@ struct Seen {
     bytes_put: u64,
     read_fault: Option<String>,
     write_fault: Option<String>,
+    unreadable: Unreadable,
 }
 
 impl Packs {
@@ -118,10 +122,18 @@ impl Packs {
             bytes_put: 0,
             read_fault: None,
             write_fault: None,
+            unreadable: Unreadable::default(),
         };
         let spills = Spills::open(files, losses.clone())?;
         upgrade(files, &losses, &spills)?;
-        Ok(Self { archive, files: files.clone(), ownership, spills, seen: Mutex::new(seen) })
+        Ok(Self {
+            archive,
+            files: files.clone(),
+            ownership,
+            losses,
+            spills,
+            seen: Mutex::new(seen),
+        })
     }
 
     /// Has the archive name its owner now, rather than before its next write.
@@ -146,6 +158,7 @@ impl Packs {
             pack.iter().for_each(|value| draft.push(value));
             self.write("store", &name, || self.archive.put(&name, draft.into_file()))?;
             self.seen.lock().bytes_put += size;
+            self.seen.lock().unreadable.note_put(&name, pack_name);
             if let Section::Spilled = section {
                 self.spills.add(&[pack_name])?;
             }
@@ -153,7 +166,8 @@ impl Packs {
         Ok(())
     }
 
-    /// The value at `slot`. `None` means that the archive answered, and has no good copy.
+    /// The value at `slot`. `None` means that the archive answered, and has no good copy but in packs that are
+    /// [passed over](super::unreadable).
     pub fn find<T: DeserializeOwned>(&self, section: Section, slot: Slot) -> Result<Option<T>> {
         self.find_map(section, slot, Some)
     }
@@ -166,13 +180,16 @@ impl Packs {
         accept: impl Fn(T) -> Option<U>,
     ) -> Result<Option<U>> {
         let listing = self.listing(section.folder(slot))?;
+        let mut outcome = Ok(None);
         for (_, name) in listing.iter().filter(|(name, _)| name.slots().contains(&slot.0)) {
-            let value = self.pack(name)?.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
+            // A pack that cannot be read must not hide a copy in another.
+            let Ok(pack) = self.pack(name).map_err(|error| outcome = Err(error)) else { continue };
+            let value = pack.frames.get(&slot).and_then(Frame::value::<(Slot, T)>);
             if let Some(accepted) = value.and_then(|(_, value)| accept(value)) {
                 return Ok(Some(accepted));
             }
         }
-        Ok(None)
+        outcome
     }
 
     /// The slots at which a pack still holds a value that `fits`, and about its size. They are none if
@@ -291,7 +308,10 @@ impl Packs {
         if unlisted.as_ref().is_err_and(|error| !error.is_for_want_of_room()) {
             return unlisted;
         }
-        spent.try_for_each(|(_, name)| self.write("delete", name, || self.archive.delete(name)))?;
+        for (_, name) in spent {
+            self.write("delete", name, || self.archive.delete(name))?;
+            self.seen.lock().unreadable.note_deletion(name);
+        }
         unlisted
     }
 
@@ -307,6 +327,9 @@ impl Packs {
             self.seen.lock().read_fault = None;
             tracing::info!("the archive can be read again");
         }
+        if self.is_readable() {
+            self.repeat_failed_reads();
+        }
         if self.ownership.is_harmed() && self.is_readable() {
             // A failure raises the alarm.
             self.claim().ok();
@@ -316,6 +339,39 @@ impl Packs {
             // The result is ignored here, since the call itself raises or ends the alarm.
             self.write("store", PROBE, || self.archive.put(PROBE, empty)).ok();
         }
+    }
+
+    /// Repeats those that are due, until one fails.
+    fn repeat_failed_reads(&self) {
+        let due = self.seen.lock().unreadable.due();
+        for path in due {
+            let answer = match PackName::parse(&path) {
+                Some(_) => self.archive.get(&path).map(drop),
+                None => self.archive.list(&path).map(drop),
+            };
+            if answer.is_ok() {
+                self.seen.lock().unreadable.note_read(&path);
+                continue;
+            }
+            // The object `owner` shows whether it is only this one that fails.
+            self.ownership.forget();
+            let others_answer = self.ownership.check(&*self.archive).is_ok();
+            if self.seen.lock().unreadable.note_failed_try(&path, others_answer) {
+                tracing::warn!(
+                    path,
+                    "a pack stays unreadable; what it holds is restored from peers"
+                );
+                // The search lists what it held, and withholds the cue from here on.
+                self.losses.add(Loss::Unknown);
+                self.seen.lock().unreadable.pass_over(&path);
+            }
+            return;
+        }
+    }
+
+    /// Whether a read stands failed, and what that costs is not on the list of losses.
+    pub fn has_failed_reads(&self) -> bool {
+        self.seen.lock().unreadable.is_in_doubt()
     }
 
     /// Reads every pack, reports those that are damaged, and says how many there are.
@@ -359,7 +415,10 @@ impl Packs {
     /// What is wrong with the archive, if anything.
     pub fn alarm(&self) -> Option<String> {
         let seen = self.seen.lock();
-        seen.write_fault.clone().or_else(|| seen.read_fault.clone())
+        let of_one = seen.unreadable.worst().map(|(path, failed)| {
+            failure(failed.action, path, io::Error::other(&*failed.cause)).to_string()
+        });
+        seen.write_fault.clone().or_else(|| seen.read_fault.clone()).or(of_one)
     }
 
     pub fn bytes_put(&self) -> u64 {
@@ -384,6 +443,9 @@ impl Packs {
         if let Some(pack) = self.seen.lock().packs.get(name) {
             return Ok(pack.clone());
         }
+        if self.seen.lock().unreadable.get(name).is_some_and(|failed| failed.is_passed_over) {
+            return Ok(Arc::default());
+        }
         let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
         let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
         let (is_damaged, count) = (bytes.is_some() && scan.is_damaged(), scan.frames.len());
@@ -406,7 +468,8 @@ impl Packs {
     }
 
     /// After a failure, reads fail at once until a probe succeeds: a dead archive must not cost
-    /// every request a timeout.
+    /// every request a timeout. The read that failed does so until it has itself been repeated, so that
+    /// one bad pack does not keep the others from being read.
     fn read<T>(
         &self,
         action: &'static str,
@@ -417,9 +480,18 @@ impl Packs {
             Seen { read_fault: Some(_), .. } => {
                 return Err(failure(action, name, io::Error::other("it has not answered lately")));
             }
-            seen => seen.changes,
+            seen => match seen.unreadable.get(name) {
+                Some(failed) => {
+                    return Err(failure(action, name, io::Error::other(&*failed.cause)));
+                }
+                None => seen.changes,
+            },
         };
         let answer = self.ownership.check(&*self.archive).and_then(|()| call());
+        match &answer {
+            Ok(_) => self.seen.lock().unreadable.note_read(name),
+            Err(cause) => self.seen.lock().unreadable.note_failure(action, name, cause.to_string()),
+        }
         let answer = answer.map_err(|cause| failure(action, name, cause));
         if let Err(error) = &answer {
             raise(&mut self.seen.lock().read_fault, error);

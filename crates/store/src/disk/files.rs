@@ -9,7 +9,11 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Disk, if_present, read_whole, replace};
+use super::{
+    Disk,
+    failed_reads::{Asked, FailedReads},
+    if_present, read_whole, replace,
+};
 use crate::{Error, Result};
 
 /// A shared handle on the disk. A missing file reads as an empty one, since both are damage of the
@@ -18,7 +22,7 @@ use crate::{Error, Result};
 pub(crate) struct Files {
     disk: Arc<dyn Disk>,
     damaged: Arc<Mutex<BTreeSet<String>>>,
-    failed_read: Arc<Mutex<Option<FailedRead>>>,
+    pub failed_reads: Arc<FailedReads>,
     remembered: Arc<Mutex<BTreeMap<String, Bytes>>>,
 }
 
@@ -26,22 +30,13 @@ pub(crate) struct Files {
 const NAMED_DAMAGED_FILES: usize = 100;
 /// How many of the files that were given up in one folder are kept: the newest.
 const SET_ASIDE: usize = 4;
-/// The most calls of [`Files::probe`] between two tries. A bad sector can take seconds to fail.
-const LONGEST_PROBE_GAP: u64 = 256;
-
-/// The latest read that failed, until it has been repeated with success.
-struct FailedRead {
-    place: (String, u64, usize),
-    error: String,
-    probes: u64,
-}
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,
             damaged: Arc::default(),
-            failed_read: Arc::default(),
+            failed_reads: Arc::default(),
             remembered: Arc::default(),
         }
     }
@@ -97,63 +92,34 @@ impl Files {
         self.damaged.lock().iter().take(NAMED_DAMAGED_FILES).cloned().collect()
     }
 
-    /// Why the disk cannot be read, if it cannot.
-    pub fn read_alarm(&self) -> Option<String> {
-        self.failed_read.lock().as_ref().map(|failed| failed.error.clone())
-    }
-
-    /// Logs a new alarm, repeats its read at growing intervals, and ends it once that works. A start
-    /// that fails never gets here, and so does not log the same error at every attempt.
+    /// Repeats the failed reads that are due.
     pub fn probe(&self) {
-        let due = self.failed_read.lock().as_mut().and_then(|failed| {
-            if failed.probes == 0 {
-                tracing::error!("{}; nothing is given up, and it is tried again", failed.error);
-            }
-            failed.probes += 1;
-            let gap = failed.probes.next_power_of_two().min(LONGEST_PROBE_GAP);
-            failed.probes.is_multiple_of(gap).then(|| failed.place.clone())
-        });
-        if let Some(place @ (path, offset, length)) = &due
-            && if_present(self.disk.read(path, *offset, *length)).is_ok()
-            && self.failed_read.lock().take_if(|failed| failed.place == *place).is_some()
-        {
-            tracing::info!("the disk can be read again");
-        }
+        self.failed_reads.probe(&*self.disk);
     }
 
-    /// Raises the alarm if `result`, of reading that part of `path`, is an error.
-    fn watch<T>(&self, path: &str, offset: u64, length: usize, result: Result<T>) -> Result<T> {
-        result.inspect_err(|error| {
-            let place = (path.to_owned(), offset, length);
-            let mut failed = self.failed_read.lock();
-            let probes = match failed.take() {
-                None => 0,
-                Some(earlier) if earlier.place == place => earlier.probes,
-                // A failure at a new place is probed soon, but an alarm that is already logged is
-                // not logged again.
-                Some(earlier) => earlier.probes.min(1),
-            };
-            *failed = Some(FailedRead { place, error: error.to_string(), probes });
-        })
+    /// Raises the alarm if `result`, of asking that of `path`, is an error.
+    fn watch<T>(&self, path: &str, asked: Asked, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| self.failed_reads.note(path, asked, error))
     }
 
     pub fn read(&self, path: &str, offset: u64, length: usize) -> Result<Bytes> {
         let bytes = named("read", path, if_present(self.disk.read(path, offset, length)));
-        Ok(self.watch(path, offset, length, bytes)?.unwrap_or_default().into())
+        let asked = Asked::Bytes(offset..offset.saturating_add(length as u64));
+        Ok(self.watch(path, asked, bytes)?.unwrap_or_default().into())
     }
 
     pub fn read_whole(&self, path: &str) -> Result<Option<Bytes>> {
         let bytes = named("read", path, read_whole(&*self.disk, path));
-        Ok(self.watch(path, 0, usize::MAX, bytes)?.map(Bytes::from))
+        Ok(self.watch(path, Asked::Bytes(0..u64::MAX), bytes)?.map(Bytes::from))
     }
 
     pub fn size(&self, path: &str) -> Result<u64> {
         let size = named("measure", path, if_present(self.disk.size(path)));
-        Ok(self.watch(path, 0, 0, size)?.unwrap_or(0))
+        Ok(self.watch(path, Asked::Size, size)?.unwrap_or(0))
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<String>> {
-        self.watch(folder, 0, 0, named("list", folder, self.disk.list(folder)))
+        self.watch(folder, Asked::Listing, named("list", folder, self.disk.list(folder)))
     }
 
     pub fn write(&self, path: &str, offset: u64, bytes: &[u8]) -> Result<()> {

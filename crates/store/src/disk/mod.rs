@@ -10,6 +10,7 @@
 //!   the file or its bytes, and the same call may succeed later.
 
 pub mod durable;
+mod failed_reads;
 mod files;
 mod folder;
 #[cfg(feature = "memory-disk")]

@@ -13,7 +13,7 @@ use crate::{
     validator::{Role, Validator},
 };
 
-const BLOCKS: usize = 56;
+pub const BLOCKS: usize = 56;
 /// More steps of maintenance than the longest rest of the scrub and a pass take for so small a store.
 pub const STEPS_TO_SCRUB: usize = 620;
 const STEPS_TO_RESTORE: usize = 100;
@@ -50,7 +50,7 @@ const STORIES: [Story; 6] = [
 ];
 
 /// A machine halfway through the history, and each content that each of its files has had.
-fn aged(role: Role, history: &History) -> (Machine, BTreeMap<String, Vec<Vec<u8>>>) {
+pub fn aged(role: Role, history: &History) -> (Machine, BTreeMap<String, Vec<Vec<u8>>>) {
     let log_budget = (role == Role::Thins).then_some(12_000);
     let machine = Machine::new(Settings { chunk_budget: 64_000, log_budget, ..settings() });
     let mut validator = Validator::start(&machine, history, role, 0);

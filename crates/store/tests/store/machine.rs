@@ -37,11 +37,11 @@ impl Machine {
 
     pub fn with(disk: MemoryDisk, settings: Settings) -> Self {
         let disk = Arc::new(disk);
-        let (down, full, remote, calls) = Default::default();
+        let (down, full, refuses_packs, remote, calls) = Default::default();
         let folder = FolderArchive::new(disk.clone());
         Self {
             disk,
-            archive: Arc::new(FickleArchive { folder, down, full, remote, calls }),
+            archive: Arc::new(FickleArchive { folder, down, full, refuses_packs, remote, calls }),
             settings,
         }
     }
@@ -113,6 +113,7 @@ pub struct FickleArchive {
     folder: FolderArchive,
     down: AtomicBool,
     full: AtomicBool,
+    refuses_packs: AtomicBool,
     remote: AtomicBool,
     calls: AtomicU64,
 }
@@ -124,6 +125,11 @@ impl FickleArchive {
 
     pub fn set_full(&self, full: bool) {
         self.full.store(full, Relaxed);
+    }
+
+    /// Has it give back no pack, though it answers all else.
+    pub fn set_refusing_packs(&self, refuses: bool) {
+        self.refuses_packs.store(refuses, Relaxed);
     }
 
     pub fn set_remote(&self) {
@@ -153,6 +159,9 @@ impl Archive for FickleArchive {
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        if self.refuses_packs.load(Relaxed) && name.contains('/') {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         self.reach()?.get(name)
     }
 

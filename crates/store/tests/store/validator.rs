@@ -169,6 +169,7 @@ impl<'a> Validator<'a> {
             && health.restored >= self.restore_to
             && health.lost_slots(log.len()) == 0
             && !health.is_searching
+            && !health.has_failed_reads
             && self.store.blocks().first_gap().is_none()
             && log.first_damaged().is_none()
     }

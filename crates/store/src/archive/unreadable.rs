@@ -1,0 +1,111 @@
+//! The packs and folders of the archive that could not be read, each until it has been read, written or deleted.
+//!
+//! They are named, withhold the cue, and are tried again by maintenance alone. A pack that keeps failing
+//! while the rest of the archive answers is **passed over**: readers take it for an empty one, so what it
+//! held is listed and restored like any loss. That deletes nothing, and it is used again as soon as it can be read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rangemap::RangeSet;
+
+use super::name::PackName;
+use crate::retry::Retry;
+
+/// How many tries of a pack must fail before it is passed over. They take about 25 s.
+const TRIES: u32 = 9;
+/// With so many on the list it is the archive that is broken. No more are listed, and the cue is withheld.
+const MOST: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Unreadable {
+    paths: BTreeMap<String, Failed>,
+    /// The slots of all packs that have been passed over.
+    passed_over: RangeSet<u64>,
+    /// The packs that may hold second copies of those, and have never been read. They are not passed over
+    /// in turn, or an archive that gives back nothing would have the log downloaded without end.
+    unproven: BTreeSet<String>,
+}
+
+pub(super) struct Failed {
+    pub action: &'static str,
+    pub cause: String,
+    pub is_passed_over: bool,
+    retry: Retry,
+    /// How many of its tries have failed while the rest of the archive answered.
+    failures_alone: u32,
+}
+
+impl Unreadable {
+    pub fn get(&self, path: &str) -> Option<&Failed> {
+        self.paths.get(path)
+    }
+
+    pub fn note_failure(&mut self, action: &'static str, path: &str, cause: String) {
+        if self.paths.len() < MOST {
+            let retry = Retry::default();
+            let failed = Failed { action, cause, is_passed_over: false, retry, failures_alone: 0 };
+            self.paths.entry(path.to_owned()).or_insert(failed);
+        }
+    }
+
+    pub fn note_read(&mut self, path: &str) {
+        self.unproven.remove(path);
+        if self.paths.remove(path).is_some() {
+            // Whatever was wrong may be over for the others too.
+            self.paths.values_mut().for_each(|failed| failed.retry.wait = 0);
+        }
+    }
+
+    pub fn note_put(&mut self, path: &str, name: PackName) {
+        self.paths.remove(path);
+        if self.passed_over.overlaps(&name.slots()) {
+            self.unproven.insert(path.to_owned());
+        }
+    }
+
+    pub fn note_deletion(&mut self, path: &str) {
+        self.paths.remove(path);
+        self.unproven.remove(path);
+    }
+
+    /// Counts a step, and gives the paths to try again. Those that have failed least come first.
+    pub fn due(&mut self) -> Vec<String> {
+        let due = self.paths.iter_mut().filter_map(|(path, failed)| {
+            failed.retry.step().then(|| (failed.retry.failures, path.clone()))
+        });
+        BTreeSet::from_iter(due).into_iter().map(|(_, path)| path).collect()
+    }
+
+    /// Notes a try that has failed, and says whether the pack should now be [passed over](Self::pass_over).
+    pub fn note_failed_try(&mut self, path: &str, others_answer: bool) -> bool {
+        let passed_over = self.paths.values().filter(|it| it.is_passed_over).count() as u64;
+        let Some(failed) = self.paths.get_mut(path) else { return false };
+        failed.retry.fail();
+        failed.failures_alone = if others_answer { failed.failures_alone + 1 } else { 0 };
+        if failed.is_passed_over {
+            // They may stay for ever, and together must not take more of the maintenance's time than one.
+            failed.retry.wait *= passed_over;
+        }
+        failed.failures_alone >= TRIES
+            && !failed.is_passed_over
+            && PackName::parse(path).is_some()
+            && !self.unproven.contains(path)
+    }
+
+    pub fn pass_over(&mut self, path: &str) {
+        if let Some((failed, name)) = self.paths.get_mut(path).zip(PackName::parse(path)) {
+            failed.is_passed_over = true;
+            self.passed_over.insert(name.slots());
+        }
+    }
+
+    /// Whether it may lack something that is not on the list of losses.
+    pub fn is_in_doubt(&self) -> bool {
+        self.paths.len() >= MOST || self.paths.values().any(|failed| !failed.is_passed_over)
+    }
+
+    /// The one that matters most.
+    pub fn worst(&self) -> Option<(&String, &Failed)> {
+        self.paths.iter().max_by_key(|(_, it)| (!it.is_passed_over, it.retry.failures))
+    }
+}
