@@ -24,6 +24,7 @@ def harm_in_turn(world):
         world.go(clients.submitter, node, "h", size=10_000)
         world.go(clients.reader, [node])
     first, backup = world.random.choice(NODES), world.root / "backup"
+    harmed = {node: set() for node in NODES}
     for turn in range(0 if world.calm else TURNS):
         node = (first + turn) % 4
         with world.paused(node):
@@ -32,7 +33,9 @@ def harm_in_turn(world):
         clients.pour(world, (node + 1) % 4, f"t{turn}", 6)
         world.kill(node)
         world.spoil(node)
-        story = _harm_some(world, world.data(node), backup)
+        harms = _harm_some(world, world.data(node), backup)
+        harmed[node].update(harms)
+        story = ", ".join(f"{name} {how}" for name, how in harms.items())
         if world.random.random() < 0.3:
             story += ", then fsck --rebuild"
             world.command("fsck", "--rebuild", "--config", world.config(node))
@@ -45,7 +48,11 @@ def harm_in_turn(world):
         if not world.settle(story):
             break
         world.kill(node, how=signal.SIGTERM)
-        world.expect("N1", f"at the cue after {story}, {node} lacks", _losses(world, node), [])
+        found = json.loads(world.command("fsck", "--json", "--config", world.config(node)).stdout)
+        # A file that has once been sound or forgotten has no excuse at a later cue.
+        harmed[node].intersection_update(found["damaged_files"])
+        losses = _losses(found, harmed[node])
+        world.expect("N1", f"at the cue after {story}, {node} lacks", losses, [])
         world.start(node)
         world.settle("a restart")
     world.join()
@@ -53,18 +60,24 @@ def harm_in_turn(world):
     clients.finish(world)
 
 
-def _losses(world, node) -> list:
-    """What `fsck` finds. A chunk segment keeps its bad frames after the restore, until it goes."""
-    found = json.loads(world.command("fsck", "--json", "--config", world.config(node)).stdout)
-    losses = [it for it in found["damaged_files"] if not it.startswith("chunks/0")]
+def _losses(found: dict, harmed: set[str]) -> list:
+    """What `fsck` has found. A chunk segment keeps its bad frames after the restore, until it goes.
+
+    So does a segment of `own/`, which is excused only if the scenario has harmed that very file.
+    If an unordered batch is lost with it, the safety records are not intact. An ordered one is kept
+    only for retries, and G8 does not cover damage.
+    """
+    excused = {it for it in harmed if it.startswith("own/0")}
+    damaged = [it for it in found["damaged_files"] if it not in excused]
+    losses = [it for it in damaged if not it.startswith("chunks/0")]
     losses += ["its safety records"] * (not found["records_intact"])
     kinds = "missing_blocks", "damaged_slots", "lost_spilled", "read_errors"
     return losses + [f"{kind} {found[kind]}" for kind in kinds if found[kind]]
 
 
-def _harm_some(world, data: Path, backup: Path) -> str:
+def _harm_some(world, data: Path, backup: Path) -> dict[str, str]:
     """Picks a kind of file first, so that the many segments do not crowd out the rest."""
-    kinds, told = _files_by_kind(data), []
+    kinds, harms = _files_by_kind(data), {}
     for kind in world.random.sample(sorted(kinds), world.random.randint(1, 4)):
         file = world.random.choice(kinds[kind])
         name, how = file.relative_to(data), world.random.choice([*HARMS, "old", "old"])
@@ -74,8 +87,8 @@ def _harm_some(world, data: Path, backup: Path) -> str:
             file.write_bytes((backup / name).read_bytes())
         else:
             _harm(world, file, how)
-        told.append(f"{name} {how}")
-    return ", ".join(told)
+        harms[str(name)] = how
+    return harms
 
 
 def _files_by_kind(data: Path) -> dict[str, list[Path]]:
