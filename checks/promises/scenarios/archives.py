@@ -8,7 +8,7 @@ from promises.harness import clients
 from promises.harness.bucket import AILMENTS, Bucket
 from promises.harness.disks import copy, empty, slots_of_pack
 from promises.harness.processes import until
-from promises.harness.world import NODES, PORT, SMALL
+from promises.harness.world import HEALS_WITHIN, NODES, PORT, SMALL
 from promises.scenarios.chunks import chunks_of, expect_pairs_to_serve
 
 BUCKET_PORT = PORT + 40
@@ -20,6 +20,9 @@ def lost_archive(world):
     emptied, outdated = world.random.sample(range(3), 2)
     backup = world.root / "backup"
     first = clients.pour(world, 3, "first", 30)["first-10"]
+    # It may lag behind the pour, and has no archive at all until it first thins its log.
+    thinned = world.data(outdated) / "archive/log"
+    assert until(lambda: any(thinned.rglob("*-*-*")), HEALS_WITHIN) is not None, "it has no pack"
     world.kill(outdated)
     copy(world.data(outdated) / "archive", backup)
     world.start(outdated)
