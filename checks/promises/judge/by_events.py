@@ -22,9 +22,11 @@ def statuses_are_true(history):
             story = f"validator {node} gives the cue at {time:.1f} s with {retrieved} of the {had}"
             yield "N1", retrieved < had and f"{story} slots that it had ({it['detail']!r})"
         most_retrieved[node] = max(most_retrieved[node], retrieved)
-        wronged = [other for other in it["accused"] if not history.was_spoilt(other)]
+        wronged = [one for one in it["accused"] if not history.was_spoilt(one, before=time)]
         yield "G12", wronged and f"{node} accuses {wronged}"
-        if not history.of["miscoding"]:
+        # The count names no lane. Once a liar miscodes, an honest batch that is called invalid
+        # shows in the reads and in the final log instead.
+        if all(time < lie["t"] for lie in history.of["miscoding"]):
             yield "G3 C3", it["invalid_batches"] and f"{node} calls an honest batch invalid"
 
 

@@ -233,11 +233,12 @@ def quotas(world):
 def unclean(world):
     """The liar's batches are clean, mended or invalid. They are thinned, and outlive every disk."""
     world.found(SMALL)
-    world.note("miscoding")
     for node in HONEST:
         world.go(clients.submitter, node, "h", size=5000)
         world.go(clients.reader, [node])
     world.make_liar(LIAR)
+    if not world.calm:
+        world.note("miscoding")
     for lie in "Miscode", "BadEncoding":
         world.tell_lie(LIAR, {lie: {"batches_per_s": 500, "batch_bytes": 16_000}})
         time.sleep(5)
