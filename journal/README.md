@@ -282,6 +282,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 **Tests and documents**
 
+- [Three checks of the promises judged wrongly](bug-checks-that-judged-wrongly.md)
+- [A fuzzer held a liar to the disk that it had forged](bug-fuzzer-held-a-liar-to-its-disk.md)
 - [Tests had been loosened until they passed](bug-loosened-tests.md)
 - [The README had figures that were in no report](bug-figures-in-no-report.md)
 - [Three limits that were reported as bugs, and break no promise](bug-reported-and-left.md)

@@ -236,14 +236,18 @@ impl World {
                 self.audit.excuse(*id);
             }
         }
+        // A liar may forge its own disk, and checksums do not tell that from a sound one.
+        let may_be_forged = *harmed && misbehaviour.is_some();
         process.orderer = Some(match misbehaviour {
             Some(misbehaviour) => misbehaviour.wrap_orderer(orderer, &setup),
             None => orderer,
         });
         process.orderer_alarm = Alarm::default();
         if let Some(newest) = newest {
-            self.audit.on_block(&newest);
-            self.truth.on_block(&newest);
+            if !may_be_forged {
+                self.audit.on_block(&newest);
+                self.truth.on_block(&newest);
+            }
             self.truth.on_head(setup.signer.id(), newest.block.number);
             self.tell_retriever(host, retrieval::Input::Block(newest));
         }
