@@ -88,6 +88,7 @@ async fn the_export_of_a_survivor_that_is_still_downloading_does_not_pass_for_co
     let ordered = cluster.status(0)["ordered"].as_u64().unwrap();
     until("it has ordered all", || cluster.status(1)["ordered"].as_u64() >= Some(ordered));
     (0..4).for_each(|node| cluster.kill(node));
+    says(OPERATIONS, "Start the survivors again, all with `vote_only = false`.");
     cluster.edit(&config(1), "vote_only = true", "vote_only = false");
 
     // The other survivor is slow to start, so that there is nothing to download from. Until it

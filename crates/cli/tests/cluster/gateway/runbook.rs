@@ -61,7 +61,11 @@ async fn after_the_loss_of_an_outbox_each_payment_in_doubt_is_made_exactly_once(
     // 6. The whole log.
     let entries = run(&cluster, "read --current --json");
     // 2. Its own topic is the last one of a payment that it has answered.
-    let known = entries.iter().find(|it| position(it) == position(&answered)).unwrap();
+    assert!(PAGE.contains("`tidelog read --from SLOT.INDEX --limit 1 --json`"));
+    let from = format!("{}.{}", answered["slot"], answered["index"]);
+    let printed = cluster.ok(&["read", "--from", &from, "--limit", "1", "--json"]);
+    let known: Value = serde_json::from_str(&printed).unwrap();
+    assert_eq!(position(&known), position(&answered));
     let topic = known["topics"].as_array().unwrap().last().unwrap();
     // 7. What the log lacks, with the key, the data and that topic, is paid anew.
     let is_paid = |key: &str| {
