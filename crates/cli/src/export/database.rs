@@ -125,10 +125,12 @@ pub struct Session {
 impl Session {
     async fn open(mut host: Config, tls: MakeRustlsConnect) -> Result<Self> {
         host.connect_timeout(host.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
+        // No `tcp_user_timeout` at this end: it would also end a large write to a server that is in a trigger, and
+        // so reads nothing. The watch over each call tells that from a server which is gone.
         host.target_session_attrs(TargetSessionAttrs::ReadWrite)
-            .tcp_user_timeout(SILENCE)
             .keepalives_idle(SILENCE / 3)
-            .keepalives_interval(SILENCE / 3);
+            .keepalives_interval(SILENCE / 3)
+            .keepalives_retries(2);
         let (client, connection) = host.connect(tls).await?;
         // If it fails, so does the client's next call.
         let _driver = JoinSet::from_iter([connection]);

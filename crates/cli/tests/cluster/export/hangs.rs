@@ -245,3 +245,22 @@ fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
     assert_rows(&postgres, "tidelog", &all.rows);
     assert!(!exporter.logged().contains("waiting"), "{}", exporter.logged());
 }
+
+/// A server reads nothing while it is in a trigger, and these rows are more than the sockets hold.
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn so_does_a_large_one_for_as_long_as_a_trigger_takes() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    let large = (0..150).map(|number| vec![number; 100_000].into());
+    block_on(async { save(&client(&cluster, 1)(), large.collect()).await });
+    // The first write may be a small one, so this waits at a later row.
+    postgres.query(
+        "CREATE SEQUENCE waits;
+         CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS
+             'BEGIN IF nextval(''waits'') = 40 THEN PERFORM pg_sleep(45); END IF; RETURN NEW; END';
+         CREATE TRIGGER dawdle BEFORE INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION dawdle()",
+    );
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 150 rows"));
+}
