@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey, Signature};
 use commonware_cryptography::{Signer, Verifier};
+use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
@@ -85,6 +87,14 @@ impl Application {
             |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
         self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;
         self.addresses.check().map_err(|wrong| refuse("is no address", wrong))?;
+        // These two rules are not those of the cluster file, since clusters were founded without them.
+        if self.operator.name.chars().all(|c| c.is_ascii_digit()) {
+            return Err(refuse("could be taken for an id", ("name", "put a letter in it")));
+        }
+        if !has_sound_host(&self.addresses.client) {
+            let remedy = "write its host as a DNS name or an IP address";
+            return Err(refuse("is no address", ("client", remedy)));
+        }
         if self.addresses.are_one_port() {
             return Err(refuse("is the port of `client` too", ("peer", "give each its own")));
         }
@@ -96,6 +106,13 @@ impl Application {
             FileError::new(path, format!("`{key}` is out of range"), format!("make it {expected}"))
         })
     }
+}
+
+/// Whether a client can dial the host of `url`, and a certificate can name it.
+fn has_sound_host(url: &str) -> bool {
+    let address = url.split_once("://").map_or(url, |(_, address)| address);
+    address.parse::<SocketAddr>().is_ok()
+        || address.rsplit_once(':').is_some_and(|(host, _)| DnsName::try_from(host).is_ok())
 }
 
 /// The first step: makes the keys of a validator in `folder`, and writes their public half to
