@@ -4,6 +4,7 @@ import asyncio
 import json
 import socket
 import socketserver
+import ssl
 import threading
 import time
 import tracemalloc
@@ -76,6 +77,14 @@ def test_a_liar_is_left_for_the_next_validator(lie, monkeypatch):
     monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
     with port(lambda _: lie()) as liar, port(lambda _: TRUE_ANSWER) as honest:
         assert receipt_from(liar, honest).receipt == RECEIPT
+
+
+def test_so_is_one_whose_address_is_no_url():
+    odd, tls = "https://[cheat:7400", ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    with port(lambda _: TRUE_ANSWER) as honest:
+        assert receipt_from(odd, honest).receipt == RECEIPT
+        Client(replace(CLUSTER, addresses=[odd, honest]), 1, tls=tls)
 
 
 def test_a_redirect_is_not_followed_and_its_words_are_harmless():

@@ -21,7 +21,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tower::util::MapResponse;
-use tower::{BoxError, ServiceExt};
+use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::Error;
 use crate::tls::{Identity, Tls, server_name};
@@ -103,8 +103,8 @@ impl Interceptor for Bearer {
 #[derive(Clone)]
 pub(crate) struct Connection {
     endpoint: Endpoint,
-    /// Where to connect to.
-    uri: Uri,
+    /// Where to connect to, or why the address is of no use.
+    uri: Result<Uri, String>,
     tls: Option<Tls>,
     bearer: Bearer,
     shared: OnceLock<Stub>,
@@ -114,6 +114,9 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// The way to each validator, given the `addresses` of all. Only `home` is shown the token.
+    ///
+    /// Each firm chooses its own address, so one that is of no use only makes that validator unreachable,
+    /// as long as another is left.
     pub fn to_each(
         addresses: &[String],
         credentials: &Credentials,
@@ -128,7 +131,12 @@ impl Connection {
             let token = token.as_deref().filter(|_| validator == home);
             Self::new(address, own.or(shared), identity.as_ref(), token)
         };
-        (0..).map(ValidatorId).zip(addresses).map(connect).collect()
+        let all: Arc<[Self]> =
+            (0..).map(ValidatorId).zip(addresses).map(connect).collect::<Result<_, _>>()?;
+        match all.iter().map(|it| it.uri.as_ref().err()).collect::<Option<Vec<_>>>().as_deref() {
+            Some([why, ..]) => Err(Error::Setup(why.to_string())),
+            _ => Ok(all),
+        }
     }
 
     /// `address` is a URL, or `host:port`, which means TLS if there are certificates to trust.
@@ -144,22 +152,23 @@ impl Connection {
             (false, Some(_)) => format!("https://{address}"),
             (false, None) => format!("http://{address}"),
         };
-        let malformed = || wrong(&"not an address; write host:port or https://host:port");
-        let uri: Uri = url.parse().map_err(|_| malformed())?;
-        let host = uri.host().ok_or_else(malformed)?;
+        let uri = dialable(&url).map_err(|why| format!("{address}: {why}"));
         // TLS is added in `transient`. Given an https address, tonic may try to add its own.
-        let endpoint = Endpoint::from_static("http://validator")
-            .origin(uri.clone())
+        let mut endpoint = Endpoint::from_static("http://validator")
             .http2_keep_alive_interval(PING_EVERY)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES);
         let mut tls = None;
-        if uri.scheme_str() == Some("https") {
-            let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
-            tls = Some(Tls::new(host, trust, identity).map_err(|error| wrong(&error))?);
-        } else if token.is_some() && !is_loopback(host) {
-            return Err(wrong(&"the token would travel in plain text; use https"));
+        if let Ok(uri) = &uri {
+            endpoint = endpoint.origin(uri.clone());
+            let host = uri.host().unwrap_or_default();
+            if uri.scheme_str() == Some("https") {
+                let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
+                tls = Some(Tls::new(host, trust, identity).map_err(|error| wrong(&error))?);
+            } else if token.is_some() && !is_loopback(host) {
+                return Err(wrong(&"the token would travel in plain text; use https"));
+            }
         }
         let token = token.map(|token| format!("Bearer {token}").parse());
         let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
@@ -198,7 +207,10 @@ impl Connection {
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let (sent, received) = (self.sent_bytes.clone(), self.received_bytes.clone());
         let (uri, tls) = (self.uri.clone(), self.tls.clone());
-        let tcp = tcp.map_request(move |_: Uri| uri.clone()).map_err(BoxError::from);
+        let tcp = service_fn(move |_: Uri| {
+            let (tcp, uri) = (tcp.clone(), uri.clone());
+            async move { Ok::<_, BoxError>(tcp.oneshot(uri?).await?) }
+        });
         let connector = tcp.and_then(move |socket: TokioIo<TcpStream>| async move {
             let socket = InspectReader::new(socket.into_inner(), add_lengths_to(received));
             let socket = InspectWriter::new(socket, add_lengths_to(sent));
@@ -212,6 +224,16 @@ impl Connection {
         TidelogClient::with_interceptor(channel, self.bearer.clone())
             .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
+}
+
+fn dialable(url: &str) -> Result<Uri, &'static str> {
+    let malformed = "not an address; write host:port or https://host:port";
+    let uri: Uri = url.parse().map_err(|_| malformed)?;
+    let host = uri.host().ok_or(malformed)?;
+    if uri.scheme_str() == Some("https") && server_name(host).is_none() {
+        return Err("no certificate can name this host");
+    }
+    Ok(uri)
 }
 
 fn add_lengths_to(total: Arc<AtomicU64>) -> impl FnMut(&[u8]) {

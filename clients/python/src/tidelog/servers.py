@@ -110,12 +110,8 @@ class Servers:
         busy_ones: set[str] = set()
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
-            request = Request(address + path, body, {"Content-Type": "application/octet-stream"})
-            for name, value in self.credentials(address).items():
-                request.add_unredirected_header(name, value)
-            for name, raw in (headers or {}).items():
-                request.add_unredirected_header(name, raw.decode("latin-1"))
             try:
+                request = self._request(address, path, body, headers or {})
                 text = self._fetch(address, request, min(left, allowed), most_bytes)
                 with untrusted():
                     return check(self._parse(text))
@@ -138,6 +134,17 @@ class Servers:
             self.leave(address)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
+
+    def _request(
+        self, address: str, path: str, body: bytes | None, headers: Mapping[str, bytes]
+    ) -> Request:
+        """Raises if `address`, which another firm may have chosen, is no URL."""
+        request = Request(address + path, body, {"Content-Type": "application/octet-stream"})
+        for name, value in self.credentials(address).items():
+            request.add_unredirected_header(name, value)
+        for name, raw in headers.items():
+            request.add_unredirected_header(name, raw.decode("latin-1"))
+        return request
 
     def _deserves_time(
         self, address: str, busy_ones: set[str], excluded: Mapping[str, Exception]

@@ -5,6 +5,7 @@ names. A context does not show such certificates, but only counts them. So it ma
 one port's certificate and nothing beside it.
 """
 
+from contextlib import suppress
 from ssl import CERT_NONE, SSLContext
 from typing import Any
 from urllib.parse import urlsplit
@@ -19,7 +20,11 @@ REMEDY = (
 
 def refuse_ports_that_can_sign(tls: SSLContext, cluster: Cluster) -> None:
     """OpenSSL lets a trusted certificate sign for any host, unless it is marked as no authority's."""
-    hosts = {urlsplit(address).hostname for address in cluster.addresses}
+    hosts = set()
+    for address in cluster.addresses:
+        # Nobody connects to an address that is no URL.
+        with suppress(ValueError):
+            hosts.add(urlsplit(address).hostname)
     for authority in tls.get_ca_certs():
         names: Any = authority.get("subjectAltName", ())
         if named := hosts.intersection(name.lower() for kind, name in names if kind != "DirName"):
