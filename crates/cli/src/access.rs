@@ -1,18 +1,24 @@
 //! The options that all client commands share: which cluster, which validator, and as whom.
 //!
 //! A firm usually has credentials for its own validator only. `--via` names that one, and then no other
-//! is contacted. Without it, a command that has a certificate asks all validators which one admits it.
+//! is contacted. Without it, a command that has a certificate asks all validators which one admits it,
+//! and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_ok;
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
 use tidelog_core::{Cluster, ValidatorId, Verifier};
+use tokio::time::sleep;
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
+/// The pause between two searches for a validator that admits this client.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -49,8 +55,9 @@ impl Access {
     }
 
     /// A client with `options`, but for its home and its credentials.
-    pub async fn client(&self, cluster: &Cluster, options: Options) -> Result<Client> {
-        if let Some((via, client)) = self.via(cluster, options.clone()).await? {
+    /// A command that `stays` running gets one though no validator answers.
+    pub async fn client(&self, cluster: &Cluster, options: Options, stays: bool) -> Result<Client> {
+        if let Some((via, client)) = self.via(cluster, options.clone(), stays).await? {
             let node = self.node.unwrap_or(via.0);
             ensure!(
                 node == via.0,
@@ -59,11 +66,13 @@ impl Access {
             );
             return Ok(client);
         }
-        let home = match self.node {
-            Some(node) => ValidatorId(node),
-            None => self.find_home(cluster).await?,
-        };
-        self.client_of_all(cluster, Options { home, ..options })
+        if self.node.is_none() && self.identity.is_some() {
+            return self.client_of_whoever_admits(cluster, options).await;
+        }
+        self.client_of_all(
+            cluster,
+            Options { home: ValidatorId(self.node.unwrap_or(0)), ..options },
+        )
     }
 
     /// The validator that `--via` names, and a client that keeps to it.
@@ -71,6 +80,7 @@ impl Access {
         &self,
         cluster: &Cluster,
         options: Options,
+        stays: bool,
     ) -> Result<Option<(ValidatorId, Client)>> {
         let Some(via) = &self.via else { return Ok(None) };
         let only = |address: &String, options| {
@@ -82,17 +92,21 @@ impl Access {
                 "a URL in --via does not say which file of the folder in --ca is for it\n\
                  remedy: give --ca that file, or give --via the validator's id"
             );
-            let status = only(via, Options::default())?.status(ValidatorId(0)).await;
-            let status =
-                status.map_err(with_remedy).with_context(|| format!("cannot use {via}"))?;
-            (ValidatorId(status.validator.try_into()?), via)
-        } else {
-            let is_named = |id: &ValidatorId| {
-                id.0.to_string() == *via || cluster.operators[id.index()].name == *via
+            let id = match only(via, Options::default())?.status(ValidatorId(0)).await {
+                Ok(status) => ValidatorId(status.validator.try_into()?),
+                Err(Error::Unavailable { reason, .. }) if stays => {
+                    if !self.json {
+                        let _ = writeln!(io::stderr(), "waiting for {via}: {reason}");
+                    }
+                    // All requests go to the URL, so the id only says what messages call it.
+                    let listed = cluster.addresses.iter().position(|it| it.client == *via);
+                    ValidatorId(self.node.unwrap_or(listed.unwrap_or(0).try_into()?))
+                }
+                Err(error) => return Err(with_remedy(error).context(format!("cannot use {via}"))),
             };
-            let id = cluster.committee.thresholds().validators().find(is_named).with_context(|| {
-                format!("no validator is called {via}\nremedy: give --via an `id` or a `name` from {}", self.cluster.display())
-            })?;
+            (id, via)
+        } else {
+            let id = self.named(cluster, via)?;
             if self.ca.is_some() {
                 // Only beside the others' hosts does it show that a certificate names two validators.
                 self.connect(
@@ -106,6 +120,24 @@ impl Access {
         Ok(Some((home, only(address, Options { home, failover: false, ..options })?)))
     }
 
+    /// The only validator that has `via` as its id or its name. Other firms choose their own names, so where
+    /// it fits two, a guess could hand one the token of the other.
+    fn named(&self, cluster: &Cluster, via: &str) -> Result<ValidatorId> {
+        let fits =
+            |id: &ValidatorId| id.0.to_string() == via || cluster.operators[id.index()].name == via;
+        let file = self.cluster.display();
+        match Vec::from_iter(cluster.committee.thresholds().validators().filter(fits))[..] {
+            [only] => Ok(only),
+            [] => bail!(
+                "no validator is called {via}\nremedy: give --via an `id` or a `name` from {file}"
+            ),
+            [one, other, ..] => bail!(
+                "--via {via} fits both validators {one} and {other}\n\
+                 remedy: give it an `id` or a `name` that only one has; names may be edited in {file}"
+            ),
+        }
+    }
+
     /// A client that may contact any validator.
     pub fn client_of_all(&self, cluster: &Cluster, options: Options) -> Result<Client> {
         ensure!(
@@ -116,16 +148,29 @@ impl Access {
         self.connect(cluster, addresses_of_all(cluster), options)
     }
 
-    /// The first validator that admits this client. If none does, the command itself will say why.
-    async fn find_home(&self, cluster: &Cluster) -> Result<ValidatorId> {
-        let first = Options::default().home;
-        if self.identity.is_none() {
-            return Ok(first);
+    /// Its home is the first validator that admits it. If none does yet, a short command will say why. But a
+    /// gateway may only have started before its validator, so the search goes on.
+    async fn client_of_whoever_admits(
+        &self,
+        cluster: &Cluster,
+        options: Options,
+    ) -> Result<Client> {
+        let scout = self.client_of_all(cluster, Options::default())?;
+        let all = Vec::from_iter(cluster.committee.thresholds().validators());
+        if let Some(home) = first_to_admit(&scout, &all).await {
+            return self.client_of_all(cluster, Options { home, ..options });
         }
-        let client = &self.client_of_all(cluster, Options::default())?;
-        let ask = |id| Box::pin(async move { client.status(id).await.map(|_| id) });
-        let admitted = select_ok(cluster.committee.thresholds().validators().map(ask)).await;
-        Ok(admitted.map_or(first, |(id, _)| id))
+        let client = self.client_of_all(cluster, options)?;
+        let homeless = client.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(ASK_AGAIN).await;
+                if let Some(home) = first_to_admit(&scout, &all).await {
+                    return homeless.settle_home(home);
+                }
+            }
+        });
+        Ok(client)
     }
 
     fn connect(
@@ -160,6 +205,12 @@ impl Access {
         }
         Ok(Client::new(cluster.committee.clone(), addresses, Options { credentials, ..options })?)
     }
+}
+
+async fn first_to_admit(client: &Client, validators: &[ValidatorId]) -> Option<ValidatorId> {
+    let ask = |id| Box::pin(async move { client.status(id).await.map(|_| id) });
+    let asked = Vec::from_iter(validators.iter().copied().map(ask));
+    select_ok(asked).await.ok().map(|(id, _)| id)
 }
 
 fn addresses_of_all(cluster: &Cluster) -> Vec<String> {

@@ -107,7 +107,7 @@ pub async fn run(args: Args) -> Result<()> {
         memos,
         ..Options::default()
     };
-    let client = args.access.client(&cluster, options).await?;
+    let client = args.access.client(&cluster, options, true).await?;
     let read = |path: PathBuf| {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     };

@@ -56,7 +56,7 @@ type End = Option<(ValidatorId, Slot)>;
 
 pub async fn run(args: Args) -> Result<()> {
     let options = Options { failover: args.access.node.is_none(), ..Options::default() };
-    let client = args.access.client(&args.access.load()?, options).await?;
+    let client = args.access.client(&args.access.load()?, options, args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?
     } else {

@@ -59,7 +59,7 @@ impl Client {
     /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
     pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
         let (validity, began) = (payment.validity(), Instant::now());
-        let Options { mut home, timeout, .. } = *self.validators.options;
+        let (mut home, timeout) = (self.home(), self.validators.options.timeout);
         let (head, witness) = loop {
             let saved = self.submit_at(home, payment.bytes().clone()).await;
             let saved = saved.map_err(|error| match error {
@@ -115,7 +115,7 @@ impl Client {
 
     /// Submits one transaction, and waits until it is saved.
     pub async fn submit(&self, transaction: Bytes) -> Result<Saved, Error> {
-        self.submit_at(self.validators.options.home, transaction).await
+        self.submit_at(self.validators.home(), transaction).await
     }
 
     async fn submit_at(&self, first: ValidatorId, transaction: Bytes) -> Result<Saved, Error> {
@@ -131,7 +131,7 @@ impl Client {
     /// Starts a stream of submissions. What goes into the [`Sender`] is retried until it comes out
     /// of the [`Saves`] with a verified proof. This needs a tokio runtime.
     pub fn pipeline(&self) -> (Sender, Saves) {
-        self.pipeline_at(self.validators.options.home)
+        self.pipeline_at(self.validators.home())
     }
 
     /// The same, but with failover it prefers validator `first` to home.
@@ -161,13 +161,13 @@ impl Client {
     /// Starts a verified read of `slots` that misses no copy under `topic`. While the proof of the topic
     /// is late it reads them whole, so it needs only one validator that has downloaded them.
     pub fn scan(&self, topic: &[u8], slots: Range<Slot>) -> Scan {
-        Scan::new(self.validators.clone(), Some(topic), slots, self.validators.options.home)
+        Scan::new(self.validators.clone(), Some(topic), slots, self.validators.home())
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
     /// One that keeps arriving is waited for, until the largest would have come at 4 KB/s.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
-        self.receipt_from(self.validators.options.home, position).await
+        self.receipt_from(self.validators.home(), position).await
     }
 
     /// The same, but with failover it asks validator `first` before home.
@@ -258,7 +258,7 @@ impl Client {
         for validator in self.validators.candidates() {
             let request = ReadRequest { from: u64::MAX, ..ReadRequest::default() };
             let mut stub = self.validators.stub(validator);
-            let is_home = validator == self.validators.options.home;
+            let is_home = validator == self.validators.home();
             match answered(validator, ATTEMPT_TIMEOUT, stub.read(request)).await {
                 Err(Error::Denied { .. }) => {}
                 Err(Error::VoteOnly { .. }) if is_home => {}
@@ -271,7 +271,13 @@ impl Client {
 
     /// The validator that it asks first.
     pub fn home(&self) -> ValidatorId {
-        self.validators.options.home
+        self.validators.home()
+    }
+
+    /// Makes `home` the validator that it and its clones ask first from now on, for a client that had to be made
+    /// before that was known. Only the first call counts, and only with failover. The token does not move.
+    pub fn settle_home(&self, home: ValidatorId) {
+        self.validators.settle_home(home);
     }
 
     /// What `validator` says about itself. Nothing in it can be verified.

@@ -63,7 +63,7 @@ impl Driver {
         saved: mpsc::UnboundedSender<Result<Saved, Error>>,
         trouble: Arc<Mutex<Option<Error>>>,
     ) -> Self {
-        let (now, home) = (Instant::now(), validators.options.home);
+        let (now, home) = (Instant::now(), validators.home());
         let router = if validators.options.failover {
             let first = validators.require_member(first).map_or(home, |()| first);
             Router::roaming(
@@ -179,7 +179,7 @@ impl Driver {
                     self.denied_by.insert(validator);
                     // Other firms' validators may admit only their own gateways, so give up only if
                     // home denies access too.
-                    let home = self.denied_by.contains(&self.validators.options.home);
+                    let home = self.denied_by.contains(&self.validators.home());
                     if home && self.denied_by.len() >= self.validators.tries() {
                         return Err(error);
                     }

@@ -198,7 +198,7 @@ impl EntryReader {
             let Self { from, current, .. } = *self;
             match (self.reader.next().await, self.left_home_at) {
                 (Some(Ok(page)), _) => {
-                    if page.next > from && page.validator == self.source.validators.options.home {
+                    if page.next > from && page.validator == self.source.validators.home() {
                         self.home_trusted_at = Some(Instant::now());
                     }
                     return Ok(Some(page));
@@ -214,7 +214,7 @@ impl EntryReader {
                 (None, None) => {
                     let is_old = |at: Instant| at.elapsed() >= ATTEMPT_TIMEOUT;
                     let is_in_doubt = !current && self.home_trusted_at.is_none_or(is_old);
-                    let lead = self.source.validators.lead(self.source.validators.options.home);
+                    let lead = self.source.validators.lead(self.source.validators.home());
                     let ahead =
                         lead.filter(|it| !current && from < it.slots).map(|it| it.validator);
                     let other = self.source.validators.candidates().get(1).copied();

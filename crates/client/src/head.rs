@@ -57,7 +57,7 @@ impl Head {
     pub async fn fresh(&self, validators: &Validators) -> Result<(Slot, ValidatorId), Error> {
         let (mut trouble, patience) = (None, validators.options.timeout);
         let Ok(answer) = timeout(patience, ask_in_turn(validators, &mut trouble)).await else {
-            let silent = || Error::unavailable(validators.options.home, "nothing was ordered");
+            let silent = || Error::unavailable(validators.home(), "nothing was ordered");
             return Err(trouble.unwrap_or_else(silent));
         };
         let (validator, (asked, slot)) = answer?;

@@ -158,7 +158,7 @@ impl Reader {
                 Err(Interruption::Failed(error)) => error,
                 Err(Interruption::CutOff) => {
                     (self.answer, lull_began) = (None, Instant::now());
-                    self.rotation.cut_off(self.validators.options.home);
+                    self.rotation.cut_off(self.validators.home());
                     continue;
                 }
             };

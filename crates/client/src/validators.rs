@@ -1,7 +1,7 @@
 //! The validators that a client may ask, in which order, and for how long.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -24,6 +24,8 @@ pub(crate) struct Validators {
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     lag: Lag,
+    /// Once it is set, this takes the place of the home in `options`.
+    later_home: Arc<OnceLock<ValidatorId>>,
 }
 
 impl Validators {
@@ -43,20 +45,31 @@ impl Validators {
             connections,
             remembered: Arc::default(),
             lag: Lag::new(),
+            later_home: Arc::default(),
         };
-        validators.require_member(validators.options.home)?;
+        validators.require_member(validators.home())?;
         Ok(validators)
+    }
+
+    pub fn home(&self) -> ValidatorId {
+        *self.later_home.get().unwrap_or(&self.options.home)
+    }
+
+    pub fn settle_home(&self, home: ValidatorId) {
+        if self.options.failover && self.require_member(home).is_ok() {
+            let _ = self.later_home.set(home);
+        }
     }
 
     /// Only the connection to home outlives its use, or a client would end up with one to everybody.
     pub fn stub(&self, validator: ValidatorId) -> Stub {
         let connection = &self.connections[validator.index()];
-        if validator == self.options.home { connection.shared() } else { connection.transient() }
+        if validator == self.home() { connection.shared() } else { connection.transient() }
     }
 
     /// Home, and then the others that this client may use, in random order.
     pub fn candidates(&self) -> Vec<ValidatorId> {
-        let Options { home, failover, .. } = *self.options;
+        let (home, failover) = (self.home(), self.options.failover);
         let all = self.committee.thresholds().validators();
         let mut candidates: Vec<_> = all.filter(|id| failover && *id != home).collect();
         candidates.shuffle(&mut rand::rng());

@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> Result<()> {
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export =
-        Export { client: access.client(&cluster, options).await?, table, follow, rows: 0 };
+        Export { client: access.client(&cluster, options, follow).await?, table, follow, rows: 0 };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let (patience, mut given_up) = (&Patience::new(), Vec::new());

@@ -37,7 +37,7 @@ pub async fn run(Args { access }: Args) -> Result<()> {
     let thresholds = cluster.committee.thresholds();
     let shown: Vec<_> =
         thresholds.validators().filter(|id| access.node.is_none_or(|node| node == id.0)).collect();
-    let (client, asked, others) = match access.via(&cluster, Options::default()).await? {
+    let (client, asked, others) = match access.via(&cluster, Options::default(), false).await? {
         Some((via, client)) => (client, vec![via], Vec::new()),
         None => {
             let options =

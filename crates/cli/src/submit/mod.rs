@@ -114,7 +114,7 @@ pub async fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let cluster = args.access.load()?;
-    let client = args.access.client(&cluster, options).await?;
+    let client = args.access.client(&cluster, options, false).await?;
     let job = async |data: Option<&[u8]>| -> Result<Job> {
         let receipts = args.receipt.map(ReceiptFile::create).transpose()?;
         let mut payer = None;

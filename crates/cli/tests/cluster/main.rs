@@ -8,6 +8,7 @@ mod export;
 mod founding;
 mod gateway;
 mod harness;
+mod homes;
 mod liars;
 mod operators;
 mod outsiders;

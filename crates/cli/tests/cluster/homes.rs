@@ -1,0 +1,97 @@
+//! Which validator a command turns to, whatever the others are called, and whoever is down when it starts.
+
+use std::fs::{self, File};
+
+use tidelog_core::Digest;
+
+use crate::gateway::harness::{insist, send, start};
+use crate::harness::{Cluster, Process, TIMEOUT, until};
+
+const CLUSTER_FILE: &str = ".tidelog/cluster.toml";
+
+#[test]
+fn a_word_that_fits_two_validators_names_neither() {
+    let cluster = Cluster::running(4);
+    for (old, new) in [("node-0", "3"), ("node-1", "twin"), ("node-2", "twin")] {
+        cluster.edit(CLUSTER_FILE, old, new);
+    }
+    for (via, both) in [("3", "0 and 3"), ("twin", "1 and 2")] {
+        let refusal = cluster.refusal(&["read", "--via", via]);
+        assert!(refusal.contains(both), "{refusal}");
+    }
+    cluster.ok(&["read", "--via", "node-3"]);
+    cluster.edit(CLUSTER_FILE, "name = \"3\"", "name = \"0\"");
+    cluster.ok(&["read", "--via", "0"]);
+}
+
+#[test]
+fn a_validator_whose_address_is_of_no_use_is_only_unreachable() {
+    let cluster = Cluster::running(4);
+    let port = rcgen::generate_simple_self_signed(["port.example".into()]).unwrap();
+    fs::write(cluster.path("port.pem"), port.cert.pem()).unwrap();
+    let mut address = format!("http://127.0.0.1:{}", cluster.client_port(0));
+    for odd in ["https://cheat..example:7400", "https://cheat::7400", "http://[cheat:7400"] {
+        cluster.edit(CLUSTER_FILE, &address, odd);
+        address = odd.into();
+        let ok = |args: &[&str]| cluster.ok(&[args, &["--ca", "port.pem"]].concat());
+        ok(&["submit", odd, "--timeout", "120"]);
+        ok(&["read", "--via", "1"]);
+        ok(&["read"]);
+        ok(&["status"]);
+        let refusal = cluster.refusal(&["read", "--follow", "--via", "0", "--ca", "port.pem"]);
+        assert!(refusal.contains(odd), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_and_a_follower_start_while_their_url_does_not_answer() {
+    let mut cluster = Cluster::created(4);
+    let url = format!("http://localhost:{}", cluster.client_port(2));
+    let (_gateway, app) = start(&cluster, &["--via", &url]);
+    let output = File::create(cluster.path("followed")).unwrap();
+    let mut follower = cluster.command(&["read", "--follow", "--via", &url]);
+    follower.stderr(output.try_clone().unwrap()).stdout(output);
+    let _follower = Process(follower.spawn().unwrap());
+    let followed = cluster.path("followed");
+    let has_said = |text| fs::read_to_string(&followed).unwrap().contains(text);
+    until("it has tried", || has_said(url.as_str()));
+    assert!(cluster.refusal(&["read", "--via", &url]).contains("cannot use"));
+
+    cluster.start_all();
+    app.pay("invoice", "", "pay alice 10").await;
+    until("it follows", || has_said("pay alice 10"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_later() {
+    const OWN: usize = 2;
+    let mut cluster = Cluster::created(4);
+    let certify = || rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let (port, identity) = (certify(), certify());
+    let (pem, key) = (cluster.path("port.pem"), cluster.path("port.key"));
+    fs::write(&pem, port.cert.pem()).unwrap();
+    fs::write(&key, port.signing_key.serialize_pem()).unwrap();
+    let both = identity.cert.pem() + &identity.signing_key.serialize_pem();
+    fs::write(cluster.path("identity.pem"), both).unwrap();
+    for node in 0..4 {
+        let address = format!("://127.0.0.1:{}", cluster.client_port(node));
+        cluster.edit(CLUSTER_FILE, &format!("http{address}"), &format!("https{address}"));
+        let hash = Digest::of(if node == OWN { identity.cert.der() } else { port.cert.der() });
+        let locked = format!(
+            "[port]\ncertificate = {pem:?}\nkey = {key:?}\n[[port.clients]]\nname = 'gateway'\n\
+             certificate_sha256 = '{hash}'\nrights = ['submit', 'read']\n[listen]"
+        );
+        cluster.edit(&format!(".tidelog/node-{node}/node.toml"), "[listen]", &locked);
+    }
+    let (_gateway, app) = start(&cluster, &["--identity", "identity.pem", "--ca", "port.pem"]);
+    (0..4).for_each(|node| cluster.start(node));
+    app.pay("invoice", "", "pay alice 10").await;
+    assert_eq!(insist(app.get("/v1/log?current=true")).await.0, 200);
+
+    // From another home, a read reaches this validator by chance, in one try of three.
+    let (began, mut in_a_row) = (std::time::Instant::now(), 0);
+    while in_a_row < 30 {
+        assert!(began.elapsed() < TIMEOUT, "its reads keep failing");
+        in_a_row = if send(app.get("/v1/log")).await.0 == 200 { in_a_row + 1 } else { 0 };
+    }
+}
