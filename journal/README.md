@@ -238,6 +238,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One new key in a full outbox failed the requests before it](bug-a-group-failed-as-a-whole.md)
 - [A gateway's page was too large for gRPC's libraries](bug-pages-too-large-for-grpc.md)
 - [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
+- [A gateway that started before its validator exited, or took the wrong home](bug-gateway-before-its-validator.md)
 
 **Ports and clients**
 
@@ -248,6 +249,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One client's retries jammed a validator](bug-retries-jam-a-validator.md)
 - [Clients that ignored their windows held up the others](bug-clients-that-ignore-their-windows.md)
 - [A token that was shown to every validator](bug-a-token-shown-to-all.md)
+- [A member named like another's id got its token](bug-name-like-an-id.md)
 - [One port's certificate vouched for every port](bug-one-certificate-for-every-port.md)
 - [Answers that filled a client's memory](bug-answers-that-filled-the-memory.md)
 - [One liar hung or steered the Python client](bug-a-liar-and-python-s-http.md)
@@ -262,6 +264,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [An exporter that was frozen in a `COPY` held up its spare](bug-an-exporter-frozen-in-a-copy.md)
 - [Building an index ended the exporter](bug-an-index-ends-the-exporter.md)
 - [A frozen database held the exporter for ever](bug-a-frozen-database.md)
+- [A slow trigger stopped the exporter for good](bug-a-slow-trigger-stops-the-exporter.md)
 
 **The mesh and the founding**
 
@@ -278,6 +281,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A power cut undid steps of the ceremony](bug-ceremony-power-cut.md)
 - [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)
 - [A cheat's addresses kept the founded cluster from starting](bug-ceremony-clashing-addresses.md)
+- [One member's odd address kept all clients from starting](bug-one-odd-client-address.md)
 - [The ceremony missed forged addresses and a hidden quota](bug-ceremony-unsigned-terms.md)
 
 **Tests and documents**

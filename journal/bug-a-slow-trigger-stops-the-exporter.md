@@ -1,0 +1,25 @@
+# A slow trigger stopped the exporter for good
+
+## How it showed
+
+A tester, on real processes, gave the table a `BEFORE INSERT` trigger that took 40 s for one row of 40,000. A follower said "connection closed" every 35 s,
+and sent the same write again without end. A single run failed.
+
+## Cause
+
+The exporter's socket had a `TCP_USER_TIMEOUT` of 30 s. Linux applies that also to a peer that answers but takes no more bytes, and a server that is in a trigger
+reads nothing. So a write that was larger than the sockets' buffers was ended by the kernel.
+
+## Fix
+
+The exporter sets no such timeout at its end. [The watch over each call](bug-a-frozen-database.md) already tells a slow server from one that is gone.
+Keepalives still end a quiet connection to a dead machine after 30 s.
+
+## Test
+
+`so_does_a_large_one_for_as_long_as_a_trigger_takes`, which failed without the fix.
+
+## Cost
+
+A machine that vanishes in the middle of a write is left when the watch next asks. That is after 30 s as before, but later if the exporter's patience has
+doubled since rows last got through.
