@@ -385,6 +385,8 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     details.extend(health.archive_alarm);
     // A validator that has halted for it has said so already.
     details.extend(health.read_alarm.filter(|alarm| !details.contains(alarm)));
+    let failed_append = reader.stores().append_failure();
+    details.extend(failed_append.map(|why| format!("its download waits for the disk: {why}")));
     if health.is_searching {
         details.push("it is searching its disk and archive for what it must restore".into());
     }

@@ -36,6 +36,8 @@ pub struct LogStores {
     thresholds: Thresholds,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
+    /// Why the last append failed, if it did, and how long the whole log was then.
+    failed_append: Arc<Mutex<Option<(String, Slot)>>>,
     /// How far ordering last said that a loss of chunks reaches.
     restore_to: Arc<Mutex<Slot>>,
     vote_only: bool,
@@ -44,8 +46,8 @@ pub struct LogStores {
 impl LogStores {
     /// The stores of validator `me`.
     pub fn new(store: Arc<Store>, me: ValidatorId, thresholds: Thresholds) -> Self {
-        let (failing, restore_to) = Default::default();
-        Self { store, me, thresholds, failing, restore_to, vote_only: false }
+        let (failing, failed_append, restore_to) = Default::default();
+        Self { store, me, thresholds, failing, failed_append, restore_to, vote_only: false }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
@@ -90,6 +92,13 @@ impl LogStores {
     /// A block that its next start needs, that was found damaged, and that ordering has yet to write again.
     pub fn lost_recent_block(&self, summary: &Summary) -> Option<BlockNumber> {
         self.store.blocks().lost_decisions().pop().filter(|it| *it >= summary.first_needed_block)
+    }
+
+    /// Why the whole log cannot be appended to, until it has grown. A repair or a backfill that fails
+    /// shows as what is still to be fetched.
+    pub fn append_failure(&self) -> Option<String> {
+        let (why, length) = self.failed_append.lock().clone()?;
+        (self.store.log().len() <= length).then_some(why)
     }
 
     /// The stores themselves.
@@ -290,7 +299,10 @@ impl LogStores {
         };
         if log.has_room() {
             let entries: Vec<_> = entries.iter().map(log_entry).collect();
-            self.wrote(keep_evidence().and_then(|()| log.append(&entries)));
+            let result = keep_evidence().and_then(|()| log.append(&entries));
+            let failure = result.as_ref().err().map(|error| (error.to_string(), log.len()));
+            *self.failed_append.lock() = failure;
+            self.wrote(result);
         }
         log.len()
     }

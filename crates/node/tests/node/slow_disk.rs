@@ -1,4 +1,4 @@
-//! A real disk whose reads and syncs a test can hold up.
+//! A real disk whose reads and syncs a test can hold up, or fail.
 
 use std::io;
 use std::sync::Arc;
@@ -14,19 +14,29 @@ pub enum Access {
 
 /// Has a validator call `wait` with the path of each read and sync.
 pub fn before_each(wait: impl Fn(Access, &str) + Send + Sync + 'static) -> Hooks {
-    Hooks { disk: Some(Box::new(|disk| Arc::new(SlowDisk(disk, wait)))), ..Hooks::default() }
+    unless_refused(move |access, path| {
+        wait(access, path);
+        Ok(())
+    })
+}
+
+/// The same, but the read or sync fails if `ask` does.
+pub fn unless_refused(
+    ask: impl Fn(Access, &str) -> io::Result<()> + Send + Sync + 'static,
+) -> Hooks {
+    Hooks { disk: Some(Box::new(|disk| Arc::new(SlowDisk(disk, ask)))), ..Hooks::default() }
 }
 
 struct SlowDisk<W>(Arc<dyn Disk>, W);
 
-impl<W: Fn(Access, &str) + Send + Sync> Disk for SlowDisk<W> {
+impl<W: Fn(Access, &str) -> io::Result<()> + Send + Sync> Disk for SlowDisk<W> {
     fn sync(&self, path: &str) -> io::Result<()> {
-        self.1(Access::Sync, path);
+        self.1(Access::Sync, path)?;
         self.0.sync(path)
     }
 
     fn read(&self, path: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.1(Access::Read, path);
+        self.1(Access::Read, path)?;
         self.0.read(path, offset, length)
     }
 

@@ -24,3 +24,4 @@ mod submissions;
 mod topics;
 mod vote_only;
 mod windows;
+mod write_errors;
