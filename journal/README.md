@@ -158,6 +158,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Segments of the chunk store vanished without a trace](bug-chunk-segments-that-vanish.md)
 - [A rebuild hid one loss and caused another](bug-a-rebuild-that-hid-losses.md)
 - [`fsck` passed a disk whose newest blocks were gone (partly open)](bug-fsck-and-the-newest-blocks.md)
+- [`fsck` passed harmless damage that no power cut can leave](bug-fsck-and-harmless-damage.md)
+- [A download that could not be written stopped in silence](bug-silent-write-errors.md)
 - [`fsck` said that data was lacking after it had been restored](bug-fsck-after-a-restoration.md)
 - [A peer passed on a cue that was old, or incomplete](bug-cue-heard-from-a-peer.md)
 - [After `fsck --rebuild` as root, the validator could not start](bug-rebuild-by-root.md)

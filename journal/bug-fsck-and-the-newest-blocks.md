@@ -21,5 +21,8 @@ A tester's sweep of every file also passed with `blocks/index` harmed or gone wh
 None of that loses anything. Those rows are synced only when their segment is full, so a power cut may leave them torn or gone, and must pass. Syncing them with each block
 would narrow that to the last row, and cost every block a sync. That was not tried. `so_is_an_index_that_has_only_rows_of_the_last_segment` is expected to fail.
 
-Two of those cases could be told from a power cut, and are not yet. A mark can tear only in a file that is being appended to or overwritten, so not in a note that was renamed into place, nor in a segment that a roll has closed.
-And a segment is durable before its manifest names it, so no power cut takes one that has no frames.
+The same goes for the last segment's part of `log/index` and `log/tree`, and for one mark of a file that is appended to or overwritten in place.
+
+Bad marks in the notes that a start reads, and a last segment that is gone, [are now reported](bug-fsck-and-harmless-damage.md). No power cut tears a mark of a closed segment, an object of the archive,
+a file of `evidence/` or a folder's list in `spilled/` either. But a validator never writes those anew for a mark, so the report would outlast its cue. That was not built, and
+`a_bad_mark_in_a_closed_segment_is_reported` is expected to fail. A closed segment of `log/` or `blocks/` that is harmed or gone while nothing is lacking looks just like one that was repaired, and is listed as such.

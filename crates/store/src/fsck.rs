@@ -14,11 +14,11 @@ use tidelog_core::{BlockNumber, FullBlock, Slot};
 use crate::{
     Archive, Disk, Error, Found, Held, Result, Settings, Store, blocks,
     chunks::{self, Stored},
-    disk::ScratchDisk,
+    disk::{Files, ScratchDisk},
     format::{Location, Manifest, Segment, segment_path},
     log,
     losses::{Loss, Lost},
-    safety,
+    openings, safety,
 };
 
 /// How many failed reads are named.
@@ -96,7 +96,8 @@ pub(crate) fn inspect(
     settings: Settings,
     mut progress: impl FnMut(Slot, Slot),
 ) -> Result<(Inspection, Lost)> {
-    let (store, found) = Store::open(Arc::new(ScratchDisk::over(disk)), archive, settings)?;
+    let scratch = Arc::new(ScratchDisk::over(disk.clone()));
+    let (store, found) = Store::open(scratch, archive, settings)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: matches!(found, Found::Intact(_)),
@@ -110,6 +111,7 @@ pub(crate) fn inspect(
     inspector.segments::<log::Closed>(log::FOLDER)?;
     inspector.blocks(&mut report)?;
     inspector.spilled()?;
+    let unmended = inspector.try_read(openings::damaged(&Files::new(disk)))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;
     store
         .accused()
@@ -139,8 +141,9 @@ pub(crate) fn inspect(
             || path.starts_with("archive/spilled/") && report.lost_spilled.is_empty()
             || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
     };
+    let damaged = BTreeSet::from_iter(store.files.damaged().into_iter().chain(unmended.clone()));
     (report.repaired_files, report.damaged_files) =
-        store.files.damaged().into_iter().partition(is_repaired);
+        damaged.into_iter().partition(|path| is_repaired(path) && !unmended.contains(path));
     Ok((report, lost))
 }
 

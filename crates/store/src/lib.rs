@@ -36,6 +36,7 @@ mod inherited;
 mod log;
 mod losses;
 mod no_room;
+mod openings;
 mod owner;
 mod rebuild;
 mod record_log;

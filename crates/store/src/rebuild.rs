@@ -11,6 +11,7 @@ use crate::{
     format::Segment,
     fsck::inspect,
     losses::Losses,
+    openings::mend_marks,
     release::Release,
     safety,
 };
@@ -26,6 +27,7 @@ pub fn rebuild(
 ) -> Result<Inspection> {
     let files = Files::new(disk.clone());
     settings.owner().claim(&files)?;
+    mend_marks(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
     let own_frames = own_frames(settings, blocks.clone());

@@ -24,6 +24,7 @@ use crate::{
     format::{Draft, note, segment_path},
     losses::{Loss, Losses, Lost},
     no_room::thin_without_room,
+    openings::mend_marks,
     release::{self, Release},
     reserve::Reserve,
     restored::Restored,
@@ -129,6 +130,7 @@ impl Store {
         settings.owner().claim(&files)?;
         let reserve = Reserve::give_up(&files)?;
         settings.owner().renew(&files)?;
+        mend_marks(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
         let own_frames = own_frames(settings, blocks.clone());

@@ -150,6 +150,11 @@ impl Scan {
         Ok(Self { synced: scan.synced.map(|_| size), ..scan })
     }
 
+    /// Whether the preamble and at least one mark are good.
+    pub fn has_opening(&self) -> bool {
+        self.has_preamble && self.synced.is_some()
+    }
+
     /// Whether a bad frame here would be damage rather than a tear.
     pub fn was_synced(&self, frame: &Frame) -> bool {
         self.synced.is_none_or(|synced| frame.offset < synced)
