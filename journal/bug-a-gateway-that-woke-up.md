@@ -10,6 +10,8 @@ Only a start made a gateway read its seals before it paid. One that woke up foun
 ## Fix
 The gateway reads two clocks four times a second, and again just before each stamping. A gap of over 2 s by either is a pause. One of them is the date, which also counts the time for which a machine was suspended.
 After a pause, the next stamping waits until the seals are read up to a new head. Another pause meanwhile calls for another head. After 30 s it logs a warning and pays all the same, for the reason below.
+Those count from the latest pause. At first they did not, so one that came late got almost no wait, as an independent review found by reading (`another_pause_renews_the_wait`).
+So a gateway that cannot read, and stands still again within every 30 s, pays only when one of the two ends.
 A wrong clock can only cause that wait.
 
 ## Test

@@ -12,7 +12,7 @@ And each closed segment of `pending/` was counted at its limit, which it passes 
 
 ## Fix
 
-- Before it accepts a request, the outbox makes room for the settlements of all that is pending, as far as the disk has none to spare beyond its quarter. The request itself may take an eighth of the budget more, with its settlement.
+- Before it accepts a request, the outbox makes room for the settlements of all that is pending, as far as the disk has none to spare beyond its quarter. The request itself may take an eighth of the budget more, with its settlement ([now a 16th](bug-proofs-filled-a-gateways-disk.md)).
 - If no key is old enough to forget, the request waits until something is settled, as it does for `--pending-mb`. If nothing is pending and it still does not fit, its payments are taken one by one.
 - Segments are counted at their true size.
 

@@ -120,18 +120,23 @@ impl Courier {
         let mut condition = self.outbox.condition();
         loop {
             until_unstamped(&mut condition).await;
-            self.pauses.clear(|| self.until_seals_are_read()).await;
-            let head = find_head(|| self.client.head()).await;
-            let validity = Validity::after(head, self.settings.lifetime);
-            // A pause can also come while this call waits for its turn.
-            let pauses = self.pauses.clone();
-            let stamp = move |outbox: &mut Outbox, _| {
-                pauses.are_cleared().then(|| outbox.stamp(validity)).transpose()
-            };
-            if let Some(stamped) = self.outbox.call(stamp).await? {
+            if let Some(stamped) = self.stamp().await? {
                 dispatch.send(stamped).await;
             }
         }
+    }
+
+    /// Stamps the oldest payments that wait for that, unless a pause comes between.
+    async fn stamp(&self) -> Result<Option<Vec<Payment>>, Refusal> {
+        self.pauses.clear(|| self.until_seals_are_read()).await;
+        let head = find_head(|| self.client.head()).await;
+        let validity = Validity::after(head, self.settings.lifetime);
+        // A pause can also come while this call waits for its turn.
+        let pauses = self.pauses.clone();
+        let stamp = move |outbox: &mut Outbox, _| {
+            pauses.are_cleared().then(|| outbox.stamp(validity)).transpose()
+        };
+        self.outbox.call(stamp).await
     }
 
     /// Waits until the lookout has read all that was saved before this call, or a seal that outdates the outbox.
@@ -199,6 +204,7 @@ impl Courier {
         }
     }
 
+    /// While the disk has no room it waits, and so no further receipts pile up in memory.
     pub async fn settle(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
         // A lone seal is no payment.
         for settlement in settlements.iter().filter(|it| it.validity() != Some(NEVER_VALID)) {
@@ -208,11 +214,42 @@ impl Courier {
             };
             counter.inc_by(settlement.count() as u64);
         }
-        let settle = move |outbox: &mut Outbox, now| {
-            settlements.into_iter().try_for_each(|settlement| outbox.settle(settlement, now))
-        };
-        self.outbox.call(settle).await
+        let (mut rest, mut has_waited) = (settlements, false);
+        while let Some((refusal, left)) =
+            self.outbox.call(move |outbox, now| settle_what_fits(outbox, rest, now)).await?
+        {
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(
+                    "payments stay pending until their proofs have room; grow the disk, or wait for --keep-hours"
+                );
+            }
+            // No key can be forgotten before a stamping, and `send` may be held up by this very wait.
+            // What is stamped here is sent when the courier starts again.
+            if refusal == Refusal::Busy && self.stamp().await?.is_some_and(|it| !it.is_empty()) {
+                return Err(refusal);
+            }
+            rest = left;
+            sleep(PAUSE).await;
+        }
+        Ok(())
     }
+}
+
+/// Returns the settlements from the first that finds no room, and why that is.
+fn settle_what_fits(
+    outbox: &mut Outbox,
+    mut settlements: Vec<Settlement>,
+    now: u64,
+) -> Result<Option<(Refusal, Vec<Settlement>)>, Refusal> {
+    for (at, settlement) in settlements.iter().enumerate() {
+        match outbox.settle(settlement.clone(), now) {
+            Err(refusal @ (Refusal::Full | Refusal::Busy)) => {
+                return Ok(Some((refusal, settlements.split_off(at))));
+            }
+            settled => settled?,
+        }
+    }
+    Ok(None)
 }
 
 async fn find_head<F>(ask: impl Fn() -> F) -> Slot

@@ -18,7 +18,7 @@ const TICK: Duration = Duration::from_millis(250);
 /// A longer time between two readings is a pause.
 const LONGEST_GAP: Duration = Duration::from_secs(2);
 /// 30 s, in which the lookout can turn from a dead connection, and from the topic to whole slots.
-/// Ticks are counted and not seconds, so that another pause does not use them up.
+/// Another pause renews them, since it calls for another look.
 const PATIENCE_TICKS: u32 = 120;
 
 /// Clones share what they know.
@@ -78,13 +78,15 @@ impl Pauses {
             }
         };
         let patience = async {
-            for _ in 0..PATIENCE_TICKS {
+            let (mut count, mut ticks) = (self.count(), 0);
+            while ticks < PATIENCE_TICKS {
                 sleep(TICK).await;
+                let before = std::mem::replace(&mut count, self.count());
+                ticks = if count == before { ticks + 1 } else { 0 };
             }
             tracing::warn!(
                 "the gateway has stood still, and has not read the log since; it pays all the same"
             );
-            let count = self.count();
             self.0.lock().cleared = count;
         };
         tokio::select! {
@@ -131,6 +133,19 @@ mod tests {
         };
         pauses.clear(look).await;
         assert!(looks.get() >= 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn another_pause_renews_the_wait() {
+        let (pauses, began) = (Pauses::new(), tokio::time::Instant::now());
+        suspend(&pauses);
+        let late = TICK * (PATIENCE_TICKS - 2);
+        let again = async {
+            sleep(late).await;
+            suspend(&pauses);
+        };
+        tokio::join!(pauses.clear(pending), again);
+        assert!(began.elapsed() >= late + TICK * PATIENCE_TICKS);
     }
 
     #[tokio::test(start_paused = true)]

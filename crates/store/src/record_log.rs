@@ -68,6 +68,11 @@ impl RecordLog {
         self.series.last_size()
     }
 
+    /// The size of the largest segment, once all that was pushed is synced.
+    pub fn largest_size(&self) -> u64 {
+        self.closed.iter().copied().fold(self.last_size(), u64::max)
+    }
+
     /// Adds a record, which is durable and can be read after the next [`sync`](Self::sync).
     pub fn push(&mut self, record: &impl Serialize) -> Result<Location> {
         if self.series.is_full_for(0) {

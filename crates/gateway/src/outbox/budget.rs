@@ -2,10 +2,15 @@
 //!
 //! A payment that is accepted must be settled, and it is on the disk twice until its segment of `pending/`
 //! is deleted. A disk that fills meanwhile stays full. So room for both is made before it is accepted.
+//! The size of its proof is only a guess then, so a settlement that turns out not to fit waits.
 
 use std::time::Duration;
 
+use tidelog_core::codec;
+
 use super::identity::Draft;
+use super::index::KeyHash;
+use super::settlement::Settlement;
 use super::standing::Standing;
 use super::state::Outbox;
 use super::usage::Usage;
@@ -29,35 +34,54 @@ impl Outbox {
         }
     }
 
-    /// Makes room for `drafts`, and for the settlements of those and of all that is pending.
-    pub(super) fn make_room(&mut self, drafts: &[Draft]) -> Result<(), Refusal> {
+    /// Makes room for the `new` payments of one request, and for the settlements of those and of all that is pending.
+    pub(super) fn make_room(&mut self, new: &[(KeyHash, Draft)]) -> Result<(), Refusal> {
         if self.pending.weight() >= self.limits.pending_bytes {
             return Err(Refusal::Busy);
         }
-        let twice = drafts.iter().map(|it| it.0.bytes().len() as u64 + pending::weight(&it.0));
-        // One request may pass the budget by an eighth. So a single payment fits unless the outbox is full.
-        let request = twice.sum::<u64>().saturating_sub(self.limits.disk_bytes / 8);
-        while !self.has_room_for(self.pending.weight() + request) {
+        let twice = new.iter().map(|(_, it)| it.0.bytes().len() as u64 + pending::weight(&it.0));
+        let request = twice.sum::<u64>() + pending::PROOF_BYTES;
+        // One request may pass the budget by a 16th. So a single payment fits unless the outbox is full.
+        let request = request.saturating_sub(self.limits.disk_bytes / 16);
+        while !self.has_room_for(self.pending.reserved() + request) {
             if !self.may_forget() {
                 let is_worth_waiting = self.pending.count() > 0 && self.has_room_for(0);
                 return Err(if is_worth_waiting { Refusal::Busy } else { Refusal::Full });
             }
-            let is_released = self.pending.release(self.history.first_segment());
-            if !self.or_halt(is_released)? {
-                return Err(Refusal::Busy);
-            }
-            let forgotten = self.history.forget_oldest();
-            self.or_halt(forgotten)?;
+            self.forget_oldest()?;
         }
         Ok(())
+    }
+
+    /// A settlement may pass the budget, but only as far as the outbox can still start and forget on its disk.
+    pub(super) fn make_room_to_settle(&mut self, settlement: &Settlement) -> Result<(), Refusal> {
+        let bytes = codec::encode(settlement).len() as u64;
+        while self.disk_bytes(0) + bytes > self.limits.disk_bytes
+            && self.records() + self.tables + bytes + self.pending.room_to_shrink() > self.disk_size
+        {
+            if !self.may_forget() {
+                return Err(Refusal::Full);
+            }
+            self.forget_oldest()?;
+        }
+        Ok(())
+    }
+
+    fn forget_oldest(&mut self) -> Result<(), Refusal> {
+        let is_released = self.pending.release(self.history.first_segment());
+        if !self.or_halt(is_released)? {
+            return Err(Refusal::Busy);
+        }
+        let forgotten = self.history.forget_oldest();
+        self.or_halt(forgotten)
     }
 
     /// All records must be written, since they would otherwise count as free room too.
     pub(super) fn measure_disk(&mut self) {
         // In this order, a table that is deleted meanwhile makes the disk seem smaller and not larger.
         let free = self.free_bytes();
-        let tables = tables::bytes_of_tables(&*self.residence.disk, index::FOLDER);
-        self.disk_size = free.saturating_add(tables + self.records());
+        self.tables = tables::bytes_of_tables(&*self.residence.disk, index::FOLDER);
+        self.disk_size = free.saturating_add(self.tables + self.records());
         self.measured_at = self.time();
     }
 

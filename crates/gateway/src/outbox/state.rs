@@ -68,6 +68,8 @@ pub struct Outbox {
     /// What its records, the tables of its index and the free room add up to, and when that was measured.
     pub(super) disk_size: u64,
     pub(super) measured_at: u64,
+    /// The bytes of those tables.
+    pub(super) tables: u64,
     pub(super) pending: Pending,
     pub(super) history: History,
     /// After a failed write, memory and disk may disagree, so nothing more is synced.
@@ -145,6 +147,7 @@ impl Outbox {
             limits,
             disk_size: 0,
             measured_at: 0,
+            tables: 0,
             pending,
             history,
             failure,
@@ -188,9 +191,6 @@ impl Outbox {
         for (key, draft) in keys.iter().zip(drafts) {
             let known = self.find(*key)?;
             if known.is_none() && new_keys.insert(*key) {
-                if new.is_empty() {
-                    self.make_room(drafts)?;
-                }
                 new.push((*key, draft.clone()));
             }
             settled.push(match known {
@@ -209,6 +209,9 @@ impl Outbox {
                 }
                 _ => None,
             });
+        }
+        if !new.is_empty() {
+            self.make_room(&new)?;
         }
         let written = self.pending.accept(new);
         self.or_halt(written)?;
@@ -293,8 +296,12 @@ impl Outbox {
     }
 
     /// Records the outcome of some of those. A second word on one of them halts the outbox.
+    ///
+    /// If the disk has no room for it they stay pending, and it can be offered again: after [`Refusal::Full`]
+    /// once keys are old enough to forget, and after [`Refusal::Busy`] once more payments are stamped.
     pub fn settle(&mut self, settlement: Settlement, now: u64) -> Result<(), Refusal> {
         self.advance(now)?;
+        self.make_room_to_settle(&settlement)?;
         let is_first = settlement.envelopes.iter().all(|it| self.pending.begin_settling(it));
         let written =
             if is_first { self.history.push(settlement, now) } else { Err(Error::Unasked) };

@@ -23,7 +23,7 @@ impl Limits {
     /// What the index of `keys`, and records of `coming` bytes, take from the budget on a `disk` of this size.
     ///
     /// A disk has a quarter more than the budget. The index has half of that, and all that the disk has
-    /// beyond. The other half is for forgotten keys that it still holds, one request, and large proofs.
+    /// beyond. The other half is for forgotten keys that it still holds, one request, and room to move pending payments.
     /// Keys are counted and not files, since forgetting does not shrink those at once.
     pub(super) fn excess(&self, keys: u64, coming: u64, disk: u64) -> u64 {
         let beyond = disk.saturating_sub(self.disk_bytes).saturating_sub(self.disk_bytes / 4);

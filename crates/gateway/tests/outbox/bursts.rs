@@ -2,19 +2,23 @@
 
 use std::time::Duration;
 
+use tidelog_core::{Batch, Pages, Payment, Proof, Receipt, Thresholds};
 use tidelog_gateway::Refusal;
-use tidelog_gateway::outbox::{Limits, Outbox, Settlement};
+use tidelog_gateway::outbox::{Answer, Limits, Outbox, Settlement};
 
-use crate::fixture::{Folder, LIMITS, outcome, saved_at, validity};
+use crate::fixture::{Folder, HOUR, LIMITS, outcome, receipt_at, saved_at, validity};
 
 const BUDGET: u64 = 8_000_000;
 const QUARTER_MORE: u64 = BUDGET / 4 * 5;
 
+fn limits(keep: Duration) -> Limits {
+    Limits { disk_bytes: BUDGET, pending_bytes: 3 * BUDGET, keep }
+}
+
 fn open(disk: u64, keep: Duration) -> (Folder, Outbox) {
     let folder = Folder::new(0);
     folder.disk.leave_room(disk);
-    let limits = Limits { disk_bytes: BUDGET, pending_bytes: 3 * BUDGET, keep };
-    let outbox = folder.open_with(limits).unwrap();
+    let outbox = folder.open_with(limits(keep)).unwrap();
     (folder, outbox)
 }
 
@@ -84,9 +88,12 @@ fn a_request_that_is_too_large_for_the_rest_of_the_disk_is_refused_but_its_payme
     }
     assert_eq!(request(&mut outbox, &mut next, 10_000, 150), Err(Refusal::Full));
     let first = next;
-    assert_eq!(burst(&mut outbox, &mut next, 1, 150), Refusal::Busy);
-    assert!(next > first + 500);
-    settle_all(&mut outbox);
+    while next <= first + 500 {
+        let before = next;
+        assert_eq!(burst(&mut outbox, &mut next, 1, 150), Refusal::Busy);
+        assert!(next > before);
+        settle_all(&mut outbox);
+    }
 }
 
 #[test]
@@ -96,4 +103,99 @@ fn on_a_roomy_disk_the_whole_budget_can_be_pending() {
     assert_eq!(burst(&mut outbox, &mut next, 1, 100_000), Refusal::Full);
     assert_eq!(next, BUDGET / 100_000);
     settle_all(&mut outbox);
+}
+
+/// A real proof of the last of `count` transactions of `bytes` each, in a cluster of `n`, with the acks of all.
+fn proof_of_last(n: usize, count: u32, bytes: usize) -> Proof {
+    let vectors = include_str!("../../../../docs/vectors.json");
+    let mut vectors: serde_json::Value = serde_json::from_str(vectors).unwrap();
+    let any: Receipt = serde_json::from_value(vectors["page_receipt"].take()).unwrap();
+    let Proof::Pages { mut order, .. } = any.proof else { panic!() };
+    order.acks = order.acks.iter().cycle().take(n).cloned().collect();
+    let batch = Batch::of((0..count).map(|_| vec![1; bytes])).unwrap();
+    Proof::Pages { order, pages: Pages::of(Thresholds::of(n), &batch).prove([count - 1]).unwrap() }
+}
+
+fn saved_with(proof: &Proof, payment: &Payment) -> Settlement {
+    Settlement::of_receipt(Receipt { proof: proof.clone(), ..receipt_at(1, payment) })
+}
+
+/// As after a stall of the log, in which they were sent one by one.
+#[test]
+fn single_payments_are_all_settled_at_once_though_each_has_a_proof_of_its_own() {
+    for (n, keep) in [(4, LIMITS.keep), (4, Duration::ZERO), (128, LIMITS.keep)] {
+        let proof = proof_of_last(n, 500, 400);
+        let (_folder, mut outbox) = open(QUARTER_MORE, keep);
+        let (mut next, mut refusal) = (0, Refusal::Busy);
+        while refusal == Refusal::Busy && next < 4000 {
+            refusal = burst(&mut outbox, &mut next, 1, 250);
+            while !outbox.stamp(validity(0)).unwrap().is_empty() {}
+            for payment in outbox.unsettled() {
+                outbox.settle(saved_with(&proof, &payment), 0).unwrap();
+            }
+            outbox.sync().unwrap();
+        }
+        assert!(keep.is_zero() || outbox.usage().disk_bytes >= BUDGET);
+        assert!(keep.is_zero() || (0..next).all(|key| outcome(&mut outbox, key).is_some()));
+    }
+}
+
+/// A liar puts each payment behind many tiny transactions, whose lengths are all in its proof.
+#[test]
+fn a_settlement_that_finds_no_room_waits_until_keys_are_old_enough_and_halts_nothing() {
+    let proof = proof_of_last(4, 200_000, 1);
+    let (folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
+    let mut next = 0;
+    request(&mut outbox, &mut next, 100, 250).unwrap();
+    outbox.stamp(validity(0)).unwrap();
+    let settle_some = |outbox: &mut Outbox, now| {
+        let before = outbox.usage().pending;
+        for payment in outbox.unsettled() {
+            let settled = outbox.settle(saved_with(&proof, &payment), now);
+            assert!(matches!(settled, Ok(()) | Err(Refusal::Full)), "{settled:?}");
+            outbox.sync().unwrap();
+        }
+        before - outbox.usage().pending
+    };
+    let settled = settle_some(&mut outbox, 0);
+    assert!((10..20).contains(&settled), "{settled}");
+
+    drop(outbox);
+    let mut outbox = folder.open_with(limits(LIMITS.keep)).unwrap();
+    assert_eq!(settle_some(&mut outbox, HOUR - 1), 0);
+    assert!((0..settled).all(|key| outcome(&mut outbox, key).is_some()));
+    assert_eq!(request(&mut outbox, &mut next, 1, 250), Err(Refusal::Full));
+    for hour in 1.. {
+        assert!(settle_some(&mut outbox, hour * HOUR) > 0);
+        if outbox.usage().pending == 0 {
+            break;
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_proof_is_so_large_that_its_payment_must_wait() {
+    let proof = proof_of_last(4, 200_000, 1);
+    let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
+    request(&mut outbox, &mut 0, 100, 250).unwrap();
+    for payment in outbox.stamp(validity(0)).unwrap() {
+        let settled = outbox.settle(saved_with(&proof, &payment), 0);
+        assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
+        outbox.sync().unwrap();
+    }
+}
+
+#[test]
+fn the_known_keys_of_a_request_need_no_room() {
+    let (_folder, mut outbox) = open(QUARTER_MORE, Duration::ZERO);
+    let mut next = 0;
+    while next < 60 {
+        request(&mut outbox, &mut next, 1, 100_000).unwrap();
+        settle_all(&mut outbox);
+    }
+    // The new key comes first, and the others are retries.
+    let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], &[0; 100_000]).unwrap();
+    let answers = outbox.accept(&Vec::from_iter((0..=60).rev().map(draft)), 0).unwrap();
+    assert!(answers[1..].iter().all(|answer| matches!(answer, Answer::Settled(_))));
 }

@@ -26,6 +26,9 @@ use crate::Error;
 pub const FOLDER: &str = "pending";
 /// About what a payment takes in memory beside its bytes.
 const OVERHEAD_BYTES: u64 = 256;
+/// What is reserved for the proof of a group, whose payments mostly share one. It is no bound: a group
+/// can be scattered, and a liar can make a proof of megabytes.
+pub const PROOF_BYTES: u64 = 16 << 10;
 
 /// The future outcome of a pending payment.
 #[derive(Clone, Debug, Default)]
@@ -52,6 +55,8 @@ struct Entry {
     group: Location,
     /// Its place in that group.
     place: usize,
+    /// Whether [`PROOF_BYTES`] are reserved with it, as with the first of each group that was accepted.
+    has_proof: bool,
     promise: Promise,
 }
 
@@ -73,6 +78,8 @@ pub struct Pending {
     settled_in: BTreeMap<u32, u32>,
     segment_bytes: u64,
     weight: u64,
+    /// How many entries have a proof reserved.
+    proofs: u64,
     sealer: Sealer,
     /// The run and the number of the next stamping.
     next_serial: (u64, u64),
@@ -99,6 +106,7 @@ impl Pending {
             settled_in: BTreeMap::new(),
             segment_bytes,
             weight: 0,
+            proofs: 0,
             sealer,
             next_serial: (rand::random(), 0),
             stamped_in: (0, 0),
@@ -182,18 +190,19 @@ impl Pending {
         }
         for (place, (key, payment)) in payments.into_iter().enumerate() {
             // A key comes twice if it is kept, or at a start if it was forgotten and used again.
-            let (stage, promise) = match self.remove(key) {
+            let (stage, promise, has_proof) = match self.remove(key) {
                 Some(mut kept) if stage == Stage::Stamped => {
-                    (kept.stage, std::mem::take(&mut kept.promise))
+                    (kept.stage, std::mem::take(&mut kept.promise), kept.has_proof)
                 }
-                _ => (stage, Promise::default()),
+                _ => (stage, Promise::default(), place == 0),
             };
             if let Some(alias) = KeyHash::alias_of(payment.key()) {
                 self.aliases.entry(alias).or_default().push(key);
             }
             self.weight += weight(&payment);
+            self.proofs += u64::from(has_proof);
             *self.in_segment.entry(group.segment).or_default() += 1;
-            let entry = Entry { payment, stage, group, place, promise };
+            let entry = Entry { payment, stage, group, place, has_proof, promise };
             self.entries.insert(key, entry);
         }
     }
@@ -242,6 +251,7 @@ impl Pending {
     fn remove(&mut self, key: KeyHash) -> Option<Entry> {
         let entry = self.entries.remove(&key)?;
         self.weight -= weight(&entry.payment);
+        self.proofs -= u64::from(entry.has_proof);
         let count = self.in_segment.get_mut(&entry.group.segment)?;
         *count -= 1;
         if *count == 0 {
@@ -269,9 +279,19 @@ impl Pending {
         !self.unstamped.is_empty()
     }
 
-    /// About how many bytes of memory the payments take, and how much of the disk their settlements will.
+    /// About how many bytes of memory the payments take.
     pub fn weight(&self) -> u64 {
         self.weight
+    }
+
+    /// About how much of the disk their settlements will take.
+    pub fn reserved(&self) -> u64 {
+        self.weight + self.proofs * PROOF_BYTES
+    }
+
+    /// The room that it needs in order to shrink: what is left in a segment is written again before that goes.
+    pub fn room_to_shrink(&self) -> u64 {
+        self.log.largest_size().min(self.weight).max(self.segment_bytes)
     }
 
     /// How many bytes of the disk the log takes.
