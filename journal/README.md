@@ -252,6 +252,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One client's retries jammed a validator](bug-retries-jam-a-validator.md)
 - [Clients that ignored their windows held up the others](bug-clients-that-ignore-their-windows.md)
 - [A token that was shown to every validator](bug-a-token-shown-to-all.md)
+- [Python gave a token to validator 0 if none was named](bug-token-for-validator-0.md)
 - [A member named like another's id got its token](bug-name-like-an-id.md)
 - [One port's certificate vouched for every port](bug-one-certificate-for-every-port.md)
 - [Answers that filled a client's memory](bug-answers-that-filled-the-memory.md)

@@ -43,6 +43,13 @@ def test_only_the_first_validator_is_shown_the_token():
     assert shown == [[None], [None], ["Bearer sesame"]]
 
 
+def test_validator_0_is_not_shown_the_token_of_a_client_that_names_no_validator():
+    shown = []
+    with denying_port(shown) as address, pytest.raises(ValueError, match="name the validator"):
+        Client(replace(CLUSTER, addresses=[address]), token="sesame").head()
+    assert shown == []
+
+
 def certify(folder, name: str, host: str, options: str) -> ssl.SSLContext:
     """Writes NAME.pem, and returns what a port would serve with."""
     command = (
@@ -65,7 +72,7 @@ def test_another_firm_that_is_trusted_cannot_pose_as_a_port(tmp_path):
     for served, outcome, timeout in (acme, Refused, 60), (forged, TimeoutError, 1):
         with denying_port(shown, served) as address, pytest.raises(outcome):
             cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
-            Client(cluster, token="sesame", tls=tls, timeout=timeout).head()
+            Client(cluster, 0, token="sesame", tls=tls, timeout=timeout).head()
     assert shown == ["Bearer sesame"]
 
 
@@ -87,7 +94,7 @@ def test_a_firm_that_names_another_s_host_in_its_own_certificate_gets_no_token(
     with denying_port(shown, greedy) as address:
         cluster = replace(CLUSTER, addresses=[address, "https://mallory.example"])
         tls = tls if given == "for all" else {0: tls}
-        assert_refused(lambda: Client(cluster, token=token, tls=tls, timeout=1).head())
+        assert_refused(lambda: Client(cluster, 0, token=token, tls=tls, timeout=1).head())
     assert not shown
 
 
@@ -106,7 +113,7 @@ def test_nor_does_it_get_a_stream(tmp_path):
         listener.start()
         cluster = replace(CLUSTER, addresses=[f"https://127.0.0.1:{server.getsockname()[1]}"])
         with pytest.raises(TimeoutError):
-            list(Client(cluster, token="sesame", tls=tls, timeout=5).stream([b"x"]))
+            list(Client(cluster, 0, token="sesame", tls=tls, timeout=5).stream([b"x"]))
         listener.join()
     frames = received[len(HTTP2_PREFACE) :]
     while frames:
@@ -152,5 +159,5 @@ def test_a_validator_s_own_context_vouches_for_it_alone(tmp_path):
                 Client(cluster, [0, 1], token="sesame", tls=tls, timeout=2).head()
     assert not at_home and not any(elsewhere)
     with denying_port(at_home, acme) as home, pytest.raises(Refused):
-        Client(replace(CLUSTER, addresses=[home]), token="sesame", tls=tls[0]).head()
+        Client(replace(CLUSTER, addresses=[home]), 0, token="sesame", tls=tls[0]).head()
     assert at_home == ["Bearer sesame"]

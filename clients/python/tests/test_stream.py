@@ -138,10 +138,10 @@ def test_a_locked_port_takes_a_token_or_a_certificate_and_nothing_else(created, 
     trusting, known = (ssl.create_default_context(cafile=folder / "port.pem") for _ in range(2))
     known.load_cert_chain(folder / "client.pem", folder / "client.key")
 
-    for client in Client(cluster, tls=trusting, token="secret"), Client(cluster, tls=known):
+    for client in Client(cluster, 0, tls=trusting, token="secret"), Client(cluster, tls=known):
         [saved] = client.stream([os.urandom(8)])
         assert saved.entry in client.follow(saved.slot)
     with pytest.raises(Refused, match="401"):
-        list(Client(cluster, tls=trusting, token="guess").stream([b"x"]))
+        list(Client(cluster, 0, tls=trusting, token="guess").stream([b"x"]))
     with pytest.raises(TimeoutError, match="CERTIFICATE_VERIFY_FAILED"):
-        list(Client(cluster, token="secret", timeout=5).stream([b"x"]))
+        list(Client(cluster, 0, token="secret", timeout=5).stream([b"x"]))

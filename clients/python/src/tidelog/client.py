@@ -29,13 +29,13 @@ MOST_HEAD_BYTES = 1 << 20
 
 
 class Client:
-    """A client of validator `node`, or of several, which it uses in turn as they fail.
+    """A client of validator `node` (0 by default), or of several, which it uses in turn as they fail.
 
     A call raises `TimeoutError` if it has got nowhere for `timeout` seconds, `Unproven` if all of its
     validators lie, and `Refused` if they turn it away for good. `tls` can hold a private authority
     or a client certificate: in one context, or in one for each validator by its number. A context that
     trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
-    named. Threads may share a client.
+    named, so it needs `node`. Threads may share a client.
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
@@ -45,12 +45,18 @@ class Client:
     def __init__(
         self,
         cluster: Cluster,
-        node: int | Sequence[int] = 0,
+        node: int | Sequence[int] | None = None,
         *,
         token: str | None = None,
         tls: SSLContext | Mapping[int, SSLContext] | None = None,
         timeout: float = 60,
     ):
+        if node is None:
+            if token is not None:
+                raise ValueError(
+                    "name the validator that the token is for, or validator 0 would get it"
+                )
+            node = 0
         nodes = [node] if isinstance(node, int) else list(dict.fromkeys(node))
         if not nodes or not all(0 <= it < len(cluster.addresses) for it in nodes):
             raise ValueError(f"name one or more validators from 0 to {cluster.n - 1}, not {node}")
