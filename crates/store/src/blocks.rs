@@ -53,6 +53,9 @@ pub struct Blocks {
     losses: Arc<Losses>,
     rows: Table<Row, 28>,
     held: Mutex<RangeSet<u64>>,
+    /// All that were held since the start, or `None` before it. The manifest keeps even those that a read has
+    /// found damaged, since it may have been the read that was bad. The list of losses has them fetched.
+    synced: Mutex<Option<RangeSet<u64>>>,
     /// The held blocks whose frames could not be read. A copy would not help an unreadable row.
     unreadable: Mutex<RangeSet<u64>>,
     /// The newest damaged blocks, as many as a start may need, until they are written again with their proofs.
@@ -69,6 +72,7 @@ impl Blocks {
             losses,
             rows: Table::new(files, "blocks/index"),
             held: Mutex::default(),
+            synced: Mutex::default(),
             unreadable: Mutex::default(),
             lost_decisions: Mutex::default(),
             cache: Mutex::new(LruCache::new(CACHED_BLOCKS)),
@@ -97,21 +101,27 @@ impl Blocks {
     }
 
     fn recover(&self) -> Result<Series<Numbers>> {
-        let series = self.replay(false)?;
+        let mut series = self.replay(false)?;
         // The journal is given up if one of these is lost, and a bad row alone must not cause that.
         let needed = self.first_needed_at_start()..u64::MAX;
         let runs: Vec<_> = self.held.lock().overlapping(&needed).cloned().collect();
         for number in runs.into_iter().flat_map(|run| run.start.max(needed.start)..run.end) {
             if self.row(number)?.is_none() {
-                return self.replay(true);
+                series = self.replay(true)?;
+                break;
             }
         }
+        if self.synced.lock().is_some() && series.is_in_doubt() {
+            self.losses.add(Loss::Unknown);
+        }
+        let held = self.held.lock().clone();
+        self.synced.lock().get_or_insert_default().extend(held);
         Ok(series)
     }
 
     /// Indexes the last segment, or all of them if it is told to or finds that it must.
     fn replay(&self, everything: bool) -> Result<Series<Numbers>> {
-        let mut series = Series::<Numbers>::open(&self.files, FOLDER, self.segment_bytes)?;
+        let mut series = Series::<Numbers>::resume(&self.files, FOLDER, self.segment_bytes)?;
         let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
         let mut held: RangeSet<u64> = runs.cloned().collect();
         let indexed = self.rows.len()?;
@@ -138,6 +148,7 @@ impl Blocks {
                 held.insert(number..number + 1);
             }
         }
+        held.extend(self.synced.lock().iter().flat_map(RangeSet::iter).cloned());
         *self.held.lock() = held;
         self.cache.lock().clear();
         if from_scratch {
@@ -197,6 +208,7 @@ impl Blocks {
         for (number, _) in rows.drain(..) {
             self.cache.lock().pop(&BlockNumber(number));
             self.held.lock().insert(number..number + 1);
+            self.synced.lock().get_or_insert_default().insert(number..number + 1);
             self.unreadable.lock().remove(number..number + 1);
             self.losses.strike(|lost| lost.blocks.remove(number..number + 1));
         }
@@ -205,7 +217,9 @@ impl Blocks {
 
     fn roll(&self, series: &mut Series<Numbers>) -> Result<()> {
         self.rows.sync()?;
-        series.manifest.state = self.held.lock().iter().cloned().collect();
+        let mut held = self.held.lock().clone();
+        held.extend(self.synced.lock().iter().flat_map(RangeSet::iter).cloned());
+        series.manifest.state = held.into_iter().collect();
         series.roll()
     }
 

@@ -64,6 +64,10 @@ impl Written {
         add(self.sum_below(offset), stored) == self.sum_below(offset + 1)
     }
 
+    pub fn begins_with(&self, earlier: &Self) -> bool {
+        self.sums.starts_with(&earlier.sums)
+    }
+
     pub fn size_and_sum(&self) -> (u64, u32) {
         (self.size, self.sum())
     }

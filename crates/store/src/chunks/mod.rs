@@ -210,7 +210,8 @@ impl Chunks {
             self.index.lock().charges.get(&series.manifest.last).copied().unwrap_or(0);
         for stored in chunks {
             let charge = self.budget.charge(Draft::size_of(stored));
-            if in_last + charge > self.budget.segment_bytes && series.last_size() > Draft::EMPTY {
+            let is_full = in_last + charge > self.budget.segment_bytes || series.is_in_doubt();
+            if is_full && series.last_size() > Draft::EMPTY {
                 series.roll()?;
                 in_last = 0;
             }

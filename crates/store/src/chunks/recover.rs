@@ -31,12 +31,10 @@ impl Chunks {
     pub(super) fn recover(&self) -> Result<Series<Progress>> {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
         self.list_what_opening_hides(known.is_some())?;
-        let series = Series::<Progress>::open_forgetful(
-            &self.files,
-            FOLDER,
-            self.budget.segment_bytes,
-            Segment::reopen,
-        )?;
+        let series = Series::<Progress>::resume(&self.files, FOLDER, self.budget.segment_bytes)?;
+        if series.state_was_lost {
+            series.save()?;
+        }
         let (first, last) = (series.manifest.first, series.manifest.last);
         if known.is_none() {
             self.index.lock().progress = series.manifest.state;
@@ -53,6 +51,9 @@ impl Chunks {
             written.size = self.files.size(&segment_path(FOLDER, segment))?;
             let charge = charges.sum::<u64>().max(written.size);
             if known.is_some() {
+                if self.keeps_in_spite_of(segment, &written) {
+                    continue;
+                }
                 self.forget_all_but(segment, found.iter().map(|(digest, _)| *digest).collect());
             }
             let mut index = self.index.lock();
@@ -75,6 +76,19 @@ impl Chunks {
         Ok(series)
     }
 
+    /// Whether the index stays as it is, though a scan has `seen` something else in a segment that has not
+    /// shrunk. The read may have been bad. The loss is listed all the same, and its search forgets what is really gone.
+    fn keeps_in_spite_of(&self, segment: u32, seen: &Written) -> bool {
+        let mut index = self.index.lock();
+        let differs = |it: &Written| it.size <= seen.size && !seen.begins_with(it);
+        let keeps = index.written.get(&segment).is_some_and(differs);
+        if keeps {
+            index.charges.entry(segment).and_modify(|charge| *charge = seen.size.max(*charge));
+            self.lose(segment);
+        }
+        keeps
+    }
+
     /// The good frames of a segment, without the chunks of other validators. Those count as damage.
     fn own_frames(&self, segment: u32) -> Result<Vec<(Location, Stored)>> {
         let Settings { thresholds, me, .. } = self.settings;
@@ -94,7 +108,7 @@ impl Chunks {
     /// manifest, which alone could tell that whole segments are gone.
     fn list_what_opening_hides(&self, was_open: bool) -> Result<()> {
         let path = Manifest::<Progress>::path(FOLDER);
-        let (manifest, found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
+        let (manifest, found) = Manifest::<Progress>::read_or_recall(&self.files, FOLDER)?;
         if was_open || found || self.files.has_damage(&path) {
             let last = Segment::scan(&self.files, &segment_path(FOLDER, manifest.last))?;
             if last.is_cut_short() || !found {

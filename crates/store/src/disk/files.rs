@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::{
     Disk,
     failed_reads::{Asked, FailedReads},
-    if_present, read_whole, replace,
+    folder_of, if_present, read_whole, replace,
 };
 use crate::{Error, Result};
 
@@ -24,6 +24,8 @@ pub(crate) struct Files {
     damaged: Arc<Mutex<BTreeSet<String>>>,
     pub failed_reads: Arc<FailedReads>,
     remembered: Arc<Mutex<BTreeMap<String, Bytes>>>,
+    /// By its folder, the last segment of each series and how much of it this process has synced.
+    synced: Arc<Mutex<BTreeMap<String, (String, u64)>>>,
 }
 
 /// How many damaged files the log and the status name. All are remembered.
@@ -38,6 +40,7 @@ impl Files {
             damaged: Arc::default(),
             failed_reads: Arc::default(),
             remembered: Arc::default(),
+            synced: Arc::default(),
         }
     }
 
@@ -46,9 +49,24 @@ impl Files {
         self.remembered.lock().insert(path.to_owned(), content);
     }
 
+    /// What was last given to [`Self::remember`].
+    pub fn recall(&self, path: &str) -> Option<Bytes> {
+        self.remembered.lock().get(path).cloned()
+    }
+
+    /// Notes that `size` bytes of the last segment of a series are durable.
+    pub fn remember_synced(&self, path: String, size: u64) {
+        self.synced.lock().insert(folder_of(&path).to_owned(), (path, size));
+    }
+
+    /// How many bytes of `path` are known to be durable, if it is the last segment of a series that was open.
+    pub fn synced(&self, path: &str) -> Option<u64> {
+        self.synced.lock().get(folder_of(path)).filter(|it| it.0 == path).map(|it| it.1)
+    }
+
     /// Writes `path` anew as it is remembered, if a bad sector may be why reading it gave `error`.
     pub fn restore(&self, path: &str, error: Error) -> Result<()> {
-        let content = self.remembered.lock().get(path).cloned();
+        let content = self.recall(path);
         self.replace(path, &content.filter(|_| error.may_be_bad_sector()).ok_or(error)?)
     }
 

@@ -15,7 +15,7 @@ use crate::{
 /// How much memory a writer keeps between syncs.
 const KEPT_BUFFER: usize = 1 << 20;
 
-/// [`Segment::reopen`] or [`Segment::reopen_if_sound`].
+/// [`Segment::reopen`], [`Segment::reopen_if_sound`] or [`Segment::resume`].
 pub(crate) type Reopen = fn(&Files, &str) -> Result<Segment>;
 
 /// The writing end of a segment. After an error it must be dropped, and the file reopened.
@@ -23,23 +23,30 @@ pub(crate) struct Segment {
     files: Files,
     unwritten: Draft,
     older_mark: usize,
+    /// Whether it seemed damaged and was kept. A start would not find what is put behind real damage.
+    pub is_in_doubt: bool,
 }
 
 impl Segment {
+    fn ending_at(files: &Files, path: &str, end: u64, older_mark: usize) -> Self {
+        let unwritten = Draft { start: end, ..Draft::new(path) };
+        Self { files: files.clone(), unwritten, older_mark, is_in_doubt: false }
+    }
+
     /// Starts an empty segment, durably: a manifest must not name a file that a crash can lose.
     pub fn create(files: &Files, path: &str) -> Result<Self> {
         files.truncate(path, 0)?;
         files.write(path, 0, &opening(path, Draft::EMPTY))?;
         files.sync(path)?;
         files.sync_folder(folder_of(path))?;
-        Ok(Self { files: files.clone(), unwritten: Draft::new(path), older_mark: 0 })
+        Ok(Self::ending_at(files, path, Draft::EMPTY, 0))
     }
 
     /// Puts a segment with the frames of `draft` in the place of the old one, atomically.
     pub fn replace(files: &Files, draft: Draft) -> Result<Self> {
-        let unwritten = Draft { start: draft.end(), ..Draft::new(&draft.path) };
-        files.replace(&unwritten.path, &draft.into_file())?;
-        Ok(Self { files: files.clone(), unwritten, older_mark: 0 })
+        let segment = Self::ending_at(files, &draft.path, draft.end(), 0);
+        files.replace(&segment.unwritten.path, &draft.into_file())?;
+        Ok(segment)
     }
 
     /// Cuts off the torn tail, and makes what is left durable.
@@ -57,6 +64,27 @@ impl Segment {
             return Err(Error::Damaged(path.to_owned()));
         }
         Self::go_on_from(files, path, &file, &scan)
+    }
+
+    /// Like [`Self::reopen`], but keeps all that this process has synced, whatever a read makes of it.
+    pub fn resume(files: &Files, path: &str) -> Result<Self> {
+        let file = files.read_whole(path)?.unwrap_or_default();
+        let scan = Scan::new(path, &file)?;
+        let synced = files.synced(path).unwrap_or(0);
+        let seems_whole = !scan.is_damaged() && scan.end() >= synced;
+        // A file that has shrunk is damaged for certain.
+        if seems_whole || synced <= Draft::EMPTY || files.size(path)? < synced {
+            return Self::go_on_from(files, path, &file, &scan);
+        }
+        files.report_damage(path);
+        // A write that failed may have left either mark behind or ahead. A power cut must tear only one.
+        for (offset, mark) in [0, 1].map(|which| mark(path, which, synced)) {
+            files.write(path, offset, &mark)?;
+            files.sync(path)?;
+        }
+        files.truncate(path, synced)?;
+        files.sync(path)?;
+        Ok(Self { is_in_doubt: true, ..Self::ending_at(files, path, synced, 0) })
     }
 
     fn go_on_from(files: &Files, path: &str, file: &Bytes, scan: &Scan) -> Result<Self> {
@@ -78,8 +106,7 @@ impl Segment {
         }
         files.truncate(path, end)?;
         files.sync(path)?;
-        let unwritten = Draft { start: end, ..Draft::new(path) };
-        Ok(Self { files: files.clone(), unwritten, older_mark: scan.older_mark })
+        Ok(Self::ending_at(files, path, end, scan.older_mark))
     }
 
     /// Reads and walks a segment, and reports any damage in it.

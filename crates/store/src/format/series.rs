@@ -97,6 +97,21 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
         }
         Ok((Self { first, last, state: S::default() }, false))
     }
+
+    /// The same, but one that seems lost is taken from memory if this process has had the series open.
+    pub fn read_or_recall(files: &Files, folder: &str) -> Result<(Self, bool)> {
+        let (path, (manifest, found)) = (Self::path(folder), Self::read(files, folder)?);
+        if !found
+            && let Some(file) = files.recall(&path)
+            && let (Some(known), _) = note::decode::<Self>(&path, &file)?
+            && files.size(&segment_path(folder, known.last))? > 0
+        {
+            // So opening writes it anew.
+            files.report_damage(&path);
+            return Ok((known, true));
+        }
+        Ok((manifest, found))
+    }
 }
 
 /// What a series had written at one moment of the two files that opening it reads.
@@ -136,16 +151,23 @@ pub(crate) struct Series<S> {
 
 impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     pub fn open(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
-        Self::open_with(files, folder, segment_bytes, Segment::reopen)
+        let manifest = Manifest::read(files, folder)?;
+        Self::open_with(files, folder, segment_bytes, manifest, Segment::reopen)
+    }
+
+    /// Opens a series, perhaps again after a failed write. Then no bad read costs what this process has synced.
+    pub fn resume(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
+        let manifest = Manifest::read_or_recall(files, folder)?;
+        Self::open_with(files, folder, segment_bytes, manifest, Segment::resume)
     }
 
     fn open_with(
         files: &Files,
         folder: &'static str,
         segment_bytes: u64,
+        (manifest, found): (Manifest<S>, bool),
         reopen: Reopen,
     ) -> Result<Self> {
-        let (manifest, found) = Manifest::<S>::read(files, folder)?;
         if found {
             manifest.remember(files, folder);
         }
@@ -159,6 +181,7 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         files.sync_folder(folder)?;
         let (files, state_was_lost) = (files.clone(), !found && !is_new);
         let series = Self { files, folder, segment_bytes, manifest, state_was_lost, last };
+        series.remember_synced();
         // A manifest with one bad copy is mended here, and a lost one by the owner of its state.
         if is_new || found && series.files.has_damage(&Manifest::<S>::path(folder)) {
             series.save()?;
@@ -173,11 +196,21 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         segment_bytes: u64,
         reopen: Reopen,
     ) -> Result<Self> {
-        let series = Self::open_with(files, folder, segment_bytes, reopen)?;
+        let manifest = Manifest::read(files, folder)?;
+        let series = Self::open_with(files, folder, segment_bytes, manifest, reopen)?;
         if series.state_was_lost {
             series.save()?;
         }
         Ok(series)
+    }
+
+    fn remember_synced(&self) {
+        self.files.remember_synced(segment_path(self.folder, self.manifest.last), self.last.end());
+    }
+
+    /// Whether the last segment seemed damaged and was kept. It then counts as full.
+    pub fn is_in_doubt(&self) -> bool {
+        self.last.is_in_doubt
     }
 
     /// The size of the last segment.
@@ -204,7 +237,8 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Whether a frame of this size belongs in a new segment.
     pub fn is_full_for(&self, size: u64) -> bool {
-        self.last.end() > Draft::EMPTY && self.last.end() + size > self.segment_bytes
+        self.is_in_doubt()
+            || self.last.end() > Draft::EMPTY && self.last.end() + size > self.segment_bytes
     }
 
     /// Adds a frame, which waits in memory for the next sync.
@@ -217,15 +251,16 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Makes all that was pushed durable.
     pub fn sync(&mut self) -> Result<()> {
-        self.last.sync()
+        self.last.sync().map(|()| self.remember_synced())
     }
 
     /// Syncs the last segment and starts another.
     pub fn roll(&mut self) -> Result<()> {
         self.last.close()?;
+        self.remember_synced();
         self.manifest.last += 1;
         self.last = Segment::create(&self.files, &segment_path(self.folder, self.manifest.last))?;
-        self.save()
+        self.save().map(|()| self.remember_synced())
     }
 
     /// The number of the first segment, once it is no longer the one that is written.

@@ -72,7 +72,7 @@ impl WholeLog {
 impl Appender {
     pub fn recover(log: &WholeLog, replay: Replay) -> Result<Self> {
         let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
-        let series = Series::<Closed>::open(&log.files, FOLDER, segment_bytes)?;
+        let series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
         let rows = log.rows.len()?;
@@ -82,11 +82,22 @@ impl Appender {
         }
         let is_whole = replay == Replay::Needed && !rows_were_lost && !series.state_was_lost;
         let edge = if is_whole { log.tree.edge(closed.len)? } else { None };
+        // A process that ran on believes its memory rather than a read, and leaves real damage to the scrub.
+        // An index that has shrunk is no matter of reading.
+        let fits = |it: &Edge| is_whole && (closed.len.0..=rows).contains(&it.len().0);
+        let synced = log.synced.lock().clone().filter(fits);
+        if synced.is_some() && (edge.is_none() || series.is_in_doubt()) {
+            log.losses.add(Loss::Unknown);
+        }
+        let is_from_memory = edge.is_none() && synced.is_some();
+        let edge = edge.or_else(|| synced.clone());
         let from_scratch = edge.is_none();
         let mut appender = Self { series, edge: edge.unwrap_or_default(), rows: Vec::new() };
         log.extent.lock().first_segment = first;
 
-        for segment in if from_scratch { first } else { last }..=last {
+        // To an edge from memory, every frame would look like a repair.
+        let segments = if from_scratch { first } else { last }..=last;
+        for segment in segments.filter(|_| !is_from_memory) {
             let frames = Location::scan::<(Leaf, Option<Recoding>)>(&log.files, FOLDER, segment)?;
             for (location, (leaf, recoding)) in frames {
                 if appender.bridge(log, leaf.slot, replay)? {
@@ -94,6 +105,10 @@ impl Appender {
                 }
             }
             appender.write_tables(log)?;
+        }
+        if let Some(edge) = synced.filter(|it| it.len() > appender.len()) {
+            log.losses.add(Loss::Unknown);
+            appender.edge = edge;
         }
         // A row is written only after its frame is synced, so rows beyond the last frame prove that
         // frames were lost, unless they are of adopted slots.
@@ -199,6 +214,7 @@ impl Appender {
     pub fn publish(&mut self, log: &WholeLog) -> Result<()> {
         self.series.sync()?;
         self.write_tables(log)?;
+        *log.synced.lock() = Some(self.edge.clone());
         // A slot may be acked, and its chunk deleted, as soon as it is visible. From then on its loss
         // must show, so a file outside this folder has to know of it first.
         log.losses.save_log_length(self.len())?;
@@ -225,6 +241,7 @@ impl Appender {
     fn roll(&mut self, log: &WholeLog) -> Result<()> {
         self.series.sync()?;
         self.write_tables(log)?;
+        *log.synced.lock() = Some(self.edge.clone());
         log.rows.sync()?;
         log.tree.sync()?;
         let closed = self.series.manifest.state;

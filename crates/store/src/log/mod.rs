@@ -27,7 +27,7 @@ use tidelog_core::{Body, Chunk, Contents, Header, Leaf, Recoding, Slot, Validato
 use self::{
     adopt::Adoption,
     append::{Appender, Replay},
-    tree::Tree,
+    tree::{Edge, Tree},
 };
 pub(crate) use self::{append::Closed, thin::Archived};
 use crate::{
@@ -168,6 +168,8 @@ pub struct WholeLog {
     rows: Rows,
     tree: Tree,
     extent: Mutex<Extent>,
+    /// The edge over the slots that this process knows to be durable. It outlives a writer that fails.
+    synced: Mutex<Option<Edge>>,
     writer: Writer<Appender>,
     /// Held throughout a thinning.
     thinning: Mutex<()>,
@@ -209,6 +211,7 @@ impl WholeLog {
             rows: rows(files),
             tree: Tree::new(files),
             extent: Mutex::default(),
+            synced: Mutex::default(),
             writer: Writer::new(),
             thinning: Mutex::default(),
             adoption: Mutex::default(),

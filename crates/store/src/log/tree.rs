@@ -17,7 +17,7 @@ pub(crate) struct Tree {
 }
 
 /// The right edge of the tree, which is all that appending needs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Edge {
     len: u64,
     /// The roots of the largest perfect subtrees, from left to right.

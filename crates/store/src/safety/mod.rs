@@ -192,9 +192,9 @@ impl Safety {
                 None => return Ok(false),
             }
         }
-        let newest = blocks.newest()?.map_or(BlockNumber(0), |newest| newest.block.number);
+        let newest = || blocks.newest().map(|it| it.map_or(BlockNumber(0), |it| it.block.number));
         // A process that ran on has listed how long the log was.
-        Ok(has_run || newest >= state.newest_block || log_length >= state.log_length)
+        Ok(has_run || newest()? >= state.newest_block || log_length >= state.log_length)
     }
 
     /// The newest block that a commit has made durable.

@@ -20,9 +20,9 @@ use crate::{
 const BYTES: usize = 5000;
 const EIO: i32 = 5;
 
-/// What goes wrong in `own/`, each with its chance in percent. No stored byte is harmed.
+/// What goes wrong, each with its chance in percent. No stored byte is harmed.
 #[derive(Clone, Copy, Debug, Default)]
-struct Spell {
+pub struct Spell {
     /// Smaller reads and files are spared.
     from_bytes: usize,
     garbage: u32,
@@ -30,7 +30,7 @@ struct Spell {
     failed_syncs: u32,
 }
 
-const CALM: Spell = Spell { from_bytes: 0, garbage: 0, failed_reads: 0, failed_syncs: 0 };
+pub const CALM: Spell = Spell { from_bytes: 0, garbage: 0, failed_reads: 0, failed_syncs: 0 };
 const LARGE: Spell = Spell { from_bytes: BYTES, ..CALM };
 const GARBAGE: [Spell; 3] = [
     Spell { garbage: 100, ..CALM },
@@ -44,15 +44,32 @@ const ERRORS: [Spell; 4] = [
     Spell { failed_reads: 100, failed_syncs: 50, ..LARGE },
 ];
 
-struct Bewitched {
+pub struct Bewitched {
+    /// The spell strikes the paths that begin so.
+    prefix: &'static str,
     disk: Arc<MemoryDisk>,
     spell: Mutex<(Spell, ChaCha8Rng)>,
 }
 
+impl Spell {
+    pub fn of_garbage(percent: u32, from_bytes: usize) -> Self {
+        Self { garbage: percent, from_bytes, ..CALM }
+    }
+}
+
 impl Bewitched {
+    pub fn new(machine: &Machine, prefix: &'static str, seed: u64) -> Arc<Self> {
+        let spell = Mutex::new((CALM, ChaCha8Rng::seed_from_u64(seed)));
+        Arc::new(Self { prefix, disk: machine.disk.clone(), spell })
+    }
+
+    pub fn cast(&self, spell: Spell) {
+        self.spell.lock().unwrap().0 = spell;
+    }
+
     fn strikes(&self, path: &str, bytes: usize, chance: fn(&Spell) -> u32) -> bool {
         let (spell, rng) = &mut *self.spell.lock().unwrap();
-        path.starts_with("own/")
+        path.starts_with(self.prefix)
             && bytes >= spell.from_bytes
             && rng.random_ratio(chance(spell), 100)
     }
@@ -127,8 +144,7 @@ fn voted() -> Found {
 impl Running {
     fn new(seed: u64) -> Self {
         let machine = Machine::seeded(Settings { segment_bytes: 16_000, ..settings() }, seed);
-        let spell = Mutex::new((CALM, ChaCha8Rng::seed_from_u64(seed)));
-        let disk = Arc::new(Bewitched { disk: machine.disk.clone(), spell });
+        let disk = Bewitched::new(&machine, "own/", seed);
         let store = Store::open(disk.clone(), machine.archive.clone(), machine.settings).unwrap().0;
         let mut running = Self { machine, disk, store, unordered: Vec::new() };
         running.store.commit(&record("vote", "yes")).unwrap();
@@ -137,7 +153,7 @@ impl Running {
     }
 
     fn cast(&self, spell: Spell) {
-        self.disk.spell.lock().unwrap().0 = spell;
+        self.disk.cast(spell);
     }
 
     fn accept(&mut self, number: u8) -> bool {

@@ -13,7 +13,7 @@ use tidelog_core::{Batch, Digest, Slot};
 use tidelog_store::{OwnBatch, Store};
 use tokio::time::{sleep, timeout};
 
-use crate::port::storage::{entry, off_runtime};
+use crate::port::storage::{entry, off_runtime, require_log};
 use crate::reading::{Payer, Reader, Share};
 
 const BYTES: usize = 64_000_000;
@@ -58,10 +58,10 @@ pub struct RetryCache {
 }
 
 impl RetryCache {
-    /// Fills the cache from the store, unless `is_needless` says so first. A batch that is damaged is left out.
+    /// Fills the cache from the store, unless `is_needless` says so first.
     ///
-    /// One that cannot be read is not, or a retry would be taken for new and saved twice. It is taken
-    /// from the `log`, or else waited for.
+    /// A batch that cannot be read or seems damaged is taken from the `log`, or else waited for, or a retry would
+    /// be taken for new and saved twice. Only a validator without a log leaves a damaged one out.
     pub async fn load(
         store: &Arc<Store>,
         log: &Reader,
@@ -70,9 +70,9 @@ impl RetryCache {
         let (mut cache, mut left) = (Self::default(), VecDeque::from(store.own_batches()));
         let share = Share::default();
         loop {
-            let stored = store.clone();
+            let (stored, has_log) = (store.clone(), require_log(log).is_ok());
             let read_on = move || {
-                cache.take_readable(&stored, &mut left);
+                cache.take_readable(&stored, &mut left, has_log);
                 (cache, left)
             };
             (cache, left) = off_runtime(read_on).await.ok()?;
@@ -95,10 +95,17 @@ impl RetryCache {
     }
 
     /// Takes the batches that are `left` from the store, up to the first that cannot be read.
-    fn take_readable(&mut self, store: &Store, left: &mut VecDeque<OwnBatch>) {
+    fn take_readable(&mut self, store: &Store, left: &mut VecDeque<OwnBatch>, has_log: bool) {
         while let Some(&own) = left.front()
             && let Ok(bytes) = store.own_batch(&own.root)
         {
+            // The read may have been bad, unless the batch has expired meanwhile.
+            if bytes.is_none()
+                && has_log
+                && store.own_batches().iter().any(|it| it.root == own.root)
+            {
+                return;
+            }
             if let Some(batch) = bytes.and_then(Batch::parse) {
                 self.take(own, &batch);
             }

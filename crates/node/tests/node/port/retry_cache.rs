@@ -90,3 +90,35 @@ async fn nor_do_they_at_a_validator_that_only_votes() {
     let saved = timeout(Duration::from_secs(10), submit(&cluster, "new")).await;
     saved.expect("known issue: submissions wait");
 }
+
+/// Saves the payment, and restarts validator 0 with garbage in place of its own copy.
+async fn restart_with_a_damaged_batch(cluster: &mut Cluster) -> Position {
+    let first = submit(cluster, PAYMENT).await;
+    // Once this is accepted, the journal knows that the payment is ordered, so no start needs it.
+    submit(cluster, "last").await;
+    cluster.stop(0);
+    let segment = cluster.data_folder(0).join("own/0000000000");
+    let mut bytes = std::fs::read(&segment).unwrap();
+    let at = bytes.windows(PAYMENT.len()).position(|it| it == PAYMENT.as_bytes()).unwrap();
+    bytes[at] ^= 1;
+    std::fs::write(&segment, bytes).unwrap();
+    cluster.run(0);
+    cluster.wait_until_ready().await;
+    first
+}
+
+#[tokio::test]
+async fn an_own_batch_that_is_read_as_garbage_is_not_saved_twice() {
+    let mut cluster = Cluster::start();
+    let first = restart_with_a_damaged_batch(&mut cluster).await;
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_is_one_at_a_validator_that_only_votes() {
+    let mut cluster = Cluster::start();
+    cluster.restart_as(0, true);
+    let first = restart_with_a_damaged_batch(&mut cluster).await;
+    assert_eq!(submit(&cluster, PAYMENT).await, first, "known issue: it is saved twice");
+}
