@@ -110,6 +110,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The journal stayed unmended after a failed write, a failed read, or behind a slow bucket](bug-journal-left-unmended.md)
 - [Copies of unreadable own batches filled the disk](bug-copies-of-unreadable-batches.md)
 - [Garbage that was read during a reopening cost accepted transactions](bug-garbage-during-a-reopening.md)
+- [Garbage in a reopening still cut the blocks, the log and the chunks](bug-garbage-in-the-other-series.md)
+- [A saved batch that was read as garbage was saved again by a retry](bug-garbage-in-the-retry-cache.md)
 - [One unreadable batch that was long ordered stopped all submissions](bug-unreadable-ordered-batch.md)
 - [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)

@@ -16,7 +16,7 @@ Three places believed one bad read, as a start must:
 2. It leaves a last segment that seems damaged as it is, and begins another.
 3. An unordered batch that seems damaged is handed out from memory. The damage is named, and mended within a minute.
 
-A start has no memory, and still takes garbage for damage. So do the other series, whose content peers can give back.
+A start has no memory, and still takes garbage for damage. The other series [were mended later](bug-garbage-in-the-other-series.md).
 
 ## Test
 In the store's `own_copies.rs`: `garbage_that_is_read_during_a_reopening_costs_no_vote_and_no_batch`, which also cuts the power after each attempt, and `nor_does_garbage_that_is_read_just_after_it`.
