@@ -33,7 +33,16 @@ One run each, on a busy machine:
 So a slot that only readers want is no longer written (R8). It is on the list of losses, and the repair that goes in order comes to it. That repair takes over a reader's recall only when it has come as far.
 
 `readers_of_slots_here_and_there_leave_no_pile_of_packs_in_an_archive_that_is_restored`, in `node/tests/reading/storage.rs`, has 16 packs over a slot without this.
-`a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order` fails too. The first replaces a test that made the store repair scattered slots, which nothing asks of it any more.
+`a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order` fails too. The first replaces a test that made the store repair scattered slots.
 
 A damaged slot that a reader meets first is now downloaded twice. Until its repair, a proof of a slot whose row is lost too comes from a peer.
 While the oldest damaged slot cannot be had from anybody, readers no longer repair the later ones.
+
+## Searches for evidence
+An independent review found, by reading, that one way to scattered repairs was left. A verified read of an unclean batch searches for its chunks while no checkpoint covers it, and that search still wrote its slot.
+It took a liar's batches, a reader of random slots, and fewer than f + 1 validators that sign checkpoints. With enough signers a checkpoint soon covers those slots, and the searches end.
+
+Such a slot is now left to the repair that goes in order too, at the same cost. The two share a budget, so that repair has the first call on any room.
+`nor_do_their_searches_for_evidence`, in `node/tests/reading/storage.rs`, had 18 packs over a slot before. `so_is_one_whose_evidence_they_search_for_unless_a_stand_in_needs_it` holds who writes what.
+
+A search for a stand-in still writes its slot. No client can ask for one, and they go through the lost chunks oldest first, 64 at a time.

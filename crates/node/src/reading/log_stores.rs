@@ -25,7 +25,7 @@ use super::archive_cost::{ArchiveCost, waits_for_archive};
 use super::vote_only;
 
 /// How far repairs may take the whole log over its budget. Those that began while it had room fit, and are not
-/// downloaded in vain. Searches for evidence recall damaged slots too, and would go on however full it is.
+/// downloaded in vain. Searches for stand-ins recall damaged slots too, and would go on however full it is.
 const REPAIR_OVERSHOOT: u64 = 32 << 20;
 
 /// One validator's stores, as retrieval uses them. Every method blocks, and any thread may call it.

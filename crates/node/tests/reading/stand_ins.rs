@@ -87,3 +87,73 @@ fn only_q_true_acks_of_different_signers_pass_a_release_on() {
         assert_eq!(cluster[0].store().released(), released);
     }
 }
+
+/// Validator 3 only votes. It has retrieved six slots, and owes the chunks of an invalid and a mended one.
+/// The liar is away. The others give neither those chunks nor the acks of a release, as after one by 77a5a8b.
+fn owing_what_peers_have_released() -> Cluster {
+    let mut cluster = Cluster::new(4);
+    cluster.voters = vec![0, 1, 2];
+    (0..3).for_each(|index| cluster[index].signs = false);
+    cluster[3].manner = Manner::Away;
+    cluster.disperse_garbage(0);
+    cluster.disperse_tiny(0, 1);
+    cluster.grow(1, 3000).run_for(seconds(5));
+    cluster[0].manner = Manner::Away;
+    (1..3).for_each(|index| cluster[index].manner = Manner::Lying(withhold_unclean_chunks));
+    cluster.bring_back(3).run_for(seconds(10)).assert_has_log(3);
+
+    cluster[3].manner = Manner::Away;
+    cluster.grow(2, 3000);
+    for index in 1..4 {
+        cluster[index].restart();
+        cluster[index].signs = index == 3;
+    }
+    (1..3).for_each(|index| cluster[index].manner = Manner::Lying(withhold_unclean_chunks));
+    cluster[3].stores = cluster[3].stores.clone().with_vote_only(true);
+    cluster[3].store().owe_chunks_below(Slot(6));
+    cluster.bring_back(3);
+    (0..30).for_each(|_| _ = cluster.run_for(seconds(1)));
+    assert_eq!(cluster[3].retrieved(), Slot(6));
+    assert_eq!(cluster[3].store().wanted_stand_ins(), [Slot(0), Slot(1)]);
+    cluster
+}
+
+fn withhold_unclean_chunks(answer: &mut Answer) {
+    let Answer::Holdings(holdings) = answer else { return };
+    for holding in holdings {
+        if let Holding::Invalid(chunk) | Holding::Mended(chunk, _) = holding {
+            *chunk = None;
+        }
+    }
+}
+
+#[test]
+fn one_that_only_votes_is_released_from_its_own_prefix_and_only_by_q_signers() {
+    let mut cluster = owing_what_peers_have_released();
+    for (signer, released, owed) in [(1, Slot(0), 2), (2, Slot(6), 0)] {
+        cluster[signer].signs = true;
+        (0..30).for_each(|_| _ = cluster.run_for(seconds(1)));
+        let store = cluster[3].store();
+        assert_eq!((store.released(), store.health().lost_spilled), (released, owed));
+    }
+
+    // The usual collection has stayed open.
+    cluster[0].signs = true;
+    cluster.bring_back(0).run_for(seconds(10));
+    assert_eq!(cluster[3].store().released(), cluster.end());
+}
+
+/// Here validator 3 downloads, and it is validator 2 that only votes.
+#[test]
+#[should_panic(expected = "known issue")]
+fn so_is_one_that_needs_the_ack_of_another_that_only_votes() {
+    let mut cluster = owing_what_peers_have_released();
+    cluster[3].stores = cluster[3].stores.clone().with_vote_only(false);
+    cluster.run_for(seconds(10)).assert_has_log(3);
+    cluster[2].wipe();
+    cluster[2].stores = cluster[2].stores.clone().with_vote_only(true);
+    cluster[1].signs = true;
+    cluster.bring_back(2);
+    (0..90).for_each(|_| _ = cluster.run_for(seconds(1)));
+    assert_eq!(cluster[3].store().health().lost_spilled, 0, "known issue: only two can sign");
+}

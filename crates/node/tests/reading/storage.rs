@@ -157,6 +157,44 @@ fn readers_of_slots_here_and_there_leave_no_pile_of_packs_in_an_archive_that_is_
     assert!(most <= Some(5), "{most:?} packs lie over one slot");
 }
 
+/// Readers search for the chunks of unclean batches while no checkpoint can be had.
+#[test]
+fn nor_do_their_searches_for_evidence() {
+    let mut cluster = Cluster::with_stores(4, |settings| {
+        (settings.log_budget, settings.segment_bytes) = (Some(1_000_000), 24_000);
+    });
+    (0..4).for_each(|index| cluster[index].signs = false);
+    cluster.grow(275, 1000);
+    for _ in 0..160 {
+        cluster.disperse_garbage(1);
+        cluster.order();
+    }
+    cluster.grow(300, 1000).run_for(seconds(5));
+    let read = Vec::from_iter((0..160).map(|step| Slot(1100 + step * 37 % 160)));
+    assert!(cluster[0].store().log().thinned_below() > Slot(1260));
+    let archive = cluster[0].archive.clone();
+    archive.files().into_keys().for_each(|path| archive.remove(&path).unwrap());
+    cluster[0].restart();
+    cluster[0].keep_house();
+
+    cluster[0].stuck_judging = Some(Vec::new());
+    cluster.bring_back(0).run_for(seconds(5));
+    let in_order = cluster[0].stuck_judging.take().unwrap();
+    for slot in &read {
+        assert!(cluster[0].store().log().needs_repair(*slot));
+        cluster.tell(0, Input::RecallEvidence(*slot)).run_for(Duration::from_millis(500));
+        assert!(cluster[0].recalled[slot].evidence.is_some());
+    }
+    let now = cluster.now;
+    in_order.into_iter().for_each(|job| cluster[0].perform(now, job));
+    cluster.grow(300, 1000);
+
+    let store = cluster[0].store();
+    assert_eq!(store.log().first_damaged(), None);
+    let most = read.iter().map(|slot| store.archive_place(*slot).unwrap().packs.len()).max();
+    assert!(most <= Some(5), "{most:?} packs lie over one slot");
+}
+
 #[test]
 fn a_power_cut_loses_nothing_that_was_called_retrieved() {
     let mut cluster = Cluster::new(4);

@@ -61,6 +61,15 @@ enum Claim {
     Readers,
     /// Readers, whose budget it takes. A repair has come as far since, so they cannot give it up.
     Both,
+    /// Readers that search for evidence. It takes the validator's budget, and no repair has come as far.
+    Evidence,
+}
+
+/// What the chunks of an unclean batch are recalled for.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Readers,
+    StandIn,
 }
 
 struct Buffered {
@@ -147,21 +156,33 @@ impl DownloadBuffer {
 
     /// Takes in the start of `slots` again, unless that is under way or there is no room.
     pub fn recall(&mut self, slots: Range<Slot>, storage: &dyn Storage) -> Vec<(Slot, Header)> {
-        let room = if self.recalled_bytes <= ONE_RECALL_BYTES { ONE_RECALL_BYTES } else { 0 };
-        let slots = slots.start..slots.end.min(self.retrieved).max(slots.start);
-        let (new, used) = self.enter(slots.clone(), (room, room), Claim::Validator, storage);
-        for slot in (slots.start.0..slots.end.0).map(Slot) {
+        let new = self.recall_as(Claim::Validator, slots.clone(), storage);
+        for slot in (slots.start.0..slots.end.min(self.retrieved).0).map(Slot) {
             let Some(buffered) = self.slots.get_mut(&slot) else { break };
-            if buffered.claim == Claim::Readers {
-                buffered.claim = Claim::Both;
-            }
+            buffered.claim = match buffered.claim {
+                Claim::Readers | Claim::Both => Claim::Both,
+                Claim::Validator | Claim::Evidence => Claim::Validator,
+            };
         }
+        new
+    }
+
+    /// Takes in the start of `slots` on the validator's budget.
+    fn recall_as(
+        &mut self,
+        claim: Claim,
+        slots: Range<Slot>,
+        storage: &dyn Storage,
+    ) -> Vec<(Slot, Header)> {
+        let room = if self.recalled_bytes <= ONE_RECALL_BYTES { ONE_RECALL_BYTES } else { 0 };
+        let slots = slots.start..slots.end.min(self.retrieved);
+        let (new, used) = self.enter(slots, (room, room), claim, storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
         new
     }
 
-    /// The same for readers.
+    /// The same on the budget of readers.
     pub fn recall_for_readers(
         &mut self,
         slots: Range<Slot>,
@@ -188,7 +209,7 @@ impl DownloadBuffer {
     fn remove_recalled(&mut self, slot: Slot) {
         let Some(Buffered { header, claim, .. }) = self.slots.remove(&slot) else { return };
         match claim {
-            Claim::Validator => self.recalled_bytes -= self.charge(&header),
+            Claim::Validator | Claim::Evidence => self.recalled_bytes -= self.charge(&header),
             Claim::Readers | Claim::Both => self.readers_bytes -= self.charge(&header),
         }
     }
@@ -197,11 +218,15 @@ impl DownloadBuffer {
     /// is no room.
     pub fn recall_evidence(
         &mut self,
-        slot: Slot,
+        (slot, purpose): (Slot, Purpose),
         thresholds: Thresholds,
         storage: &dyn Storage,
     ) -> Option<Header> {
-        self.recall(slot..slot.next(), storage).pop()?;
+        let mut new = match purpose {
+            Purpose::Readers => self.recall_as(Claim::Evidence, slot..slot.next(), storage),
+            Purpose::StandIn => self.recall(slot..slot.next(), storage),
+        };
+        new.pop()?;
         let (header, chunks) = self.chunks(slot)?;
         *chunks = Chunks::for_evidence(thresholds);
         Some(*header)
@@ -308,7 +333,7 @@ impl DownloadBuffer {
         for entry in recalled {
             match self.slots.get(&entry.slot()).map(|it| it.claim) {
                 Some(Claim::Validator | Claim::Both) => wanted.push(entry.clone()),
-                Some(Claim::Readers) | None => self.remove_recalled(entry.slot()),
+                Some(Claim::Readers | Claim::Evidence) | None => self.remove_recalled(entry.slot()),
             }
         }
         if !wanted.is_empty() {

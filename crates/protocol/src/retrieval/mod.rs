@@ -39,7 +39,7 @@ pub(crate) use self::backlog::Backlog;
 pub use self::buffer::{
     BUFFER_BYTES, ONE_RECALL_BYTES, RECALL_BYTES, download_overhead, slot_bytes,
 };
-pub(crate) use self::buffer::{DownloadBuffer, Failed};
+pub(crate) use self::buffer::{DownloadBuffer, Failed, Purpose};
 pub(crate) use self::checkpoints::Checkpoints;
 pub(crate) use self::holdings::Holdings;
 pub(crate) use self::intervals::Intervals;

@@ -15,7 +15,7 @@ use tidelog_core::{
     BlockNumber, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
 };
 
-use super::buffer::{BUFFER_BYTES, DownloadBuffer};
+use super::buffer::{BUFFER_BYTES, DownloadBuffer, Purpose};
 use super::intervals::Intervals;
 use super::judge::{Failure, Judgement, Material};
 use super::step::{Input, Job, Outcome, Step, Storage, Task};
@@ -199,6 +199,21 @@ fn a_slot_that_only_readers_want_is_left_to_the_repair_that_goes_in_order() {
     assert_eq!(buffer.recall(Slot(0)..Slot(9), &storage).len(), 2);
     assert_eq!([2, 3, 7].map(|slot| call_invalid(&mut buffer, Slot(slot)).len()), [1, 1, 0]);
     assert_eq!(buffer.recall(Slot(4)..Slot(9), &storage).len(), 5);
+}
+
+#[test]
+fn so_is_one_whose_evidence_they_search_for_unless_a_stand_in_needs_it() {
+    let (storage, mut buffer) = (OneBlock::of(9), buffer(Slot(9)));
+    let search = |buffer: &mut DownloadBuffer, slot, purpose| {
+        buffer.recall_evidence((Slot(slot), purpose), thresholds(), &storage).is_some()
+    };
+    assert_eq!(buffer.recall_for_readers(Slot(8)..Slot(9), &storage).len(), 1);
+    let begun = [2, 5, 7, 8].map(|slot| search(&mut buffer, slot, Purpose::Readers));
+    assert_eq!(begun, [true, true, true, false]);
+    assert!(!search(&mut buffer, 5, Purpose::StandIn));
+    assert_eq!(buffer.recall(Slot(0)..Slot(9), &storage).len(), 2);
+    let repairs = [2, 5, 7, 8].map(|slot| call_invalid(&mut buffer, Slot(slot)).len());
+    assert_eq!(repairs, [1, 1, 0, 0]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tidelog_core::ValidatorId;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Received, Ticket};
+use crate::retrieval::{Certified, Failed, Failure, Input, Outcome, Purpose, Received, Ticket};
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
@@ -46,7 +46,7 @@ impl Retriever {
             }
             Input::Recall(slots) if self.recalls.len() < RECALLS => self.recalls.push(slots),
             Input::RecallEvidence(slot) if self.evidence_recalls.len() < RECALLS => {
-                self.evidence_recalls.push(slot)
+                self.evidence_recalls.push((slot, Purpose::Readers))
             }
             Input::Recall(_) | Input::RecallEvidence(_) => {}
             Input::Done(ticket, outcome) => self.handle_outcome(now, &ticket, outcome),

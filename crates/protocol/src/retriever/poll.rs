@@ -7,7 +7,7 @@ use tidelog_core::{Slot, ValidatorId};
 
 use super::state::Retriever;
 use crate::policy::parameters::retrieval::schedule::INSPECTION;
-use crate::retrieval::{Check, Event, Step, Storage, Transfer};
+use crate::retrieval::{Check, Event, Purpose, Step, Storage, Transfer};
 use crate::timer::Timer;
 use crate::wire::retrieval::{Message, Question, RequestId};
 
@@ -107,15 +107,16 @@ impl Retriever {
             self.ask_for_stand_ins(storage);
             self.releases.answer(storage, &mut self.step);
         }
-        if mem::take(&mut self.is_repair_due) {
+        // Searches for evidence share the repair's budget, so it has the first call on any room.
+        if mem::take(&mut self.is_repair_due) || !self.evidence_recalls.is_empty() {
             self.recall_damaged(now, storage);
         }
         for slots in mem::take(&mut self.recalls) {
             let batches = self.buffer.recall_for_readers(slots, storage);
             self.policy.want_recalled(now, &batches);
         }
-        for slot in mem::take(&mut self.evidence_recalls) {
-            if let Some(header) = self.buffer.recall_evidence(slot, self.thresholds, storage) {
+        for wanted @ (slot, _) in mem::take(&mut self.evidence_recalls) {
+            if let Some(header) = self.buffer.recall_evidence(wanted, self.thresholds, storage) {
                 self.policy.want_unclean(now, slot, header);
             }
         }
@@ -135,7 +136,8 @@ impl Retriever {
         let wanted = storage.wanted_stand_ins();
         if let Some(first) = wanted.first() {
             self.releases.ask(*first, &mut self.step);
-            self.evidence_recalls.extend(wanted);
+            self.checkpoints.collect_own_release(self.buffer.retrieved());
+            self.evidence_recalls.extend(wanted.iter().map(|slot| (*slot, Purpose::StandIn)));
         }
     }
 

@@ -10,7 +10,7 @@ use crate::policy::parameters::retrieval::{schedule, search};
 use crate::policy::retrieval::{Action, RetrievalPolicy};
 use crate::retrieval::{
     Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Proofs,
-    Releases, Requests, Serving, Step, Task,
+    Purpose, Releases, Requests, Serving, Step, Task,
 };
 use crate::wire::Channel;
 use crate::wire::retrieval::Message;
@@ -33,7 +33,7 @@ pub struct Retriever {
     /// The slots that readers want, until the next poll.
     pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
-    pub(super) evidence_recalls: Vec<Slot>,
+    pub(super) evidence_recalls: Vec<(Slot, Purpose)>,
     /// Whether the next poll looks for damage: at an inspection, and when a repair has ended.
     pub(super) is_repair_due: bool,
     /// Damage before this slot has had its turn, and waits for the next inspection.
