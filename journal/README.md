@@ -236,6 +236,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A stalled upload was refused for good, though its key was paid](bug-stalled-upload-called-malformed.md)
 - [Python took an answer that broke off in its headers for a lie](bug-answer-cut-in-its-headers.md)
 - [Python took a proxy's error for the server's refusal](bug-proxy-taken-for-the-server.md)
+- [A saved payment was reported as denied](bug-denied-though-saved.md)
 - [A line that was retried by itself was paid again](bug-line-retried-by-itself.md)
 - [An export of an empty topic looked complete](bug-export-of-an-empty-topic.md)
 - [Resent payments stalled the gateway](bug-resent-payments-stall.md)

@@ -17,10 +17,21 @@ If nobody admits a certificate, the command goes on asking every 2 s, and the fi
 A gateway, `read --follow` and `export --follow` go on if the URL in `--via` does not answer. All requests go to that URL, so its id serves only to name it in messages.
 It is then taken from `--node`, or else from the cluster file if that lists the URL, or else is 0.
 
+## Two faults of that fix
+
+A tester found both, on real processes.
+
+- Whoever first answered `status` became home, and either right allows that. Beside a validator that gave only one, 23 of 30 reads got 503, or 6 of 20 submissions were denied.
+  Now a command tries the rights that it needs (`Client::try_right`). Until a validator gives them all it makes do with the best, and goes on asking.
+- With the wrong `--ca` a follower waited for ever, and under `--json` in silence. Now it exits if the certificate is not trusted, as it used to, and always says why it waits.
+
 ## Tests
 
 `a_gateway_and_a_follower_start_while_their_url_does_not_answer` and `a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_later`. Both failed without the fix.
+So did, for the two faults, `so_it_does_though_another_has_given_it_one_of_its_two_rights`, `a_command_turns_to_the_validator_that_gives_the_right_it_needs` and
+`a_follower_ends_if_its_url_is_not_trusted_and_never_waits_in_silence`.
 
 ## Cost
 
-Those three commands wait for a mistyped URL, and say so once unless they print JSON. After such a start their messages may call the validator by a wrong id.
+Those three commands wait for a mistyped URL, and say so once. After such a start their messages may call the validator by a wrong id.
+Trying a right takes a round trip. If no validator gives all, a start waits up to 5 s for those that are silent.

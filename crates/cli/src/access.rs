@@ -1,8 +1,8 @@
 //! The options that all client commands share: which cluster, which validator, and as whom.
 //!
 //! A firm usually has credentials for its own validator only. `--via` names that one, and then no other
-//! is contacted. Without it, a command that has a certificate asks all validators which one admits it,
-//! and goes on asking until one does.
+//! is contacted. Without it, a command that has a certificate asks all validators which one gives it
+//! the rights that it needs, and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
 use std::fs;
@@ -11,14 +11,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::future::select_ok;
-use tidelog_client::{Client, Credentials, Error, Identity, Options};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
 use tidelog_core::{Cluster, ValidatorId, Verifier};
 use tokio::time::sleep;
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
 /// The pause between two searches for a validator that admits this client.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// How the TLS library says that a port has answered, but is not trusted. Its errors reach us only as text.
+const UNTRUSTED: &str = "invalid peer certificate";
 
 #[derive(clap::Args)]
 pub struct Access {
@@ -54,9 +56,15 @@ impl Access {
         Ok(Cluster::load(&self.cluster)?)
     }
 
-    /// A client with `options`, but for its home and its credentials.
+    /// A client with `options`, but for its home and its credentials. It `needs` rights, the first of them most.
     /// A command that `stays` running gets one though no validator answers.
-    pub async fn client(&self, cluster: &Cluster, options: Options, stays: bool) -> Result<Client> {
+    pub async fn client(
+        &self,
+        cluster: &Cluster,
+        options: Options,
+        needs: &'static [Right],
+        stays: bool,
+    ) -> Result<Client> {
         if let Some((via, client)) = self.via(cluster, options.clone(), stays).await? {
             let node = self.node.unwrap_or(via.0);
             ensure!(
@@ -67,7 +75,7 @@ impl Access {
             return Ok(client);
         }
         if self.node.is_none() && self.identity.is_some() {
-            return self.client_of_whoever_admits(cluster, options).await;
+            return self.client_of_whoever_admits(cluster, options, needs).await;
         }
         self.client_of_all(
             cluster,
@@ -94,10 +102,12 @@ impl Access {
             );
             let id = match only(via, Options::default())?.status(ValidatorId(0)).await {
                 Ok(status) => ValidatorId(status.validator.try_into()?),
-                Err(Error::Unavailable { reason, .. }) if stays => {
-                    if !self.json {
-                        let _ = writeln!(io::stderr(), "waiting for {via}: {reason}");
-                    }
+                Err(Error::Unavailable { reason, .. }) if stays && !reason.contains(UNTRUSTED) => {
+                    let _ = writeln!(
+                        io::stderr(),
+                        "waiting for {via}: {reason}\n\
+                         remedy: if that validator runs, check the URL; a port with TLS takes https"
+                    );
                     // All requests go to the URL, so the id only says what messages call it.
                     let listed = cluster.addresses.iter().position(|it| it.client == *via);
                     ValidatorId(self.node.unwrap_or(listed.unwrap_or(0).try_into()?))
@@ -148,24 +158,27 @@ impl Access {
         self.connect(cluster, addresses_of_all(cluster), options)
     }
 
-    /// Its home is the first validator that admits it. If none does yet, a short command will say why. But a
-    /// gateway may only have started before its validator, so the search goes on.
+    /// Its home is the first validator that gives it all it `needs`. If none does yet, a short command makes do
+    /// or says why. But a gateway may only have started before its validator, so the search goes on.
     async fn client_of_whoever_admits(
         &self,
         cluster: &Cluster,
         options: Options,
+        needs: &'static [Right],
     ) -> Result<Client> {
         let scout = self.client_of_all(cluster, Options::default())?;
         let all = Vec::from_iter(cluster.committee.thresholds().validators());
-        if let Some(home) = first_to_admit(&scout, &all).await {
-            return self.client_of_all(cluster, Options { home, ..options });
+        let best = best_welcome(&scout, &all, needs).await;
+        let home = best.map_or(options.home, |(_, home)| home);
+        let client = self.client_of_all(cluster, Options { home, ..options })?;
+        if matches!(best, Some((Welcome::Full, _))) {
+            return Ok(client);
         }
-        let client = self.client_of_all(cluster, options)?;
         let homeless = client.clone();
         tokio::spawn(async move {
             loop {
                 sleep(ASK_AGAIN).await;
-                if let Some(home) = first_to_admit(&scout, &all).await {
+                if let Some((Welcome::Full, home)) = best_welcome(&scout, &all, needs).await {
                     return homeless.settle_home(home);
                 }
             }
@@ -207,10 +220,46 @@ impl Access {
     }
 }
 
-async fn first_to_admit(client: &Client, validators: &[ValidatorId]) -> Option<ValidatorId> {
-    let ask = |id| Box::pin(async move { client.status(id).await.map(|_| id) });
-    let asked = Vec::from_iter(validators.iter().copied().map(ask));
-    select_ok(asked).await.ok().map(|(id, _)| id)
+/// What a validator that knows a client gives of the rights that it needs, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Welcome {
+    Full,
+    /// It has denied none, but cannot serve just now.
+    Unproven,
+    FirstOnly,
+    NotTheFirst,
+}
+
+async fn welcome(client: &Client, validator: ValidatorId, needs: &[Right]) -> Option<Welcome> {
+    client.status(validator).await.ok()?;
+    let mut welcome = Welcome::Full;
+    for (rank, right) in needs.iter().enumerate() {
+        match client.try_right(validator, *right).await {
+            Ok(()) | Err(Error::VoteOnly { .. }) => {}
+            Err(Error::Denied { .. }) if rank == 0 => return Some(Welcome::NotTheFirst),
+            Err(Error::Denied { .. }) => return Some(Welcome::FirstOnly),
+            Err(_) => welcome = Welcome::Unproven,
+        }
+    }
+    Some(welcome)
+}
+
+/// The first validator to give a full welcome, or else the best of all.
+async fn best_welcome(
+    client: &Client,
+    validators: &[ValidatorId],
+    needs: &[Right],
+) -> Option<(Welcome, ValidatorId)> {
+    let ask = |id| async move { Some((welcome(client, id, needs).await?, id)) };
+    let mut answers = FuturesUnordered::from_iter(validators.iter().copied().map(ask));
+    let mut best = None;
+    while let Some(answer) = answers.next().await {
+        best = best.into_iter().chain(answer).min();
+        if matches!(best, Some((Welcome::Full, _))) {
+            break;
+        }
+    }
+    best
 }
 
 fn addresses_of_all(cluster: &Cluster) -> Vec<String> {
@@ -225,8 +274,10 @@ fn read(path: &Path) -> Result<String> {
 pub fn with_remedy(error: Error) -> anyhow::Error {
     let remedy = match error {
         Error::Denied { .. } => "ask its operator for a token, and name it with --token-file",
-        // The TLS library's errors reach us only as text.
-        Error::Unavailable { ref reason, .. } if reason.contains("invalid peer certificate") => {
+        Error::Timeout { trouble: Some(ref why), .. } if matches!(**why, Error::Denied { .. }) => {
+            "ask its operator for a token, and see with `read` what is saved before sending it again"
+        }
+        Error::Unavailable { ref reason, .. } if reason.contains(UNTRUSTED) => {
             "the port's certificate must name its host, be no authority's, and be trusted by --ca"
         }
         Error::Unavailable { .. } | Error::Timeout { .. } | Error::Unpaid { .. } => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tidelog_client::Options;
+use tidelog_client::{Options, Right};
 use tidelog_core::Validity;
 use tidelog_gateway::outbox::{Assurance, Limits};
 use tidelog_gateway::{Config, Gateway, Listen, Settings};
@@ -107,7 +107,7 @@ pub async fn run(args: Args) -> Result<()> {
         memos,
         ..Options::default()
     };
-    let client = args.access.client(&cluster, options, true).await?;
+    let client = args.access.client(&cluster, options, &[Right::Submit, Right::Read], true).await?;
     let read = |path: PathBuf| {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     };

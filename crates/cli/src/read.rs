@@ -7,7 +7,7 @@ use anyhow::Result;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde_json::{Value, json};
-use tidelog_client::{Client, Entry, Options, Page, Read, Select};
+use tidelog_client::{Client, Entry, Options, Page, Read, Right, Select};
 use tidelog_core::{Payment, Position, Slot, ValidatorId};
 
 use crate::access::{Access, with_remedy};
@@ -56,7 +56,8 @@ type End = Option<(ValidatorId, Slot)>;
 
 pub async fn run(args: Args) -> Result<()> {
     let options = Options { failover: args.access.node.is_none(), ..Options::default() };
-    let client = args.access.client(&args.access.load()?, options, args.follow).await?;
+    let client =
+        args.access.client(&args.access.load()?, options, &[Right::Read], args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?
     } else {

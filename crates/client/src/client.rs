@@ -23,6 +23,15 @@ use crate::{
     Traffic, audit, outcomes, pipeline, text,
 };
 
+/// What a validator may let a client do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// To submit transactions.
+    Submit,
+    /// To read the log and its receipts.
+    Read,
+}
+
 /// A client of one cluster. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
@@ -58,14 +67,29 @@ impl Client {
     /// Submits a payment, and returns a receipt which shows that it counts: at that position, or at an
     /// earlier copy. If it never will, that is [`Error::Expired`]. Calling this again is always safe.
     pub async fn pay(&self, payment: &Payment) -> Result<Receipt, Error> {
-        let (validity, began) = (payment.validity(), Instant::now());
-        let (mut home, timeout) = (self.home(), self.validators.options.timeout);
+        let began = Instant::now();
+        let unpaid = |error| match error {
+            Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
+            error => error,
+        };
+        let saved = self.submit(payment.bytes().clone()).await.map_err(unpaid)?;
+        // Some copy may count, so no denial or failure from here on means that nothing was paid.
+        self.conclude(payment, saved, began).await.map_err(|error| match unpaid(error) {
+            error @ (Error::Expired(_) | Error::Early(_) | Error::Unpaid { .. }) => error,
+            error => Error::Unpaid { after: began.elapsed(), trouble: Some(Box::new(error)) },
+        })
+    }
+
+    /// The rest of [`pay`](Self::pay), once a copy is `saved`.
+    async fn conclude(
+        &self,
+        payment: &Payment,
+        mut saved: Saved,
+        began: Instant,
+    ) -> Result<Receipt, Error> {
+        let (validity, timeout) = (payment.validity(), self.validators.options.timeout);
+        let mut home = self.home();
         let (head, witness) = loop {
-            let saved = self.submit_at(home, payment.bytes().clone()).await;
-            let saved = saved.map_err(|error| match error {
-                Error::Timeout { after, trouble } => Error::Unpaid { after, trouble },
-                error => error,
-            })?;
             let slot = saved.position.slot;
             if validity.contains(slot) {
                 return Ok(saved.receipt(0));
@@ -82,6 +106,7 @@ impl Client {
             if head >= validity.expiry || home == saved.validator || began.elapsed() > timeout {
                 break (head, witness);
             }
+            saved = self.submit_at(home, payment.bytes().clone()).await?;
         };
         let payments = std::slice::from_ref(payment);
         match outcomes::find(&self.validators, payments, head, witness).await?[0] {
@@ -267,6 +292,29 @@ impl Client {
             }
         }
         Ok(false)
+    }
+
+    /// Whether `validator` lets this client use `right` now. Nothing is submitted, and nothing is read.
+    pub async fn try_right(&self, validator: ValidatorId, right: Right) -> Result<(), Error> {
+        self.validators.require_member(validator)?;
+        let stub = self.validators.connections[validator.index()].shared();
+        let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
+        // Each is read to its end, so that it no longer counts against this client's limit of requests.
+        let call = async {
+            match right {
+                Right::Submit => {
+                    let mut answers = stub.submit(futures::stream::empty()).await?.into_inner();
+                    while answers.message().await?.is_some() {}
+                }
+                Right::Read => {
+                    let request = ReadRequest { from: u64::MAX, ..ReadRequest::default() };
+                    let mut pages = stub.read(request).await?.into_inner();
+                    while pages.message().await?.is_some() {}
+                }
+            }
+            Ok(())
+        };
+        answered(validator, ATTEMPT_TIMEOUT, call).await
     }
 
     /// The validator that it asks first.

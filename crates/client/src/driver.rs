@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rangemap::RangeSet;
@@ -52,6 +52,11 @@ pub struct Driver {
     sent: RangeSet<u64>,
     /// Those that were sent again after that.
     resent: RangeSet<u64>,
+    /// The unsaved transactions that have ever left. Refusals do not count here, since one says nothing
+    /// of earlier sendings, and may be a lie.
+    in_doubt: RangeSet<u64>,
+    /// Since when some of those have waited with no receipt for any.
+    waiting_since: Instant,
     saved: mpsc::UnboundedSender<Result<Saved, Error>>,
     trouble: Arc<Mutex<Option<Error>>>,
 }
@@ -85,6 +90,8 @@ impl Driver {
             denied_by: BTreeSet::new(),
             sent: RangeSet::new(),
             resent: RangeSet::new(),
+            in_doubt: RangeSet::new(),
+            waiting_since: now,
             saved,
             trouble,
         }
@@ -105,7 +112,7 @@ impl Driver {
                     None => submitting = false,
                 },
                 Some(report) = reports.recv() => if let Err(error) = self.hear(report) {
-                    let _ = self.saved.send(Err(error));
+                    let _ = self.saved.send(Err(self.ending(error)));
                     return;
                 },
                 () = tokio::time::sleep_until(deadline.unwrap_or(now).into()),
@@ -114,6 +121,15 @@ impl Driver {
                 () = self.saved.closed() => return,
             }
         }
+    }
+
+    /// A denial alone would tell the caller that nothing was submitted.
+    fn ending(&self, denial: Error) -> Error {
+        if self.in_doubt.is_empty() {
+            return denial;
+        }
+        let after = Duration::from_millis(self.waiting_since.elapsed().as_millis() as u64);
+        Error::Timeout { after, trouble: Some(Box::new(denial)) }
     }
 
     fn perform(&mut self, command: Command, reporter: &mpsc::Sender<Report>) {
@@ -131,6 +147,10 @@ impl Driver {
                     self.resent.insert(run.numbers());
                 }
                 self.sent.insert(run.numbers());
+                if self.in_doubt.is_empty() {
+                    self.waiting_since = Instant::now();
+                }
+                self.in_doubt.insert(run.numbers());
                 stream.requests.push(SubmitRequest {
                     first: run.numbers().start,
                     transactions: run.transactions().to_vec(),
@@ -263,6 +283,7 @@ impl Driver {
     fn deliver(&mut self, now: Instant, validator: ValidatorId, claims: &[Claim], proven: Proven) {
         let (slot, evidence) = proven;
         *self.trouble.lock() = None;
+        self.waiting_since = now;
         let numbers = claims.iter().map(|claim| claim.numbers.clone());
         for run in self.router.saved(now, validator, numbers) {
             let numbers = run.numbers();
@@ -272,6 +293,7 @@ impl Driver {
             let resent = self.resent.overlaps(&numbers);
             self.sent.remove(numbers.clone());
             self.resent.remove(numbers.clone());
+            self.in_doubt.remove(numbers.clone());
             let saved = Saved { numbers, position, validator, resent, run, evidence };
             let _ = self.saved.send(Ok(saved));
         }

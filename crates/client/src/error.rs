@@ -17,7 +17,8 @@ pub enum Error {
     /// A transaction is empty or too large. Nothing of its group was sent.
     #[error("a transaction must have 1 to {MAX_TRANSACTION_BYTES} bytes, and this has {0}")]
     Size(usize),
-    /// The validator does not know this client, or does not let it do this.
+    /// The validator does not know this client, or does not let it do this. A submission ends so only if
+    /// none of what is unsaved has left. Otherwise this is the `trouble` of a `Timeout` or an `Unpaid`.
     #[error("validator {validator} denies access: {reason}")]
     Denied {
         /// Who said so.
@@ -55,8 +56,8 @@ pub enum Error {
         /// What was wrong.
         reason: String,
     },
-    /// No receipt came in time. [`RETRY_ADVICE`] says when sending it again is safe. With failover,
-    /// more than one validator may have it already.
+    /// No receipt came in time, or before access was denied. [`RETRY_ADVICE`] says when sending it again
+    /// is safe. With failover, more than one validator may have it already.
     #[error(
         "no receipt after {after:?}{}, so the outcome is unknown; {RETRY_ADVICE}",
         trouble.as_ref().map(|trouble| format!(" ({trouble})")).unwrap_or_default()
@@ -67,7 +68,8 @@ pub enum Error {
         /// The last thing that went wrong on the way.
         trouble: Option<Box<Error>>,
     },
-    /// No receipt of a payment came in time. It is always safe to send the same payment again.
+    /// No receipt of a payment came in time, or before something else ended the call. It is always safe to
+    /// send the same payment again.
     #[error(
         "no receipt after {after:?}{}, so the outcome is unknown; send the same payment again, to \
          any validator, and it counts at most once",

@@ -60,7 +60,7 @@ mod trust;
 mod unsent;
 mod validators;
 
-pub use client::Client;
+pub use client::{Client, Right};
 pub use connection::{Credentials, Traffic};
 pub use entries::{CROWDED_ENTRIES, Entries, Entry, EntryReader, Select};
 pub use error::Error;

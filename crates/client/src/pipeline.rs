@@ -73,7 +73,8 @@ pub struct Saves {
 impl Saves {
     /// The next saved transactions. Each number comes exactly once, in any order. `None` follows
     /// when the [`Sender`] is gone and all are saved, or after an error, which means that no retry
-    /// can help. Cancelling this loses nothing.
+    /// can help. That is [`Error::Timeout`] if any that have not come may be saved all the same.
+    /// Cancelling this loses nothing.
     pub async fn next(&mut self) -> Option<Result<Saved, Error>> {
         let next = self.saved.recv().await;
         match &next {

@@ -11,7 +11,7 @@ from typing import Any
 
 from .batch import check_size
 from .cluster import Cluster
-from .errors import Expired
+from .errors import Expired, Refused, in_doubt
 from .log import Counted, counted, outcome, scan
 from .memos import Memos
 from .order import barrier_slot
@@ -36,6 +36,9 @@ class Client:
     or a client certificate: in one context, or in one for each validator by its number. A context that
     trusts a port's own certificate may trust no other. `token` goes only to the first validator that is
     named, so it needs `node`. Threads may share a client.
+
+    A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
+    once, since its outcome is unknown.
 
     What gets no answer is sent again. A validator knows such a retry for as long as it is in its retry
     cache: its newest 64 MB, 400,000 transactions or 8,192 batches. Later, or at another validator,
@@ -171,14 +174,26 @@ class Client:
         Calling this again with the same payment is always safe, at any validator and however late.
         It raises `Expired` if the payment will never count.
         """
-        first, deadline = payment.valid_slots.start, time.monotonic() + self._servers.timeout
-        while (saved := self.submit(payment.envelope)).slot < first:
+        deadline = time.monotonic() + self._servers.timeout
+        saved = self.submit(payment.envelope)
+        try:
+            return self._conclude(payment, saved, deadline)
+        except Expired:
+            raise
+        except Refused as refusal:
+            raise in_doubt(refusal, "a copy that counts") from refusal
+
+    def _conclude(self, payment: Payment, saved: Saved, deadline: float) -> Saved:
+        """The rest of `pay`, once a copy is `saved`."""
+        first = payment.valid_slots.start
+        while saved.slot < first:
             # Anybody can have sent that copy, and its validator takes this for a retry.
             if (head := self.head()) + 1 < first:
                 raise ValueError(f"the payment is valid only from slot {first} on")
             if head >= payment.expiry or time.monotonic() > deadline:
                 break
             self._servers.leave(self._servers.choose({}))
+            saved = self.submit(payment.envelope)
         if saved.counts:
             return saved
         match self.outcome(payment):

@@ -25,5 +25,12 @@ class Refused(Exception):
         return f"{self.status} {self.detail}"
 
 
+def in_doubt(refusal: Refused, what: str = "an earlier attempt") -> TimeoutError:
+    """To be raised in place of `refusal`, which alone would say that nothing was submitted."""
+    return TimeoutError(
+        f"{what} may have been saved, so the outcome is unknown; then came the refusal {refusal}"
+    )
+
+
 class Expired(Refused):
     """The payment has not counted, and never will. It is safe to make a new one."""

@@ -19,6 +19,8 @@ CHANGED_BY_HTTP = (
     "an idempotency key must have no ASCII control character, and no space at either end; "
     "HTTP trims such spaces, so the trimmed key may have been paid"
 )
+# What the gateway knows of a key holds for all attempts: it has expired, or is another payment's.
+VERDICTS = {410, 422}
 # A slot that no log reaches.
 BEYOND_THE_LOG = 2**53 - 1
 # A page holds whole batches. A liar's can have 2 million transactions, each with 60 bytes of JSON.
@@ -38,7 +40,8 @@ class Gateway:
     """A client of the gateway at `address`, which by default is that of `tidelog dev`.
 
     A call outlasts a restart of the gateway. It raises `TimeoutError` if there has been no answer for
-    `timeout` seconds, and `Refused` if the request is wrong. Threads may share a client.
+    `timeout` seconds, and `Refused` if the request is wrong. A payment that is turned away after an
+    attempt that may have arrived raises `TimeoutError` too. Threads may share a client.
     """
 
     def __init__(
@@ -67,8 +70,9 @@ class Gateway:
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
+        headers = {"Idempotency-Key": key.encode()}
         try:
-            return self._server.ask(path.rstrip("?"), paid, data, {"Idempotency-Key": key.encode()})
+            return self._server.ask(path.rstrip("?"), paid, data, headers, verdicts=VERDICTS)
         except Refused as refusal:
             if refusal.status == 410:
                 raise Expired(refusal.status, refusal.detail) from None

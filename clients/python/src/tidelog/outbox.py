@@ -30,12 +30,16 @@ class Outbox:
         self._sent: set[int] = set()
         self._unaccepted: dict[int, int] = {}
         self._unaccepted_bytes = self._window = 0
-        self._added = 0
+        self._added = self._ever_sent = 0
         self.oldest = 0
         """The lowest number that is not saved, whether or not it has been added."""
 
     def __len__(self) -> int:
         return len(self._unsaved)
+
+    def is_in_doubt(self) -> bool:
+        """Whether any that is not saved has ever left, on this connection or another."""
+        return self.oldest < self._ever_sent
 
     def add(self, transaction: bytes) -> None:
         self._unsaved[self._added] = transaction
@@ -57,6 +61,7 @@ class Outbox:
                 self._unaccepted[number] = len(transaction)
                 self._unaccepted_bytes += len(transaction)
                 group.append(transaction)
+            self._ever_sent = max(self._ever_sent, first + len(group))
             yield wire.SubmitRequest(first=first, transactions=group, wish=self._wish)
 
     def hear(self, answer: Any) -> dict[int, Saved]:

@@ -3,14 +3,16 @@
 import json
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from http.client import HTTPResponse
-from ssl import SSLContext
+from socket import gaierror
+from ssl import SSLCertVerificationError, SSLContext
 from typing import Any, TypeVar
+from urllib.error import URLError
 from urllib.request import Request
 
-from .errors import Refused, Unproven, harmless
+from .errors import Refused, Unproven, harmless, in_doubt
 from .exchange import StillArriving, exchange
 from .untrusted import parse, untrusted
 
@@ -27,6 +29,8 @@ PROXY_STATUSES = {408, 502}
 SHARED_STATUSES = {404, 410}
 DENYING_STATUSES = {401, 403}
 ONLY_VOTES_STATUS = 421
+# These end an attempt before any of its request has left.
+UNCONNECTED = ConnectionRefusedError, gaierror, SSLCertVerificationError
 
 T = TypeVar("T")
 
@@ -97,17 +101,22 @@ class Servers:
         *,
         large: bool = False,
         most_bytes: int = MOST_ANSWER_BYTES,
+        verdicts: Collection[int] = (),
     ) -> T:
         """What `check` makes of the first answer that it accepts.
 
         A `large` answer may need longer than one attempt on a thin link. So each attempt that runs out
         while it is still arriving makes the later ones longer, and does not count against the timeout.
         That ends while more than f others refuse, or one liar could hold the call for days.
+
+        Once a `body` may have arrived, a refusal of a later attempt leaves the outcome unknown,
+        unless its status is one of the `verdicts`, which speak for all attempts.
         """
         allowed = self.attempt_seconds()
         deadline, trouble = time.monotonic() + self.timeout, ""
         excluded: dict[str, Exception] = {}
         busy_ones: set[str] = set()
+        may_have_arrived = False
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
             try:
@@ -116,16 +125,26 @@ class Servers:
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
+                # Also with a 503, a proxy may have passed it on, and a gateway may have it pending.
+                may_have_arrived = True
                 busy_ones.add(address)
                 trouble = f"{address}: {busy.refusal}"
                 # One of several must not make us wait for the others too.
                 pause = busy.seconds if len(self.addresses) == 1 else pause
             except (Refused, Unproven) as error:
                 excluded[address], pause = error, 0
-                self.choose(excluded)
+                may_have_arrived |= isinstance(error, Unproven)
+                try:
+                    self.choose(excluded)
+                except Refused as refusal:
+                    if body is not None and may_have_arrived and refusal.status not in verdicts:
+                        raise in_doubt(refusal) from refusal
+                    raise
             # A liar can make the HTTP library raise nearly anything.
             except Exception as error:
                 trouble = f"{address}: {harmless(str(error))}"
+                cause = error.reason if isinstance(error, URLError) else error
+                may_have_arrived |= not isinstance(cause, UNCONNECTED)
                 busy_ones.discard(address)
                 is_arriving = large and isinstance(error, StillArriving)
                 if is_arriving and self._deserves_time(address, busy_ones, excluded):

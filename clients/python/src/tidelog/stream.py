@@ -24,7 +24,7 @@ from . import wire
 from .batch import check_size
 from .bounds import BoundedCodec, check_unsent, limit_length
 from .cluster import Cluster
-from .errors import Refused, Unproven, harmless
+from .errors import Refused, Unproven, harmless, in_doubt
 from .outbox import Outbox
 from .proofs import Saved
 from .servers import PAUSE_SECONDS, Servers
@@ -152,7 +152,13 @@ class Driver:
                 self.results.put(error)
 
     async def _run(self) -> BaseException | None:
-        await _first(self._gather(), self._connect(), self._watch())
+        try:
+            await _first(self._gather(), self._connect(), self._watch())
+        except Refused as refusal:
+            if not self._outbox.is_in_doubt():
+                raise
+            what = f"transaction {self._outbox.oldest} of the stream and those after it"
+            raise in_doubt(refusal, what) from refusal
         return self._end.error if self._end else None
 
     async def _gather(self) -> None:

@@ -18,7 +18,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::json;
-use tidelog_client::{Client, Entries, Error, Options, Select};
+use tidelog_client::{Client, Entries, Error, Options, Right, Select};
 use tidelog_core::{Payment, Slot, Validity};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -71,8 +71,12 @@ pub async fn run(args: Args) -> Result<()> {
     let options = Options { failover: access.node.is_none(), memos, ..Options::default() };
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
-    let mut export =
-        Export { client: access.client(&cluster, options, follow).await?, table, follow, rows: 0 };
+    let mut export = Export {
+        client: access.client(&cluster, options, &[Right::Read], follow).await?,
+        table,
+        follow,
+        rows: 0,
+    };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let (patience, mut given_up) = (&Patience::new(), Vec::new());

@@ -15,7 +15,6 @@ use tokio::runtime::Handle;
 
 use super::payer::Payer;
 use super::{Job, nobody_answers};
-use crate::access::with_remedy;
 
 /// Input is handed to the client in groups of about this size, or smaller when it trickles.
 const GROUP_BYTES: usize = 256 << 10;
@@ -70,7 +69,13 @@ fn feed(
         group.extend((!line.is_empty()).then(|| Bytes::from(line)));
         if !group.is_empty() && !input.buffer().contains(&b'\n') {
             if let Some(payer) = &payer {
-                let validity = Handle::current().block_on(payer.validity())?;
+                let validity = Handle::current().block_on(payer.validity()).context(
+                    if sent.load(Relaxed) == 0 {
+                        "nothing was sent"
+                    } else {
+                        "the rest was not sent"
+                    },
+                )?;
                 for (number, line) in (sent.load(Relaxed)..).zip(&mut group) {
                     *line = payer.make(validity, Some(number), line)?.bytes().clone();
                 }
@@ -92,7 +97,11 @@ async fn collect(job: &mut Job, mut saves: Saves, progress: &mut Progress) -> Re
     loop {
         tokio::select! {
             saved = saves.next() => {
-                let Some(saved) = saved.transpose().map_err(with_remedy)? else {
+                let saved = saved.transpose().map_err(|error| match error {
+                    Error::Denied { .. } if !late.payments.is_empty() => job.in_doubt(error),
+                    error => job.explain(error),
+                });
+                let Some(saved) = saved? else {
                     return late.look_up(job, progress).await;
                 };
                 record(job, &saved, &mut late, progress)?;
@@ -165,11 +174,12 @@ impl Late {
         if payments.is_empty() {
             return Ok(());
         }
-        let outcomes = job.client.outcomes(&payments).await.map_err(with_remedy)?;
+        let outcomes = job.client.outcomes(&payments).await.map_err(|it| job.in_doubt(it))?;
         for ((number, payment), outcome) in numbers.into_iter().zip(payments).zip(outcomes) {
             let counted = match outcome {
                 Outcome::Counted(position) if job.receipts.is_some() => {
-                    Some((position, Some(job.client.receipt(position).await.map_err(with_remedy)?)))
+                    let receipt = job.client.receipt(position).await;
+                    Some((position, Some(receipt.map_err(|it| job.in_doubt(it))?)))
                 }
                 Outcome::Counted(position) => Some((position, None)),
                 Outcome::Never => None,
@@ -177,7 +187,7 @@ impl Late {
                 Outcome::Open => match job.client.pay(&payment).await {
                     Ok(receipt) => Some((receipt.position(), Some(receipt))),
                     Err(Error::Expired(_)) => None,
-                    Err(error) => return Err(with_remedy(error)),
+                    Err(error) => return Err(job.in_doubt(error)),
                 },
             };
             match counted {

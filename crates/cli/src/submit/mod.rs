@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use tidelog_client::{Client, Error, Options, RETRY_ADVICE, Receipts};
+use tidelog_client::{Client, Error, Options, RETRY_ADVICE, Receipts, Right};
 use tidelog_core::{Cluster, Digest, MAX_TRANSACTION_BYTES, Position, Receipt, Verifier};
 
 use self::payer::{Payer, Terms};
@@ -87,6 +87,11 @@ impl Job {
         self.payer.as_ref().map_or(RETRY_ADVICE.into(), |payer| payer.advice())
     }
 
+    /// For an `error` that says nothing of what was sent before it.
+    fn in_doubt(&self, error: Error) -> anyhow::Error {
+        with_remedy(error).context(format!("the outcome of the rest is unknown; {}", self.advice()))
+    }
+
     /// The library advises to send the same payment again, which here takes a key.
     fn explain(&self, error: Error) -> anyhow::Error {
         match (error, &self.payer) {
@@ -114,7 +119,7 @@ pub async fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let cluster = args.access.load()?;
-    let client = args.access.client(&cluster, options, false).await?;
+    let client = args.access.client(&cluster, options, &[Right::Submit], false).await?;
     let job = async |data: Option<&[u8]>| -> Result<Job> {
         let receipts = args.receipt.map(ReceiptFile::create).transpose()?;
         let mut payer = None;
@@ -136,7 +141,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn submit_one(job: Job, transaction: Bytes) -> Result<()> {
     let payment = match &job.payer {
-        Some(payer) => Some(payer.make(payer.validity().await?, None, &transaction)?),
+        Some(payer) => {
+            let validity = payer.validity().await.context("nothing was sent")?;
+            Some(payer.make(validity, None, &transaction)?)
+        }
         None => None,
     };
     let save = async {

@@ -106,7 +106,7 @@ impl Payer {
         if let Some(validity) = self.validity {
             return Ok(validity);
         }
-        let head = self.client.head().await.map_err(with_remedy).context("nothing was sent")?;
+        let head = self.client.head().await.map_err(with_remedy)?;
         Ok(Validity::after(head, self.terms.lifetime))
     }
 
@@ -146,7 +146,7 @@ impl Payer {
         let trouble = || cannot_keep(path);
         if !path.try_exists().with_context(trouble)? {
             check_key(&self.key).context("nothing was sent")?;
-            let expiry = self.validity().await?.expiry;
+            let expiry = self.validity().await.context("nothing was sent")?.expiry;
             create(path, &format!("{prefix}{expiry} {draft}\n")).with_context(trouble)?;
         }
         let text = fs::read_to_string(path).with_context(trouble)?;

@@ -4,10 +4,12 @@ use std::fs::{self, File};
 
 use tidelog_core::Digest;
 
-use crate::gateway::harness::{insist, send, start};
+use crate::gateway::harness::{App, insist, send, start};
 use crate::harness::{Cluster, Process, TIMEOUT, until};
 
 const CLUSTER_FILE: &str = ".tidelog/cluster.toml";
+const IDENTITY: [&str; 4] = ["--identity", "identity.pem", "--ca", "port.pem"];
+const BOTH: &str = "'submit', 'read'";
 
 #[test]
 fn a_word_that_fits_two_validators_names_neither() {
@@ -62,10 +64,9 @@ async fn a_gateway_and_a_follower_start_while_their_url_does_not_answer() {
     until("it follows", || has_said("pay alice 10"));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_later() {
-    const OWN: usize = 2;
-    let mut cluster = Cluster::created(4);
+/// A cluster with TLS, whose validators give `identity.pem` these `rights`, or do not know it.
+fn locked(rights: [Option<&str>; 4]) -> Cluster {
+    let cluster = Cluster::created(4);
     let certify = || rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     let (port, identity) = (certify(), certify());
     let (pem, key) = (cluster.path("port.pem"), cluster.path("port.key"));
@@ -73,18 +74,79 @@ async fn a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_la
     fs::write(&key, port.signing_key.serialize_pem()).unwrap();
     let both = identity.cert.pem() + &identity.signing_key.serialize_pem();
     fs::write(cluster.path("identity.pem"), both).unwrap();
-    for node in 0..4 {
+    for (node, rights) in rights.into_iter().enumerate() {
         let address = format!("://127.0.0.1:{}", cluster.client_port(node));
         cluster.edit(CLUSTER_FILE, &format!("http{address}"), &format!("https{address}"));
-        let hash = Digest::of(if node == OWN { identity.cert.der() } else { port.cert.der() });
+        let hash = Digest::of(if rights.is_some() { identity.cert.der() } else { port.cert.der() });
+        let rights = rights.unwrap_or(BOTH);
         let locked = format!(
             "[port]\ncertificate = {pem:?}\nkey = {key:?}\n[[port.clients]]\nname = 'gateway'\n\
-             certificate_sha256 = '{hash}'\nrights = ['submit', 'read']\n[listen]"
+             certificate_sha256 = '{hash}'\nrights = [{rights}]\n[listen]"
         );
         cluster.edit(&format!(".tidelog/node-{node}/node.toml"), "[listen]", &locked);
     }
-    let (_gateway, app) = start(&cluster, &["--identity", "identity.pem", "--ca", "port.pem"]);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_later() {
+    let mut cluster = locked([None, None, Some(BOTH), None]);
+    let (_gateway, app) = start(&cluster, &IDENTITY);
     (0..4).for_each(|node| cluster.start(node));
+    pays_and_reads(&app).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_does_though_another_has_given_it_one_of_its_two_rights() {
+    let mut cluster = locked([None, Some("'submit'"), Some(BOTH), None]);
+    [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
+    let submit = [&["submit", "--node", "1", "first"][..], &IDENTITY].concat();
+    until("it is admitted", || cluster.run(&submit, b"").status.success());
+    let (_gateway, app) = start(&cluster, &IDENTITY);
+    cluster.start(2);
+    pays_and_reads(&app).await;
+}
+
+#[test]
+fn a_command_turns_to_the_validator_that_gives_the_right_it_needs() {
+    let mut cluster = locked([None, Some("'read'"), Some("'submit'"), None]);
+    (0..4).for_each(|node| cluster.start(node));
+    let with_identity = |args: &[&'static str]| [args, &IDENTITY].concat();
+    for args in [["submit", "--via", "2", "first"], ["read", "--via", "1", "--current"]] {
+        until("it is admitted", || cluster.run(&with_identity(&args), b"").status.success());
+    }
+    for _ in 0..10 {
+        cluster.ok(&with_identity(&["submit", "pay alice 10", "--no-failover"]));
+        cluster.ok(&with_identity(&["read"]));
+    }
+}
+
+#[test]
+fn a_follower_ends_if_its_url_is_not_trusted_and_never_waits_in_silence() {
+    let mut cluster = locked([Some(BOTH), None, None, None]);
+    let url = format!("https://127.0.0.1:{}", cluster.client_port(0));
+    let other = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(cluster.path("other.pem"), other.cert.pem()).unwrap();
+    let follow = |cluster: &Cluster| {
+        let args = ["read", "--follow", "--json", "--via", &url, "--ca", "other.pem"];
+        let said = File::create(cluster.path("said")).unwrap();
+        Process(cluster.command(&args).stderr(said).spawn().unwrap())
+    };
+    let said = cluster.path("said");
+    let has_said = |text| fs::read_to_string(&said).unwrap().contains(text);
+    let waiting = follow(&cluster);
+    until("it says why it waits", || has_said("waiting for") && has_said("remedy"));
+    drop(waiting);
+
+    cluster.start(0);
+    let status = [&["status", "--json", "--via", &url][..], &IDENTITY].concat();
+    until("it answers", || !cluster.run(&status, b"").stdout.is_empty());
+    let mut follower = follow(&cluster);
+    until("it ends", || follower.0.try_wait().unwrap().is_some());
+    assert!(has_said("be trusted by --ca"));
+}
+
+async fn pays_and_reads(app: &App) {
     app.pay("invoice", "", "pay alice 10").await;
     assert_eq!(insist(app.get("/v1/log?current=true")).await.0, 200);
 

@@ -166,3 +166,35 @@ fn dev_passes_the_signal_on_and_goes_on() {
     }
     assert!(dev.terminate().success());
 }
+
+/// A denial alone would say that nothing was submitted, and its reader would pay again.
+#[test]
+fn what_is_under_way_when_access_is_withdrawn_has_an_unknown_outcome() {
+    let mut cluster = Cluster::running(4);
+    let plain = ["submit", "--via", "0", "--timeout", "600", "pay alice 10"];
+    let lines = ["submit", "--via", "0", "--timeout", "600", "--key", "k", "--lines", "lines"];
+    // The key's expiry is fixed while there is a quorum.
+    fs::write(cluster.path("lines"), "").unwrap();
+    cluster.ok(&lines);
+    fs::write(cluster.path("lines"), "pay bob 10\n").unwrap();
+    (2..4).for_each(|node| cluster.kill(node));
+    let under_way = [("plain", &plain[..]), ("keyed", &lines[..])].map(|(name, args)| {
+        let said = File::create(cluster.path(name)).unwrap();
+        (name, Process(cluster.command(args).stderr(said).spawn().unwrap()))
+    });
+    let both = "tidelog_transactions_total{outcome=\"accepted\"} 2";
+    until("both have arrived", || cluster.has_metric(0, both));
+
+    let hash = Digest::of(b"new");
+    let client =
+        format!("[[port.clients]]\nname = 'firm'\ntoken_sha256 = '{hash}'\nrights = ['submit']");
+    cluster.edit(NODE_0, "[listen]", &format!("{client}\n[listen]"));
+    reload(&cluster, 0, "reloaded the clients");
+    for (name, mut process) in under_way {
+        until("it ends", || process.0.try_wait().unwrap().is_some());
+        let said = fs::read_to_string(cluster.path(name)).unwrap();
+        assert!(said.contains("outcome is unknown") && said.contains("denies access"), "{said}");
+    }
+    let said = cluster.refusal(&plain);
+    assert!(said.contains("denies access") && !said.contains("unknown"), "{said}");
+}

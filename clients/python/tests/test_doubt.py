@@ -1,0 +1,88 @@
+"""Once a submission may have arrived, no later refusal says that nothing was submitted."""
+
+import signal
+import threading
+import time
+from hashlib import sha256
+from itertools import count
+from urllib.request import ProxyHandler, build_opener
+
+import pytest
+from test_hostile_ports import OK, client, port
+from test_proxies import once, page
+
+from tidelog import Client, Expired, Gateway, Payment, Refused
+
+UNKNOWN = "outcome is unknown.* 401 "
+CALLS = [lambda it: client(it).submit(b"x"), lambda it: Gateway(it).pay("invoice", b"x")]
+
+
+def problem(status: int) -> list[bytes]:
+    return page(status, "application/problem+json")
+
+
+@pytest.mark.parametrize("call", CALLS)
+@pytest.mark.parametrize("first", [[], page(502), page(503), problem(504)])
+def test_a_denial_after_an_attempt_with_no_verdict_leaves_the_outcome_unknown(call, first):
+    with once(first, problem(401)) as server, pytest.raises(TimeoutError, match=UNKNOWN):
+        call(server)
+
+
+def test_so_does_one_beside_a_validator_that_took_it_and_lied():
+    with (
+        port(lambda _: problem(401)) as home,
+        port(lambda _: [OK, b"{}"]) as liar,
+        pytest.raises(TimeoutError, match=UNKNOWN),
+    ):
+        client(home, liar).submit(b"x")
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_a_denial_of_the_first_attempt_is_a_refusal(call):
+    with port(lambda _: problem(401)) as server, pytest.raises(Refused):
+        call(server)
+
+
+def test_so_is_that_of_a_read():
+    with once([], problem(401)) as server, pytest.raises(Refused):
+        client(server).head()
+
+
+@pytest.mark.parametrize(("status", "error"), [(410, Expired), (422, Refused)])
+def test_a_gateway_s_verdict_on_the_key_holds_for_all_attempts(status, error):
+    with once(problem(504), problem(status)) as gateway, pytest.raises(error):
+        Gateway(gateway).pay("invoice", b"x")
+
+
+def test_a_payer_that_may_not_look_up_a_late_copy_does_not_know_its_outcome(cluster, monkeypatch):
+    def deny(_):
+        raise Refused(401, "who is this?")
+
+    payer = Client(cluster)
+    payment = Payment.after(payer.head(), "invoice", b"x", lifetime=1)
+    for number in count():
+        if payer.submit(b"%d" % number).slot > payment.expiry:
+            break
+    monkeypatch.setattr(payer, "outcome", deny)
+    with pytest.raises(TimeoutError, match=UNKNOWN):
+        payer.pay(payment)
+
+
+def test_a_stream_whose_access_is_withdrawn_says_what_is_unknown(local):
+    payer = Client(local.cluster, timeout=600)
+    payer.submit(b"first")
+    local.kill(2)
+    local.kill(3)
+
+    def withdraw():
+        metrics = f"{local.cluster.addresses[0]}/metrics"
+        while b'{outcome="accepted"} 2' not in build_opener(ProxyHandler({})).open(metrics).read():
+            time.sleep(0.05)
+        with (local.folder / ".tidelog/node-0/node.toml").open("a") as config:
+            config.write('[[port.clients]]\nname = "firm"\nrights = ["submit"]\n')
+            config.write(f'token_sha256 = "{sha256(b"new").hexdigest()}"\n')
+        local.processes[0].send_signal(signal.SIGHUP)
+
+    threading.Thread(target=withdraw, daemon=True).start()
+    with pytest.raises(TimeoutError, match=f"transaction 0 .*{UNKNOWN}"):
+        list(payer.stream([b"second"]))
