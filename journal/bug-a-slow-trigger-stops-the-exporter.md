@@ -15,9 +15,13 @@ reads nothing. So a write that was larger than the sockets' buffers was ended by
 The exporter sets no such timeout at its end. [The watch over each call](bug-a-frozen-database.md) already tells a slow server from one that is gone.
 Keepalives still end a quiet connection to a dead machine after 30 s.
 
-## Test
+A tester, on real processes, found that this let a run hang if its primary vanished in a write while another of its hosts refused connections, as a standby can.
+The watch took any refusal for a sign that the server may be at work. Now only that of the session's own host counts.
 
-`so_does_a_large_one_for_as_long_as_a_trigger_takes`, which failed without the fix.
+## Tests
+
+`so_does_a_large_one_for_as_long_as_a_trigger_takes`, and for the hang `only_the_refusal_of_the_session_s_own_host_keeps_a_call_waiting`.
+Each failed without its fix.
 
 ## Cost
 

@@ -50,12 +50,25 @@ pub struct Database {
 impl Database {
     /// Reads the files anew each time, so that a password or a certificate can change in between.
     pub async fn connect(&self) -> Result<Session> {
+        self.connect_or(sum_up).await
+    }
+
+    /// The same, but if all fail it tells only of `host`. What the others say shows nothing of a session there.
+    pub async fn connect_beside(&self, host: usize) -> Result<Session> {
+        self.connect_or(|mut failures| failures.swap_remove(host)).await
+    }
+
+    async fn connect_or(
+        &self,
+        explain: impl FnOnce(Vec<anyhow::Error>) -> anyhow::Error,
+    ) -> Result<Session> {
         let config = self.config()?;
         let tls = self.tls(config.get_ssl_mode())?;
         let open = async |host| {
             timeout(SILENCE, Session::open(host, tls.clone())).await.map_err(io::Error::from)?
         };
-        first_to_connect(&config, open).await.map_err(sum_up)
+        let (host, session) = first_to_connect(&config, open).await.map_err(explain)?;
+        Ok(Session { host, ..session })
     }
 
     fn config(&self) -> Result<Config> {
@@ -118,6 +131,8 @@ pub struct Session {
     pub client: Client,
     /// Its [`SESSION_NAME`].
     pub name: String,
+    /// The index of its host among those of the address.
+    pub host: usize,
     /// Dropping this closes the socket, even if an answer is still owed.
     _driver: JoinSet<Result<(), tokio_postgres::Error>>,
 }
@@ -144,7 +159,7 @@ impl Session {
         client.batch_execute(&settings).await?;
         let own_name = format!("SELECT {SESSION_NAME} FROM pg_backend_pid() AS pid");
         let name = client.query_one(&own_name, &[]).await?.try_get(0)?;
-        Ok(Self { client, name, _driver })
+        Ok(Self { client, name, host: 0, _driver })
     }
 }
 

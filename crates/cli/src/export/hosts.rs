@@ -3,6 +3,7 @@
 //! The library tries them strictly in turn, so a frozen server, whose machine still accepts connections,
 //! would hide all that come after it. Here each host has only a head start on the next.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Error, Result};
@@ -13,26 +14,27 @@ use tokio_postgres::config::{Host, SslMode};
 /// Far longer than a sound server takes, so that the order of the hosts still counts.
 const HEAD_START: Duration = Duration::from_secs(5);
 
-/// The first connection that `connect` makes, or else the failure of each host.
+/// The first connection that `connect` makes, with the index of its host, or else the failure of each in their order.
 pub async fn first_to_connect<T>(
     config: &Config,
     connect: impl AsyncFn(Config) -> Result<T>,
-) -> Result<T, Vec<Error>> {
+) -> Result<(usize, T), Vec<Error>> {
     let hosts = split(config);
     let are_several = hosts.len() > 1;
-    let attempt = async |(number, host)| {
-        connect(host).await.map_err(|error| {
-            if are_several { error.context(format!("host {number}")) } else { error }
-        })
+    let attempt = async |(index, host): (usize, Config)| {
+        let outcome = connect(host).await.map_err(|error| {
+            if are_several { error.context(format!("host {}", index + 1)) } else { error }
+        });
+        (index, outcome)
     };
-    let mut untried = (1_usize..).zip(hosts).map(attempt);
-    let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
+    let mut untried = hosts.into_iter().enumerate().map(attempt);
+    let (mut trying, mut failures) = (FuturesUnordered::new(), BTreeMap::new());
     loop {
         trying.extend(untried.next());
         match tokio::time::timeout(HEAD_START, trying.next()).await {
-            Ok(Some(Ok(connection))) => return Ok(connection),
-            Ok(Some(Err(failure))) => failures.push(failure),
-            Ok(None) => return Err(failures),
+            Ok(Some((index, Ok(connection)))) => return Ok((index, connection)),
+            Ok(Some((index, Err(failure)))) => drop(failures.insert(index, failure)),
+            Ok(None) => return Err(failures.into_values().collect()),
             Err(_still_trying) => {}
         }
     }

@@ -94,6 +94,7 @@ impl Patience {
 pub struct Watch<'a> {
     pub database: &'a Database,
     pub session: &'a str,
+    pub host: usize,
     pub table: &'a str,
     pub patience: &'a Patience,
 }
@@ -114,7 +115,7 @@ impl Watch<'_> {
         loop {
             self.patience.run_out().await;
             let since = self.patience.since.get();
-            let is_lost = match self.database.connect().await {
+            let is_lost = match self.database.connect_beside(self.host).await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)
                 }
@@ -124,7 +125,7 @@ impl Watch<'_> {
                     self.patience.double();
                     true
                 }
-                // A server that refuses, say for want of connections, may be at work on the call.
+                // If its own server refuses, say for want of connections, that may be at work on the call.
                 Err(_) => false,
             };
             if is_lost {
@@ -148,6 +149,7 @@ impl Watch<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
     use std::net::TcpListener;
 
     use clap::{Args, Command, FromArgMatches};
@@ -156,7 +158,11 @@ mod tests {
     use super::*;
 
     fn behind(pooler: &TcpListener) -> Database {
-        let address = format!("--database=postgresql://exporter@{}", pooler.local_addr().unwrap());
+        at(&pooler.local_addr().unwrap().to_string())
+    }
+
+    fn at(hosts: &str) -> Database {
+        let address = format!("--database=postgresql://exporter@{hosts}");
         let command = Database::augment_args(Command::new("export"));
         Database::from_arg_matches(&command.get_matches_from(["", &address])).unwrap()
     }
@@ -165,7 +171,7 @@ mod tests {
     async fn a_long_write_gets_through_a_pooler_with_no_connection_to_spare() {
         let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
         let database = &behind(&pooler);
-        let watch = Watch { database, session: "", table: "", patience: &Patience::new() };
+        let watch = Watch { database, session: "", host: 0, table: "", patience: &Patience::new() };
         let write = async || {
             sleep(7 * SILENCE).await;
             Ok(())
@@ -183,7 +189,7 @@ mod tests {
     async fn one_whose_rows_are_being_taken_does_so_at_its_first_try() {
         let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
         let (database, patience) = (&behind(&pooler), &Patience::new());
-        let watch = Watch { database, session: "", table: "", patience };
+        let watch = Watch { database, session: "", host: 0, table: "", patience };
         // A socket takes rows in bursts, which can be further apart than the questions.
         for pause in [SILENCE / 2, SILENCE + Duration::from_secs(1)] {
             let upload = async {
@@ -194,6 +200,32 @@ mod tests {
                 Ok(())
             };
             watch.over(upload).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_refusal_of_the_session_s_own_host_keeps_a_call_waiting() {
+        let refuser = TcpListener::bind("127.0.0.1:0").unwrap();
+        let database = &at(&format!("127.0.0.1:1,{}", refuser.local_addr().unwrap()));
+        let (refused, mut refusals) = tokio::sync::mpsc::unbounded_channel();
+        std::thread::spawn(move || {
+            for mut connection in refuser.incoming().flatten() {
+                let _ = connection.read(&mut [0; 1000]);
+                let _ = connection.write_all(b"E\0\0\0\x17SFATAL\0C57P03\0Mno\0\0");
+                let _ = refused.send(());
+            }
+        });
+        for (host, is_given_up) in [(0, true), (1, false)] {
+            let patience = &Patience::new();
+            patience.length.set(Duration::from_millis(1));
+            let watch = Watch { database, session: "", host, table: "", patience };
+            let call = async {
+                for _ in 0..5 {
+                    refusals.recv().await;
+                }
+                Ok(())
+            };
+            assert_eq!(watch.over(call).await.is_err(), is_given_up);
         }
     }
 
