@@ -21,7 +21,8 @@ The watch took any refusal for a sign that the server may be at work. Now only t
 ## Tests
 
 `so_does_a_large_one_for_as_long_as_a_trigger_takes`, and for the hang `only_the_refusal_of_the_session_s_own_host_keeps_a_call_waiting`.
-Each failed without its fix.
+Each failed without its fix. On real processes, so did `the_refusal_of_another_host_does_not_keep_it_waiting_for_a_silent_one`, and
+`that_of_its_own_host_lets_a_slow_write_go_on` guards the opposite case.
 
 ## Cost
 

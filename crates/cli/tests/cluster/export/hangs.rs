@@ -264,3 +264,56 @@ fn so_does_a_large_one_for_as_long_as_a_trigger_takes() {
     );
     assert!(export(&cluster, &postgres, &[]).starts_with("exported 150 rows"));
 }
+
+/// Starts a host that refuses everybody, as a standby with `hot_standby = off` does, and returns its port.
+fn refusing_host() -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    let fields = b"SFATAL\0C57P03\0Mthe database system is not accepting connections\0\0";
+    let refusal = [b"E".as_slice(), &(4 + fields.len() as u32).to_be_bytes(), fields].concat();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            // It answers only after the client has spoken, and hangs up only after the client has.
+            client.read_exact(&mut [0]).ok();
+            client.write_all(&refusal).ok();
+            client.read_to_end(&mut Vec::new()).ok();
+        }
+    });
+    port
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn the_refusal_of_another_host_does_not_keep_it_waiting_for_a_silent_one() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    let proxy = Arc::new(Proxy { has_one_place: true, ..Proxy::losing_at(b"PGCOPY") });
+    let (other, own) = (refusing_host(), proxy.clone().start(cluster.spare_port()));
+    let address = format!("host=127.0.0.1,127.0.0.1 port={other},{own} user=postgres");
+    let mut exporter = Exporter::with(&cluster, &["--database", &address]);
+    until("its write is lost", || proxy.has_lost_one.load(SeqCst));
+    until("it ends", || exporter.process.0.try_wait().unwrap().is_some());
+    assert!(exporter.process.0.wait().unwrap().success(), "{}", exporter.logged());
+    assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn that_of_its_own_host_lets_a_slow_write_go_on() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    export(&cluster, &postgres, &[]);
+    cluster.submit(1, "pay alice 10");
+    postgres.query(
+        "CREATE ROLE lone LOGIN CONNECTION LIMIT 1 IN ROLE postgres;
+         CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(45); RETURN NEW; END';
+         CREATE TRIGGER dawdle BEFORE INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION dawdle()",
+    );
+    let address = format!("host=/nowhere,127.0.0.1 port={} user=lone", cluster.spare_port());
+    let mut exporter = Exporter::with(&cluster, &["--database", &(address + " dbname=postgres")]);
+    until("it ends", || exporter.process.0.try_wait().unwrap().is_some());
+    assert!(exporter.process.0.wait().unwrap().success(), "{}", exporter.logged());
+    assert!(!exporter.logged().contains("waiting"), "{}", exporter.logged());
+    assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+}
