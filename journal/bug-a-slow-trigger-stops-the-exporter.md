@@ -28,3 +28,11 @@ Each failed without its fix. On real processes, so did `the_refusal_of_another_h
 
 A machine that vanishes in the middle of a write is left when the watch next asks. That is after 30 s as before, but later if the exporter's patience has
 doubled since rows last got through.
+A call keeps waiting while its own host refuses a second connection, even if another host is down.
+
+## What is left
+
+An independent review found this by reading. The watch leaves a call alone if its own host refuses, or if it cannot ask at all. So a write with unsent bytes to a vanished machine
+is ended only by the kernel, after about 15 minutes, if that same host name now leads to a server that refuses, or if the password or certificate file cannot be read then.
+Keepalives do not run while bytes are unsent. Before this fix the kernel ended it after 30 s. No row is lost or doubled, and a restart of the exporter ends the wait.
+`a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read` shows the second case, and is expected to fail.

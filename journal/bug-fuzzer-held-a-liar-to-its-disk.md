@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The fuzz target `store` failed with "BlockNumber(2) is both …". It had flipped a bit in the newest block on a liar's disk, and made the checksums right again.
+The fuzz target `store` found it, and failed with "BlockNumber(2) is both …". It had flipped a bit in the newest block on a liar's disk, and made the checksums right again.
 
 ## Cause
 

@@ -35,3 +35,9 @@ So did, for the two faults, `so_it_does_though_another_has_given_it_one_of_its_t
 
 Those three commands wait for a mistyped URL, and say so once. After such a start their messages may call the validator by a wrong id.
 Trying a right takes a round trip. If no validator gives all, a start waits up to 5 s for those that are silent.
+
+## What is left
+
+A tester found this on real processes, by pausing the only validator that lets a certificate submit. If that stays silent through the 5 s of the search, a short `submit --identity`
+makes do with another home, and ends when that and f others have denied it. Nothing is saved, but it should have waited. With `--node` there is no search.
+`a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search` shows it, and is expected to fail.

@@ -162,9 +162,14 @@ mod tests {
     }
 
     fn at(hosts: &str) -> Database {
+        with(hosts, &[])
+    }
+
+    fn with(hosts: &str, options: &[&str]) -> Database {
         let address = format!("--database=postgresql://exporter@{hosts}");
         let command = Database::augment_args(Command::new("export"));
-        Database::from_arg_matches(&command.get_matches_from(["", &address])).unwrap()
+        let args = [&["", &address], options].concat();
+        Database::from_arg_matches(&command.get_matches_from(args)).unwrap()
     }
 
     #[tokio::test(start_paused = true)]
@@ -227,6 +232,15 @@ mod tests {
             };
             assert_eq!(watch.over(call).await.is_err(), is_given_up);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read() {
+        let database = &with("127.0.0.1:1", &["--database-password-file=/nowhere/password"]);
+        let watch = Watch { database, session: "", host: 0, table: "", patience: &Patience::new() };
+        let write = watch.over(std::future::pending::<Result<()>>());
+        timeout(20 * SILENCE, write).await.expect("known issue: it waits on").unwrap_err();
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! Which validator a command turns to, whatever the others are called, and whoever is down when it starts.
 
 use std::fs::{self, File};
+use std::time::Instant;
 
+use rustix::process::Signal;
 use tidelog_core::Digest;
 
 use crate::gateway::harness::{App, insist, send, start};
@@ -119,6 +121,28 @@ fn a_command_turns_to_the_validator_that_gives_the_right_it_needs() {
         cluster.ok(&with_identity(&["submit", "pay alice 10", "--no-failover"]));
         cluster.ok(&with_identity(&["read"]));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search() {
+    let mut cluster = locked([None, Some("'read'"), Some(BOTH), None]);
+    (0..4).for_each(|node| cluster.start(node));
+    let submit = [&["submit", "--timeout", "600", "pay alice 10"][..], &IDENTITY].concat();
+    until("it is admitted", || cluster.run(&submit, b"").status.success());
+
+    cluster.signal(2, Signal::STOP);
+    let said = File::create(cluster.path("said")).unwrap();
+    let mut command = Process(cluster.command(&submit).stderr(said).spawn().unwrap());
+    let paused = Instant::now();
+    until("it ends, or is patient", || {
+        command.0.try_wait().unwrap().is_some() || paused.elapsed() > TIMEOUT * 3 / 4
+    });
+    cluster.signal(2, Signal::CONT);
+    let is_saved = command.0.wait().unwrap().success();
+    let said = fs::read_to_string(cluster.path("said")).unwrap();
+    assert!(!said.contains("denies access"), "known issue: {said}");
+    assert!(is_saved, "{said}");
 }
 
 #[test]

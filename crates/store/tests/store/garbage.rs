@@ -137,3 +137,23 @@ fn real_damage_that_a_reopening_meets_is_listed_and_hides_nothing_that_is_writte
     (1..=3).for_each(|block| running.assert_has(store, block, ""));
     assert_eq!((store.blocks().first_gap(), store.log().first_damaged()), (None, None));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn reopenings_that_read_only_garbage_leave_no_pile_of_empty_segments() {
+    let running = Running::new("", 3, 0);
+    let segments =
+        || ["blocks/0", "log/0", "chunks/0"].map(|it| running.machine.files_in(it).len());
+    let before = segments();
+    running.disk.cast(Spell::of_garbage(100, 0));
+    for _ in 0..20 {
+        running.reopen().ok();
+        running.store.maintain(Maintenance::Archive).ok();
+    }
+    let after = segments();
+    running.disk.cast(CALM);
+    let store = running.after_a_power_cut("");
+    (1..=3).for_each(|block| running.assert_has(&store, block, ""));
+    let are_few = before.iter().zip(after).all(|(before, after)| after <= before + 2);
+    assert!(are_few, "known issue: {before:?} segments have become {after:?}");
+}
