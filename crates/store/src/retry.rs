@@ -1,7 +1,7 @@
 //! When to repeat a read that has failed.
 
 /// The most steps of maintenance between two tries, which is about 25 s. A bad sector can take seconds to fail.
-const LONGEST_GAP: u64 = 256;
+pub(crate) const LONGEST_GAP: u64 = 256;
 
 /// The first try is due at once, and the gap doubles with each that fails.
 #[derive(Clone, Copy, Default)]

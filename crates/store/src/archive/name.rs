@@ -56,7 +56,7 @@ impl PackName {
         self.slots().eq(slots.iter().map(|slot| slot.0))
     }
 
-    /// Reads a name, with or without its folders.
+    /// Reads a name, with or without its folders. The number of a second copy, which follows it, is ignored.
     pub fn parse(path: &str) -> Option<Self> {
         let mut parts = path.rsplit('/').next()?.split('-');
         let [first, last] = [parts.next()?, parts.next()?].map(|it| it.parse().ok().map(Slot));

@@ -3,7 +3,8 @@
 //! A **pack** is an object with the bytes of a segment: a frame for each of some slots. Its name is
 //! `SECTION/AAAAAA/BBB/FIRST-LAST-SUM`, and each folder stands for 10,000 slots. To find a slot is to
 //! list one folder and fetch the packs whose range covers it. So memory does not grow with the
-//! archive, and an archive that outlives its validator's disk is of use at once.
+//! archive, and an archive that outlives its validator's disk is of use at once. A pack whose name is
+//! taken by one that must be kept has `-2`, `-3` and so on after it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -84,6 +85,17 @@ type Listing = Vec<(PackName, String)>;
 struct Pack {
     frames: BTreeMap<Slot, Frame>,
     memory: u64,
+    is_passed_over: bool,
+}
+
+/// What the packs of one name still hold.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub slots: Vec<Slot>,
+    /// About their size.
+    pub bytes: u64,
+    /// Whether one was passed over, so that a slot which is lacking shows no damage.
+    pub is_partly_unread: bool,
 }
 
 /// The archive, with bounded caches and an alarm.
@@ -141,9 +153,15 @@ impl Packs {
         self.write("store", "the name of its owner", || Ok(()))
     }
 
-    /// Makes the values durable. Putting the same slots again overwrites the same packs.
+    /// Makes the values durable. Putting the same slots again overwrites the same packs, if they
+    /// [may be overwritten](Self::may_overwrite). Whatever called for a second copy may strike that too, so
+    /// it is read back before the caller deletes its own.
     pub fn put<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
-        let mut values = values.iter().peekable();
+        // Thinning would come to the same pack again, and upload all before it at each try.
+        if let (Section::Log, Some(error)) = (section, self.failed_second_copy()) {
+            return Err(error);
+        }
+        let (mut values, mut listed) = (values.iter().peekable(), (String::new(), Vec::new()));
         while let Some(first) = values.next() {
             let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
             let same_folder = |slot: &Slot| slot.0 / FOLDER_SLOTS == first.0.0 / FOLDER_SLOTS;
@@ -153,17 +171,72 @@ impl Packs {
             }
             let slots: Vec<_> = pack.iter().map(|(slot, _)| **slot).collect();
             let pack_name = PackName::of(&slots).expect("a pack has its first slot");
-            let name = section.path(pack_name);
-            let mut draft = Draft::new(&name);
-            pack.iter().for_each(|value| draft.push(value));
-            self.write("store", &name, || self.archive.put(&name, draft.into_file()))?;
+            let folder = section.folder(pack_name.first);
+            if listed.0 != folder {
+                listed = (folder.clone(), self.list_before_put(&folder)?);
+            }
+            let file_at = |path: &str| {
+                let mut draft = Draft::new(path);
+                pack.iter().for_each(|value| draft.push(value));
+                draft.into_file()
+            };
+            let (mut path, mut copy) = (section.path(pack_name), 1);
+            let mut file = file_at(&path);
+            while listed.1.iter().any(|(_, taken)| *taken == path)
+                && !self.may_overwrite(&path, file.len(), slots.len())?
+            {
+                copy += 1;
+                path = format!("{}-{copy}", section.path(pack_name));
+                file = file_at(&path);
+            }
+            self.write("store", &path, || self.archive.put(&path, file))?;
             self.seen.lock().bytes_put += size;
-            self.seen.lock().unreadable.note_put(&name, pack_name);
+            // The listing tells this after a restart too. Spilled packs overlap as a matter of course.
+            let is_second = listed.1.iter().any(|(old, _)| match section {
+                Section::Log => old.first <= pack_name.last && pack_name.first <= old.last,
+                Section::Spilled => *old == pack_name,
+            });
+            if self.seen.lock().unreadable.note_put(&path, pack_name, is_second) {
+                self.read("read", &path, || self.archive.get(&path))?;
+            }
             if let Section::Spilled = section {
                 self.spills.add(&[pack_name])?;
             }
         }
         Ok(())
+    }
+
+    /// This is a part of writing, so it does not wait for an alarm of readers to end.
+    fn list_before_put(&self, folder: &str) -> Result<Listing> {
+        let names = self.ownership.claim(&*self.archive).and_then(|()| self.archive.list(folder));
+        let names = names.map_err(|cause| failure("store", folder, cause));
+        let names = names.inspect_err(|error| raise(&mut self.seen.lock().write_fault, error))?;
+        Ok(packs_among(folder, &names))
+    }
+
+    /// Whether a pack of so many bytes and slots may replace the one at `path`. A name that cannot be read
+    /// may stay so after a put. And a sound pack of the log that is larger may hold whole what is now thinned.
+    /// This fails until the old pack has been read or passed over.
+    fn may_overwrite(&self, path: &str, bytes: usize, slots: usize) -> Result<bool> {
+        if self.is_passed_over(path) {
+            return Ok(false);
+        }
+        let (old, _) = self.read("read", path, || self.archive.get(path))?;
+        let is_larger = old.is_some_and(|old| old.len() > bytes);
+        let is_of_log = matches!(Section::of(path), Section::Log);
+        Ok(!(is_larger && is_of_log && self.pack(path)?.frames.len() >= slots))
+    }
+
+    /// Why a second copy of slots of the log could not be read back, if it still cannot.
+    fn failed_second_copy(&self) -> Option<Error> {
+        let seen = self.seen.lock();
+        let mut failing = seen.unreadable.failed_second_copies();
+        let (path, failed) = failing.find(|(path, _)| matches!(Section::of(path), Section::Log))?;
+        Some(failure(failed.action, path, io::Error::other(&*failed.cause)))
+    }
+
+    fn is_passed_over(&self, path: &str) -> bool {
+        self.seen.lock().unreadable.get(path).is_some_and(|failed| failed.is_passed_over)
     }
 
     /// The value at `slot`. `None` means that the archive answered, and has no good copy but in packs that are
@@ -192,22 +265,25 @@ impl Packs {
         outcome
     }
 
-    /// The slots at which a pack still holds a value that `fits`, and about its size. They are none if
-    /// it is gone.
+    /// The slots at which a pack of this name still holds a value that `fits`. They are none if it is gone.
     pub fn slots_in<T: DeserializeOwned>(
         &self,
         section: Section,
         name: PackName,
         fits: impl Fn(Slot, &T) -> bool,
-    ) -> Result<(Vec<Slot>, u64)> {
+    ) -> Result<Contents> {
         // Readers go by the listing, so a pack that only the cache still has is gone.
-        if !self.listing(section.folder(name.first))?.iter().any(|(listed, _)| *listed == name) {
-            return Ok((Vec::new(), 0));
+        let (listing, mut held) = (self.listing(section.folder(name.first))?, Contents::default());
+        for (_, path) in listing.iter().filter(|(listed, _)| *listed == name) {
+            let pack = self.pack(path)?;
+            let values = pack.frames.values().filter_map(Frame::value::<(Slot, T)>);
+            held.slots.extend(values.filter(|(slot, value)| fits(*slot, value)).map(|it| it.0));
+            held.bytes += pack.memory;
+            held.is_partly_unread |= pack.is_passed_over;
         }
-        let pack = self.pack(&section.path(name))?;
-        let values = pack.frames.values().filter_map(Frame::value::<(Slot, T)>);
-        let slots = values.filter(|(slot, value)| fits(*slot, value)).map(|(slot, _)| slot);
-        Ok((slots.collect(), pack.memory))
+        held.slots.sort_unstable();
+        held.slots.dedup();
+        Ok(held)
     }
 
     /// Whether a spilled pack holds a value at `slot` that `fits`. That pack is then in the catalogue,
@@ -258,10 +334,10 @@ impl Packs {
         self.seen.lock().listings.pop(&folder);
         let listing = self.listing(folder.clone())?;
         let names: BTreeSet<_> = listing.iter().map(|(name, _)| *name).collect();
-        let is_listed = |path: &str| PackName::parse(path).is_some_and(|it| names.contains(&it));
+        let paths: BTreeSet<_> = listing.iter().map(|(_, path)| path).collect();
         let mut seen = self.seen.lock();
         let cached = seen.packs.iter().filter(|(path, _)| folder_of(path) == folder);
-        let stale = cached.filter(|(path, pack)| is_listed(path) == pack.frames.is_empty());
+        let stale = cached.filter(|(path, pack)| paths.contains(path) == pack.frames.is_empty());
         for path in Vec::from_iter(stale.map(|(path, _)| path.clone())) {
             seen.packs.pop(&path);
         }
@@ -414,11 +490,13 @@ impl Packs {
 
     /// What is wrong with the archive, if anything.
     pub fn alarm(&self) -> Option<String> {
+        // This one stops thinning, so it comes before other packs.
+        let of_second = self.failed_second_copy().map(|error| error.to_string());
         let seen = self.seen.lock();
         let of_one = seen.unreadable.worst().map(|(path, failed)| {
             failure(failed.action, path, io::Error::other(&*failed.cause)).to_string()
         });
-        seen.write_fault.clone().or_else(|| seen.read_fault.clone()).or(of_one)
+        seen.write_fault.clone().or_else(|| seen.read_fault.clone()).or(of_second).or(of_one)
     }
 
     pub fn bytes_put(&self) -> u64 {
@@ -430,8 +508,7 @@ impl Packs {
             return Ok(listing.clone());
         }
         let (names, changes) = self.read("list", &folder, || self.archive.list(&folder))?;
-        let parse = |name: &String| Some((PackName::parse(name)?, format!("{folder}/{name}")));
-        let listing = Arc::new(names.iter().filter_map(parse).collect::<Listing>());
+        let listing = Arc::new(packs_among(&folder, &names));
         let mut seen = self.seen.lock();
         if seen.changes == changes {
             seen.listings.put(folder, listing.clone());
@@ -443,8 +520,8 @@ impl Packs {
         if let Some(pack) = self.seen.lock().packs.get(name) {
             return Ok(pack.clone());
         }
-        if self.seen.lock().unreadable.get(name).is_some_and(|failed| failed.is_passed_over) {
-            return Ok(Arc::default());
+        if self.is_passed_over(name) {
+            return Ok(Arc::new(Pack { is_passed_over: true, ..Pack::default() }));
         }
         let (bytes, changes) = self.read("read", name, || self.archive.get(name))?;
         let scan = Scan::new(name, bytes.as_ref().unwrap_or(&Default::default()))?;
@@ -455,7 +532,11 @@ impl Packs {
         }
         let memory = bytes.map_or(0, |bytes| bytes.len()) + (1 + count) * 200;
         let frames = frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
-        let pack = Arc::new(Pack { frames: frames.collect(), memory: memory as u64 });
+        let pack = Arc::new(Pack {
+            frames: frames.collect(),
+            memory: memory as u64,
+            is_passed_over: false,
+        });
         let mut seen = self.seen.lock();
         if seen.changes == changes {
             seen.packs.put(name.to_owned(), pack.clone());
@@ -520,6 +601,11 @@ impl Packs {
         }
         outcome
     }
+}
+
+fn packs_among(folder: &str, names: &[String]) -> Listing {
+    let parse = |name: &String| Some((PackName::parse(name)?, format!("{folder}/{name}")));
+    names.iter().filter_map(parse).collect()
 }
 
 fn failure(action: &'static str, name: &str, cause: io::Error) -> Error {

@@ -1,4 +1,4 @@
-//! The packs and folders of the archive that could not be read, each until it has been read, written or deleted.
+//! The packs and folders of the archive that could not be read, each until it has been read or deleted.
 //!
 //! They are named, withhold the cue, and are tried again by maintenance alone. A pack that keeps failing
 //! while the rest of the archive answers is **passed over**: readers take it for an empty one, so what it
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rangemap::RangeSet;
 
 use super::name::PackName;
-use crate::retry::Retry;
+use crate::retry::{LONGEST_GAP, Retry};
 
 /// How many tries of a pack must fail before it is passed over. They take about 25 s.
 const TRIES: u32 = 9;
@@ -21,9 +21,12 @@ pub(super) struct Unreadable {
     paths: BTreeMap<String, Failed>,
     /// The slots of all packs that have been passed over.
     passed_over: RangeSet<u64>,
-    /// The packs that may hold second copies of those, and have never been read. They are not passed over
+    /// The packs that may hold second copies, and have not been read since they were put. They are not passed over
     /// in turn, or an archive that gives back nothing would have the log downloaded without end.
     unproven: BTreeSet<String>,
+    /// How many steps there have been, and the passed-over pack whose turn came last.
+    steps: u64,
+    last_turn: String,
 }
 
 pub(super) struct Failed {
@@ -56,11 +59,21 @@ impl Unreadable {
         }
     }
 
-    pub fn note_put(&mut self, path: &str, name: PackName) {
-        self.paths.remove(path);
-        if self.passed_over.overlaps(&name.slots()) {
+    /// Says whether the pack must be read back. That it could be written does not show that it can be read.
+    pub fn note_put(&mut self, path: &str, name: PackName, is_second: bool) -> bool {
+        let is_unproven =
+            is_second || self.paths.contains_key(path) || self.passed_over.overlaps(&name.slots());
+        if is_unproven {
             self.unproven.insert(path.to_owned());
         }
+        if let Some(failed) = self.paths.get_mut(path) {
+            (failed.is_passed_over, failed.retry.wait) = (false, 0);
+        }
+        is_unproven
+    }
+
+    pub fn failed_second_copies(&self) -> impl Iterator<Item = (&String, &Failed)> {
+        self.unproven.iter().filter_map(|path| self.paths.get_key_value(path))
     }
 
     pub fn note_deletion(&mut self, path: &str) {
@@ -70,21 +83,34 @@ impl Unreadable {
 
     /// Counts a step, and gives the paths to try again. Those that have failed least come first.
     pub fn due(&mut self) -> Vec<String> {
+        self.steps += 1;
+        if self.steps.is_multiple_of(LONGEST_GAP) {
+            self.wake_next_passed_over();
+        }
         let due = self.paths.iter_mut().filter_map(|(path, failed)| {
             failed.retry.step().then(|| (failed.retry.failures, path.clone()))
         });
         BTreeSet::from_iter(due).into_iter().map(|(_, path)| path).collect()
     }
 
+    /// They may stay for ever, and together must not take more of the maintenance's time than one. So they
+    /// take turns, and the first that can be read wakes all.
+    fn wake_next_passed_over(&mut self) {
+        let passed_over = self.paths.iter_mut().filter(|(_, failed)| failed.is_passed_over);
+        if let Some((path, failed)) = passed_over.min_by_key(|(path, _)| **path <= self.last_turn) {
+            failed.retry.wait = 0;
+            self.last_turn.clone_from(path);
+        }
+    }
+
     /// Notes a try that has failed, and says whether the pack should now be [passed over](Self::pass_over).
     pub fn note_failed_try(&mut self, path: &str, others_answer: bool) -> bool {
-        let passed_over = self.paths.values().filter(|it| it.is_passed_over).count() as u64;
         let Some(failed) = self.paths.get_mut(path) else { return false };
         failed.retry.fail();
         failed.failures_alone = if others_answer { failed.failures_alone + 1 } else { 0 };
         if failed.is_passed_over {
-            // They may stay for ever, and together must not take more of the maintenance's time than one.
-            failed.retry.wait *= passed_over;
+            // It waits for its turn.
+            failed.retry.wait = u64::MAX;
         }
         failed.failures_alone >= TRIES
             && !failed.is_passed_over

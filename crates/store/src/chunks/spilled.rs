@@ -17,7 +17,7 @@ use crate::{
     Result, Store,
     archive::{
         name::{FOLDER_SLOTS, PackName},
-        packs::{Packs, Section},
+        packs::{Contents, Packs, Section},
     },
     foreign::is_of_another_log,
     losses::Loss,
@@ -68,14 +68,17 @@ impl Chunks {
     /// forger can have taken any, it looks no further than `doubted`, which keeps a read cheap.
     fn check_pack(&self, name: PackName, mut doubted: Range<u64>, store: &Store) -> Result<u64> {
         let fits = |slot, it: &Stored| !is_of_another_log(store.blocks(), slot, &it.header);
-        let (held, bytes) = store.packs.slots_in(Section::Spilled, name, fits)?;
+        let Contents { slots: held, bytes, is_partly_unread } =
+            store.packs.slots_in(Section::Spilled, name, fits)?;
         // A pack that was swept meanwhile is released by now.
         let released = self.released();
         if name.names(&held) || name.last < released {
             return Ok(bytes);
         }
         if !name.may_name(&held) {
-            self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
+            if !is_partly_unread {
+                self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
+            }
             doubted = name.slots();
         }
         for slot in doubted.map(Slot).filter(|slot| held.binary_search(slot).is_err()) {

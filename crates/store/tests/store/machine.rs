@@ -3,7 +3,7 @@
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -37,11 +37,19 @@ impl Machine {
 
     pub fn with(disk: MemoryDisk, settings: Settings) -> Self {
         let disk = Arc::new(disk);
-        let (down, full, refuses_packs, remote, calls) = Default::default();
+        let (down, full, refuses_packs, refused, remote, calls) = Default::default();
         let folder = FolderArchive::new(disk.clone());
         Self {
             disk,
-            archive: Arc::new(FickleArchive { folder, down, full, refuses_packs, remote, calls }),
+            archive: Arc::new(FickleArchive {
+                folder,
+                down,
+                full,
+                refuses_packs,
+                refused,
+                remote,
+                calls,
+            }),
             settings,
         }
     }
@@ -114,6 +122,7 @@ pub struct FickleArchive {
     down: AtomicBool,
     full: AtomicBool,
     refuses_packs: AtomicBool,
+    refused: Mutex<Vec<String>>,
     remote: AtomicBool,
     calls: AtomicU64,
 }
@@ -130,6 +139,12 @@ impl FickleArchive {
     /// Has it give back no pack, though it answers all else.
     pub fn set_refusing_packs(&self, refuses: bool) {
         self.refuses_packs.store(refuses, Relaxed);
+    }
+
+    /// Has it give back nothing under these names, whatever is put there.
+    pub fn set_refusing(&self, paths: &[String]) {
+        let names = paths.iter().map(|path| path.trim_start_matches("archive/").to_owned());
+        *self.refused.lock().unwrap() = names.collect();
     }
 
     pub fn set_remote(&self) {
@@ -159,7 +174,8 @@ impl Archive for FickleArchive {
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        if self.refuses_packs.load(Relaxed) && name.contains('/') {
+        let is_refused = self.refused.lock().unwrap().iter().any(|it| it == name);
+        if is_refused || self.refuses_packs.load(Relaxed) && name.contains('/') {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         self.reach()?.get(name)

@@ -11,18 +11,18 @@ use crate::{
 };
 
 /// More steps than it takes to pass over a pack, or to repeat any read.
-const STEPS_TO_RETRY: usize = 300;
+pub const STEPS_TO_RETRY: usize = 300;
 
-fn history() -> History {
+pub fn history() -> History {
     History::partly_unclean(2 * BLOCKS + 1, 300)
 }
 
-fn steps(validator: &mut Validator, count: usize) {
+pub fn steps(validator: &mut Validator, count: usize) {
     (0..count).for_each(|_| validator.step());
 }
 
 /// A validator whose scrub has read everything, and rests.
-fn rested<'a>(machine: &'a Machine, history: &'a History, role: Role) -> Validator<'a> {
+pub fn rested<'a>(machine: &'a Machine, history: &'a History, role: Role) -> Validator<'a> {
     let mut validator = Validator::start(machine, history, role, BLOCKS);
     steps(&mut validator, 30);
     assert!(validator.gives_the_cue() && !validator.store.health().is_in_first_pass);
@@ -34,7 +34,7 @@ fn spoil(machine: &Machine, path: &str) {
     machine.disk.fail_reads(Some(ReadFault::BadSectorUntilReplaced(path.into(), all)));
 }
 
-fn names(validator: &Validator, path: &str) -> bool {
+pub fn names(validator: &Validator, path: &str) -> bool {
     let health = validator.store.health();
     let mut alarms = health.read_alarm.iter().chain(&health.archive_alarm);
     alarms.any(|alarm| alarm.contains(path.trim_start_matches("archive/")))
@@ -49,7 +49,7 @@ fn scrub_until_named(validator: &mut Validator, path: &str) {
     assert!(!validator.gives_the_cue(), "it gives the cue without {path}");
 }
 
-fn step_to_the_cue(validator: &mut Validator) {
+pub fn step_to_the_cue(validator: &mut Validator) {
     let has_cue = (0..2 * STEPS_TO_RETRY).any(|_| {
         validator.step();
         validator.gives_the_cue() && !validator.store.health().is_in_first_pass
@@ -58,7 +58,7 @@ fn step_to_the_cue(validator: &mut Validator) {
 }
 
 /// Says whether no read has failed.
-fn ask_for_all_chunks(validator: &Validator, history: &History) -> bool {
+pub fn ask_for_all_chunks(validator: &Validator, history: &History) -> bool {
     let mut slots = (0..history.blocks[BLOCKS].block.end_slot().0).zip(&history.slots);
     slots.all(|(slot, batch)| validator.store.chunk(&batch.header, Slot(slot)).is_ok())
 }
@@ -188,4 +188,32 @@ fn an_archive_that_gives_back_no_pack_does_not_have_the_log_downloaded_without_e
     machine.archive.set_refusing_packs(false);
     steps(&mut validator, 2 * STEPS_TO_RETRY);
     await_the_cue(validator).unwrap();
+}
+
+#[test]
+fn many_packs_that_were_passed_over_are_used_again_as_soon_as_one() {
+    let history = history();
+    let (machine, _) = aged(Role::Thins, &history);
+    let mut validator = rested(&machine, &history, Role::Thins);
+    let packs = machine.files_in("archive/log/");
+    machine.archive.set_refusing(&packs);
+    // No peer helps, as if the outage had struck them all.
+    (0..4 * STEPS_TO_SCRUB).for_each(|_| validator.maintain());
+    assert!(packs.len() > 10 && ask_for_all_chunks(&validator, &history));
+
+    machine.archive.set_refusing(&[]);
+    (0..STEPS_TO_RETRY).for_each(|_| validator.maintain());
+    assert_eq!(validator.store.health().archive_alarm, None);
+}
+
+#[test]
+fn a_spilled_pack_that_was_passed_over_is_not_called_damaged() {
+    let history = history();
+    let (machine, _) = aged(Role::OnlyVotes, &history);
+    let mut validator = rested(&machine, &history, Role::OnlyVotes);
+    machine.archive.set_refusing(&machine.files_in("archive/spilled/")[..1]);
+    (0..STEPS_TO_SCRUB + STEPS_TO_RETRY).for_each(|_| validator.maintain());
+    let health = validator.store.health();
+    assert!(health.lost_spilled > 0);
+    assert_eq!(health.damaged_files, [""; 0]);
 }

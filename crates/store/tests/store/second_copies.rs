@@ -1,0 +1,121 @@
+//! What a pack held is restored, and comes to be archived under the name of that very pack.
+
+use tidelog_core::Slot;
+use tidelog_store::{Disk, Retention, Settings};
+
+use crate::{
+    cue::{BLOCKS, STEPS_TO_SCRUB},
+    history::{History, settings},
+    machine::Machine,
+    unreadable::{STEPS_TO_RETRY, ask_for_all_chunks, names, rested, step_to_the_cue, steps},
+    validator::{Role, Validator},
+};
+
+/// A machine that has thinned much of the history, and the first of its packs.
+fn thinned(history: &History, retention: Retention) -> (Machine, String) {
+    let budgets = Settings { chunk_budget: 64_000, log_budget: Some(12_000), ..settings() };
+    let machine = Machine::new(Settings { retention, ..budgets });
+    let mut validator = Validator::start(&machine, history, Role::Thins, 0);
+    (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
+    drop(validator);
+    let first = machine.files_in("archive/log/").remove(0);
+    (machine, first)
+}
+
+/// A validator that has passed over the first of the `refused` packs, and has its slots on the disk again.
+fn repaired<'a>(machine: &'a Machine, history: &'a History, refused: &[String]) -> Validator<'a> {
+    let mut validator = rested(machine, history, Role::Thins);
+    machine.archive.set_refusing(refused);
+    steps(&mut validator, STEPS_TO_SCRUB);
+    step_to_the_cue(&mut validator);
+    assert!(names(&validator, &refused[0]));
+    validator
+}
+
+/// Lets the log grow until the repairs have had their turn to be thinned.
+fn grow(validator: &mut Validator) {
+    for _ in 0..BLOCKS / 4 {
+        validator.take_part_in_a_block();
+    }
+    steps(validator, 2 * STEPS_TO_RETRY);
+}
+
+fn history() -> History {
+    History::of(2 * BLOCKS + 1, 300)
+}
+
+#[test]
+fn repairs_are_not_archived_under_a_name_that_cannot_be_read() {
+    let history = history();
+    for restarts in [false, true] {
+        let (machine, pack) = thinned(&history, Retention::Thin);
+        let mut validator = repaired(&machine, &history, std::slice::from_ref(&pack));
+        if restarts {
+            validator = validator.restart();
+        }
+        grow(&mut validator);
+        assert!(validator.store.log().needs_archive(Slot(0)) && validator.gives_the_cue());
+        assert!(ask_for_all_chunks(&validator, &history) && names(&validator, &pack));
+        assert_eq!(validator.first_unserved(), None);
+        assert_eq!(machine.files_in(&pack), [pack.clone(), format!("{pack}-2")]);
+    }
+}
+
+#[test]
+fn repairs_stay_on_the_disk_until_their_pack_has_been_read() {
+    let history = history();
+    for restarts in [false, true] {
+        let (machine, pack) = thinned(&history, Retention::Thin);
+        let second = format!("{pack}-2");
+        let mut validator = repaired(&machine, &history, &[pack.clone(), second.clone()]);
+        if restarts {
+            validator = validator.restart();
+        }
+        grow(&mut validator);
+        assert!(!validator.store.log().needs_archive(Slot(0)));
+        assert!(!validator.gives_the_cue() && names(&validator, &second));
+        let archived = validator.store.health().archived_bytes;
+        steps(&mut validator, STEPS_TO_SCRUB);
+        assert_eq!(validator.store.health().archived_bytes, archived);
+
+        machine.archive.set_refusing(&[pack]);
+        steps(&mut validator, STEPS_TO_RETRY);
+        assert!(validator.store.log().needs_archive(Slot(0)) && validator.gives_the_cue());
+        assert_eq!(validator.first_unserved(), None);
+    }
+}
+
+#[test]
+fn a_whole_pack_that_was_unreadable_for_a_while_is_not_overwritten_by_a_thinned_one() {
+    let history = history();
+    for is_over in [false, true] {
+        let (mut machine, pack) = thinned(&history, Retention::Whole);
+        machine.settings.retention = Retention::Thin;
+        let content = || machine.disk.read(&pack, 0, usize::MAX).unwrap();
+        let whole = content();
+        let mut validator = repaired(&machine, &history, std::slice::from_ref(&pack));
+        if is_over {
+            machine.archive.set_refusing(&[]);
+            steps(&mut validator, STEPS_TO_RETRY);
+        }
+        grow(&mut validator);
+        assert!(validator.store.log().needs_archive(Slot(0)) && validator.gives_the_cue());
+        assert!(content() == whole, "it was overwritten");
+    }
+}
+
+#[test]
+fn stand_ins_are_not_put_under_a_name_that_cannot_be_read() {
+    let history = History::partly_unclean(2 * BLOCKS + 1, 300);
+    let (machine, _) = crate::cue::aged(Role::OnlyVotes, &history);
+    let mut validator = rested(&machine, &history, Role::OnlyVotes);
+    // The first round leaves packs of stand-ins. Those that replace them in the second have the same slots.
+    for _ in 0..2 {
+        machine.archive.set_refusing(&machine.files_in("archive/spilled/"));
+        steps(&mut validator, 5 * STEPS_TO_SCRUB);
+        assert!(validator.gives_the_cue(), "{:?}", validator.store.health());
+        assert_eq!(validator.first_unserved(), None);
+    }
+    assert!(machine.files_in("archive/spilled/").iter().any(|path| path.ends_with("-2")));
+    assert_eq!(validator.store.health().damaged_files, [""; 0]);
+}

@@ -1,0 +1,21 @@
+# Repairs were archived under the name that could not be read
+
+## How it showed
+A tester found it, on real processes. A bucket answered 500 for one key, also after a put. The pack was [passed over](bug-cue-despite-unreadable-files.md) and its slots were restored.
+Later, thinning put them under the same key and deleted the copy on the disk. The alarm ended and the cue stayed. With that at two validators, replacing a third disk lost saved transactions.
+
+An independent review found, by reading, that the same put could replace a whole pack with a thinned one after `keep` had changed. That left the chunk that is owed, but not the batch.
+
+## Cause
+A pack's name depends on its slots alone, and a put was taken to show that the name could be read.
+
+## Fix
+A put lists its folder first, so it needs no memory of what failed before a restart. If the name is taken, it reads that pack, and waits until it has been read or passed over.
+One that is passed over is kept, and so is a sound pack of the log that is larger than the new one. The new pack then gets a number after its name.
+A second copy is read back before the put counts as done. So the segment stays, and the cue stays away, until the archive has shown that it gives the slots back.
+
+## Test
+The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, and for stand-ins.
+
+## Cost
+See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.
