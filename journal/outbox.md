@@ -34,7 +34,7 @@ disk whose power a test can cut at any write. The index is only derived from the
 - **Keys on the disk.** A hash map is the fastest index, at 0.7 µs a key. But for the 25 million keys that fill about the default budget it
   peaked at 1.7 GB, and stalled for 1.4 s as it grew (once, on a busy machine). It would also have to read every record at a start. With the index,
   an outbox of 2 million payments opens in 17 to 25 ms, and the whole gateway took 261 MB after 3 million and 297 MB after 12 million.
-- **One proof for neighbours.** A receipt has up to about 10 KB, which would be 500 MB a second. Payments that lie side by side share one stored proof, and each
+- **One proof for neighbours.** A receipt has about 10 KB in a usual batch, which would be 500 MB a second. Payments that lie side by side share one stored proof, and each
   receipt is cut from it on demand. All in all a payment then takes 440 to 590 bytes.
 - **The expiry is chosen at sending, and not at acceptance.** That is a second small record for each group. In return a gateway takes payments with no validator in
   reach, and they do not age in its queue.

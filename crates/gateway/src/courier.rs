@@ -206,18 +206,12 @@ impl Courier {
 
     /// While the disk has no room it waits, and so no further receipts pile up in memory.
     pub async fn settle(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
-        // A lone seal is no payment.
-        for settlement in settlements.iter().filter(|it| it.validity() != Some(NEVER_VALID)) {
-            let counter = match settlement.outcome(0) {
-                Outcome::Saved(_) => &self.metrics.saved,
-                Outcome::Expired => &self.metrics.expired,
-            };
-            counter.inc_by(settlement.count() as u64);
-        }
         let (mut rest, mut has_waited) = (settlements, false);
-        while let Some((refusal, left)) =
-            self.outbox.call(move |outbox, now| settle_what_fits(outbox, rest, now)).await?
-        {
+        loop {
+            let metrics = self.metrics.clone();
+            let call =
+                move |outbox: &mut Outbox, now| settle_what_fits(outbox, rest, now, &metrics);
+            let Some((refusal, left)) = self.outbox.call(call).await? else { return Ok(()) };
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!(
                     "payments stay pending until their proofs have room; grow the disk, or wait for --keep-hours"
@@ -231,15 +225,16 @@ impl Courier {
             rest = left;
             sleep(PAUSE).await;
         }
-        Ok(())
     }
 }
 
 /// Returns the settlements from the first that finds no room, and why that is.
+/// The others are counted here, so that the metric has them before their answers go out.
 fn settle_what_fits(
     outbox: &mut Outbox,
     mut settlements: Vec<Settlement>,
     now: u64,
+    metrics: &Metrics,
 ) -> Result<Option<(Refusal, Vec<Settlement>)>, Refusal> {
     for (at, settlement) in settlements.iter().enumerate() {
         match outbox.settle(settlement.clone(), now) {
@@ -247,6 +242,14 @@ fn settle_what_fits(
                 return Ok(Some((refusal, settlements.split_off(at))));
             }
             settled => settled?,
+        }
+        let counter = match settlement.outcome(0) {
+            Outcome::Saved(_) => &metrics.saved,
+            Outcome::Expired => &metrics.expired,
+        };
+        // A lone seal is no payment.
+        if settlement.validity() != Some(NEVER_VALID) {
+            counter.inc_by(settlement.count() as u64);
         }
     }
     Ok(None)
@@ -275,4 +278,36 @@ pub async fn pause(what: &str, error: &tidelog_client::Error, has_failed: &mut b
         tracing::warn!(%error, "cannot {what}; trying again");
     }
     sleep(PAUSE).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidelog_core::Digest;
+    use tidelog_store::{Disk, MemoryDisk};
+
+    use super::*;
+    use crate::outbox::Limits;
+
+    /// One that waits is offered again, also by a courier that has started anew.
+    #[test]
+    fn a_settlement_is_counted_only_once_it_has_room() {
+        let (memory, folder) = (Arc::new(MemoryDisk::new(0)), tempfile::tempdir().unwrap());
+        std::fs::create_dir(folder.path().join("identity")).unwrap();
+        memory.leave_room(1_250_000);
+        let disk: Arc<dyn Disk> = memory;
+        Outbox::create(&disk, Digest::ZERO).unwrap();
+        let limits = Limits { pending_bytes: 1 << 20, disk_bytes: 1_000_000, keep: Duration::MAX };
+        let mut outbox = Outbox::open(disk, folder.path(), Digest::ZERO, limits).unwrap();
+        outbox.pass_check(Standing::Checked).unwrap();
+        outbox.accept(&[outbox.identity().draft("key", &[], b"1").unwrap()], 0).unwrap();
+        let small = outbox.stamp(Validity::after(Slot(0), 100)).unwrap()[0].bytes().clone();
+
+        let both = [small, vec![0; 2_000_000].into()].map(|it| Settlement::expired(vec![it]));
+        let metrics = Metrics::new(limits);
+        let (refusal, left) =
+            settle_what_fits(&mut outbox, both.into(), 0, &metrics).unwrap().unwrap();
+        assert_eq!((refusal, left.len(), metrics.expired.get()), (Refusal::Full, 1, 1));
+    }
 }

@@ -34,11 +34,8 @@ impl Outbox {
         }
     }
 
-    /// Makes room for the `new` payments of one request, and for the settlements of those and of all that is pending.
+    /// Makes room on the disk for the `new` payments of one request, and for the settlements of those and of all that is pending.
     pub(super) fn make_room(&mut self, new: &[(KeyHash, Draft)]) -> Result<(), Refusal> {
-        if self.pending.weight() >= self.limits.pending_bytes {
-            return Err(Refusal::Busy);
-        }
         let twice = new.iter().map(|(_, it)| it.0.bytes().len() as u64 + pending::weight(&it.0));
         let request = twice.sum::<u64>() + pending::PROOF_BYTES;
         // One request may pass the budget by a 16th. So a single payment fits unless the outbox is full.

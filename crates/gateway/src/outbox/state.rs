@@ -191,6 +191,10 @@ impl Outbox {
         for (key, draft) in keys.iter().zip(drafts) {
             let known = self.find(*key)?;
             if known.is_none() && new_keys.insert(*key) {
+                // A request that waits comes again and again, so its other keys are not looked up for nothing.
+                if self.pending.weight() >= self.limits.pending_bytes {
+                    return Err(Refusal::Busy);
+                }
                 new.push((*key, draft.clone()));
             }
             settled.push(match known {

@@ -91,7 +91,8 @@ fn a_request_that_is_too_large_for_the_rest_of_the_disk_is_refused_but_its_payme
     while next <= first + 500 {
         let before = next;
         assert_eq!(burst(&mut outbox, &mut next, 1, 150), Refusal::Busy);
-        assert!(next > before);
+        // Each reserves 16 KiB for its proof, of under a megabyte that shrinks with every turn.
+        assert!(next - before >= 35, "{}", next - before);
         settle_all(&mut outbox);
     }
 }
@@ -180,6 +181,21 @@ fn no_proof_is_so_large_that_its_payment_must_wait() {
     let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
     request(&mut outbox, &mut 0, 100, 250).unwrap();
     for payment in outbox.stamp(validity(0)).unwrap() {
+        let settled = outbox.settle(saved_with(&proof, &payment), 0);
+        assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
+        outbox.sync().unwrap();
+    }
+}
+
+/// Honest validators make this proof when another client loads lines of 200 bytes in bulk.
+#[test]
+#[should_panic(expected = "known issue")]
+fn single_payments_beside_a_bulk_load_need_not_wait() {
+    let proof = proof_of_last(4, 10_000, 200);
+    let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
+    burst(&mut outbox, &mut 0, 1, 250);
+    while !outbox.stamp(validity(0)).unwrap().is_empty() {}
+    for payment in outbox.unsettled() {
         let settled = outbox.settle(saved_with(&proof, &payment), 0);
         assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
         outbox.sync().unwrap();

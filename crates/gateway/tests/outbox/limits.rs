@@ -24,6 +24,19 @@ fn while_too_much_is_pending_only_known_keys_are_answered() {
     assert!(matches!(offer(&mut outbox, "new", 0), Ok(Answer::Pending { new: true, .. })));
 }
 
+/// It is offered again and again while it waits, on the thread that all other requests need.
+#[test]
+fn a_request_that_must_wait_for_memory_is_looked_up_no_further_than_its_first_new_key() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open_with(Limits { pending_bytes: 1, ..LIMITS }).unwrap();
+    pay(&mut outbox, 0..10, 0).unwrap();
+    offer(&mut outbox, "pending", 0).unwrap();
+    let draft = |key: u64| outbox.identity().draft(&key.to_string(), &[], b"1").unwrap();
+    let (drafts, reads) = (Vec::from_iter((0..=10).rev().map(draft)), folder.disk.reads());
+    assert_eq!(outbox.accept(&drafts, 0).unwrap_err(), Refusal::Busy);
+    assert_eq!(folder.disk.reads(), reads);
+}
+
 #[test]
 fn a_full_outbox_refuses_payments_until_its_oldest_keys_are_old_enough() {
     let folder = Folder::new(0);

@@ -27,7 +27,7 @@ pub const FOLDER: &str = "pending";
 /// About what a payment takes in memory beside its bytes.
 const OVERHEAD_BYTES: u64 = 256;
 /// What is reserved for the proof of a group, whose payments mostly share one. It is no bound: a group
-/// can be scattered, and a liar can make a proof of megabytes.
+/// can be scattered, and in a large batch of small transactions a proof has tens of KB, or even megabytes.
 pub const PROOF_BYTES: u64 = 16 << 10;
 
 /// The future outcome of a pending payment.
