@@ -25,6 +25,10 @@ A tester found both, on real processes.
   Now a command tries the rights that it needs (`Client::try_right`). Until a validator gives them all it makes do with the best, and goes on asking.
 - With the wrong `--ca` a follower waited for ever, and under `--json` in silence. Now it exits if the certificate is not trusted, as it used to, and always says why it waits.
 
+A later tester, on real processes, found that one home is not enough. If one validator lets a gateway submit and only another lets it read, or its home only votes, up to two reads in three got 503.
+So did those of a gateway that may only read, and started early. Now a read asks every validator once before any denial counts against it, so one that all deny takes n tries to end, and not f + 1.
+`a_gateway_pays_at_one_validator_and_reads_at_the_only_one_that_lets_it` shows it.
+
 ## Tests
 
 `a_gateway_and_a_follower_start_while_their_url_does_not_answer` and `a_gateway_finds_the_only_validator_that_admits_it_though_that_starts_later`. Both failed without the fix.

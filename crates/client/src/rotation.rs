@@ -4,6 +4,7 @@
 //! once f + 1 have failed it with no progress between, since one of those is honest. But once a page was
 //! cut off at home, denials do not count: the read must get back there, since no other may admit it. That is
 //! not so for another validator, or one liar could hold for hours a reader whom all honest ones deny.
+//! Nor does a denial count in the first round, until a page is cut off: perhaps only the last admits this reader.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -29,6 +30,8 @@ pub struct Rotation {
     hopeless: BTreeSet<ValidatorId>,
     /// Whether an attempt at home was cut off since then.
     was_cut_off: bool,
+    /// Those that have been asked since then. After a cut-off, all count as asked.
+    asked: BTreeSet<ValidatorId>,
     /// Whose failure has counted since then, and those of them who failed before an attempt was cut off. A page
     /// that needs longer takes several rounds, and one that is down must not count anew in each.
     counted: BTreeSet<ValidatorId>,
@@ -47,6 +50,7 @@ impl Rotation {
             failures: 0,
             hopeless: BTreeSet::new(),
             was_cut_off: false,
+            asked: BTreeSet::new(),
             counted: BTreeSet::new(),
             excused: BTreeSet::new(),
             stand_ins: BTreeSet::new(),
@@ -60,6 +64,7 @@ impl Rotation {
     pub fn forget_failures(&mut self) {
         (self.failures, self.was_cut_off) = (0, false);
         self.hopeless.clear();
+        self.asked.clear();
         self.counted.clear();
         self.excused.clear();
     }
@@ -69,6 +74,7 @@ impl Rotation {
     pub fn fail(&mut self, error: &Error, advanced: bool) -> bool {
         self.readmit();
         let failed = self.present();
+        let is_first = self.asked.insert(failed);
         match error {
             // A follower waits until it may ask the others again.
             Error::VoteOnly { .. } if self.candidates.len() == 1 => {
@@ -79,7 +85,9 @@ impl Rotation {
                 self.left_out.push((self.candidates.remove(0), Instant::now()));
                 return true;
             }
-            Error::Denied { .. } if self.was_cut_off => _ = self.hopeless.insert(failed),
+            Error::Denied { .. } if self.was_cut_off || is_first => {
+                _ = self.hopeless.insert(failed)
+            }
             Error::Denied { .. } | Error::FalseAnswer { .. } => {
                 self.hopeless.insert(failed);
                 self.count(failed);
@@ -111,6 +119,7 @@ impl Rotation {
     pub fn cut_off(&mut self, home: ValidatorId) {
         self.was_cut_off |= self.present() == home;
         self.hopeless.remove(&self.present());
+        self.asked.extend(&self.candidates);
         self.excused.clone_from(&self.counted);
         self.candidates.rotate_left(1);
     }

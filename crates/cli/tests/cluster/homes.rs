@@ -181,3 +181,11 @@ async fn pays_and_reads(app: &App) {
         in_a_row = if send(app.get("/v1/log")).await.0 == 200 { in_a_row + 1 } else { 0 };
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_pays_at_one_validator_and_reads_at_the_only_one_that_lets_it() {
+    let mut cluster = locked([None, Some("'read'"), Some("'submit'"), None]);
+    (0..4).for_each(|node| cluster.start(node));
+    let (_gateway, app) = start(&cluster, &[&["--node", "2"][..], &IDENTITY].concat());
+    pays_and_reads(&app).await;
+}
