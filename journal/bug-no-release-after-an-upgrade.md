@@ -1,4 +1,4 @@
-# After an upgrade, a validator that only votes withheld its cue while a former liar was down (partly open)
+# After an upgrade, a validator that only votes withheld its cue while a former liar was down (open)
 
 ## How it showed
 
@@ -10,24 +10,28 @@ All were upgraded, and the liar stayed down. In 3 runs of 10, the one that only 
 The upgrade [makes it owe](bug-packs-that-were-never-listed.md) the slots that it cannot account for, and it downloads that far. For an unclean one it then needs a stand-in or a release (S7).
 The chunks for a stand-in were gone, and 77a5a8b kept no acks of a release to pass on. It asked for new acks only on the end of its newest block, which it never retrieves. So only two could sign.
 
-## Fix
+The same holds for a validator that downloads, if *another* only votes and f are down. That was found by reading.
 
-While it wants a stand-in, a validator also collects q acks on the prefix that it has retrieved, which it can sign itself. The usual collection stays open beside that one.
-It is a release like any other: it takes q true acks, of signers that have retrieved every slot below. No proof needs the prefix to end with a block, and peers have always signed whichever they were asked for.
+## A fix that was undone
 
-## Test
+While it wanted a stand-in, a validator also collected q acks on the prefix that it had retrieved, which it can sign itself. The tester's case then gave the cue in all of 12 runs.
 
-`one_that_only_votes_is_released_from_its_own_prefix_and_only_by_q_signers`, in `node/tests/reading/stand_ins.rs`, failed before. `one_release_of_its_own_prefix_is_collected_beside_the_usual_one_which_ends_it` holds the bounds.
-The tester's case gave the cue in all of 12 runs, after 6 to 32 s on a busy machine.
+Another tester found a worse bug in that, on real processes. Such a prefix may end inside a block, but a proof asks for acks on the end of the slot's block (C5). A signer that only votes, and has stopped
+inside that block, never gives those. The other proof of an unclean slot is its chunks, and for that release they were deleted, or no stand-in was made.
 
-## Cost
-
-At most one more collection of acks a second, and only while a stand-in is wanted. No message or format changes.
+Two of four validators only voted, and one or both lost a spilled pack and came to the cue. Then the liar went down. Verified reads stopped at an unclean slot of that block until it was back, in 4 runs of 5.
+So the cue was false, where the old bug only withholds one. The change was taken out, and a release ends with a block again (C2).
 
 ## What is left
 
-There may still be fewer than q who can sign, if *another* validator only votes and f are down. A validator that owes such a slot then withholds its cue until one of those is back or downloads.
-That was found by reading, during this fix, and `so_is_one_that_needs_the_ack_of_another_that_only_votes` is expected to fail.
+All of the bug. The cue comes once q can sign: when a validator that was down is back, or all that are up download.
 
-Acks on its own prefix were tried, and are too few there. Two other ways were weighed and not built. To take the peers' word for their release needs a new message, and with f down only one of them may have been released.
+**Untried:** one that only votes could download on to the end of the block, and collect its own release only there. That would not help where another only votes, since acks on its own prefix were too few there.
+
+Two other ways were weighed and not built. To take the peers' word for their release needs a new message, and with f down only one of them may have been released.
 To drop the debt gives a false cue to a validator that did lose that chunk, and whose disk looks the same.
+
+## Tests
+
+In `node/tests/reading/stand_ins.rs`, `one_that_only_votes_is_rid_of_what_peers_have_released_while_f_are_down` and `so_is_one_that_needs_the_ack_of_another_that_only_votes` are expected to fail.
+`what_peers_have_released_stays_owed_until_q_sign_a_new_release` passes, and shows the way out. No test here has the case that undid the fix, so a new attempt needs one.

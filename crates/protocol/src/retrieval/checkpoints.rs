@@ -39,8 +39,6 @@ pub struct Checkpoints {
     open_after: Duration,
     /// The open collection that goes on to q acks.
     releasing: Option<Slot>,
-    /// A shorter one that does so too, on a prefix that this validator can sign itself.
-    releasing_own: Option<Slot>,
     release_after: Duration,
     released: Slot,
     /// The length of the last [`Event::Certified`], and the certified checkpoints beyond it.
@@ -57,7 +55,6 @@ impl Checkpoints {
             open: BTreeMap::new(),
             open_after: Duration::ZERO,
             releasing: None,
-            releasing_own: None,
             release_after: Duration::ZERO,
             released: Slot(0),
             announced: Slot(0),
@@ -79,7 +76,7 @@ impl Checkpoints {
     /// collection costs 2n messages, so they are spaced out: the caller repeats this until it opens.
     pub fn collect(&mut self, slots: Slot, timer: &mut Timer, step: &mut Step) {
         let is_new = !self.open.contains_key(&slots) && !self.ahead.contains_key(&slots);
-        let longest = self.open.keys().copied().rfind(|open| !self.is_releasing(*open));
+        let longest = self.open.keys().copied().rfind(|open| Some(*open) != self.releasing);
         let displaced = longest.filter(|_| self.open.len() >= OPEN);
         if is_new
             && slots > self.announced
@@ -93,20 +90,6 @@ impl Checkpoints {
         }
     }
 
-    /// Also collects q acks on its `retrieved` prefix, unless such a collection is open (rule S7). The
-    /// usual one may lack this validator's own ack for good, since one that only votes stops reading.
-    pub fn collect_own_release(&mut self, retrieved: Slot) {
-        let is_short = self.releasing.is_some_and(|usual| retrieved < usual);
-        if is_short && retrieved > self.released && self.releasing_own.is_none() {
-            self.releasing_own = Some(retrieved);
-            self.open.entry(retrieved).or_default();
-        }
-    }
-
-    fn is_releasing(&self, slots: Slot) -> bool {
-        [self.releasing, self.releasing_own].contains(&Some(slots))
-    }
-
     pub fn handle_ack(
         &mut self,
         signer: ValidatorId,
@@ -115,7 +98,6 @@ impl Checkpoints {
         step: &mut Step,
     ) {
         let Checkpoint { slots, root } = checkpoint;
-        let releasing = self.is_releasing(slots);
         let Some(collection) = self.open.get_mut(&slots) else { return };
         if !collection.heard.insert(signer)
             || !self.verifier.verify(signer, &checkpoint.statement(), &signature)
@@ -124,7 +106,7 @@ impl Checkpoints {
         }
         let acks = collection.acks.entry(root).or_default();
         acks.push(Ack { signer, signature });
-        let count = acks.len();
+        let (count, releasing) = (acks.len(), self.releasing == Some(slots));
         debug_assert!(count <= collection.heard.len(), "each signer counts once");
         if count == self.thresholds.f + 1 {
             self.ahead.insert(slots, Certified { checkpoint, acks: acks.clone() });
@@ -139,12 +121,7 @@ impl Checkpoints {
             self.open.remove(&slots);
             if releasing {
                 debug_assert!(slots > self.released, "the released prefix only grows");
-                self.released = slots;
-                self.releasing.take_if(|usual| *usual == slots);
-                // It is either this one, or shorter and so of no more use.
-                if let Some(own) = self.releasing_own.take() {
-                    self.open.remove(&own);
-                }
+                (self.releasing, self.released) = (None, slots);
                 step.events.push(Event::Released(Certified { checkpoint, acks }));
             }
         }

@@ -136,7 +136,6 @@ impl Retriever {
         let wanted = storage.wanted_stand_ins();
         if let Some(first) = wanted.first() {
             self.releases.ask(*first, &mut self.step);
-            self.checkpoints.collect_own_release(self.buffer.retrieved());
             self.evidence_recalls.extend(wanted.iter().map(|slot| (*slot, Purpose::StandIn)));
         }
     }

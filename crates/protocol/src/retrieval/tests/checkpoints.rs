@@ -145,21 +145,3 @@ fn an_asker_gets_acks_on_the_shortest_32_prefixes_that_it_still_wants() {
     let acks = signer.poll(Slot(50), &OneBlock::new(), &mut at(1));
     assert!(acks.iter().map(|(_, checkpoint, _)| checkpoint.slots.0).eq(3..35));
 }
-
-#[test]
-fn one_release_of_its_own_prefix_is_collected_beside_the_usual_one_which_ends_it() {
-    let mut it = Collector::new();
-    it.poll(100, 0);
-    let collect = |it: &mut Collector, retrieved| {
-        it.checkpoints.collect_own_release(Slot(retrieved));
-        it.open()
-    };
-    assert_eq!([collect(&mut it, 7), collect(&mut it, 8)], [[7, 100], [7, 100]]);
-    it.ack(&[0, 1, 1], 7);
-    assert_eq!(it.open(), [7, 100], "it takes q signers");
-    it.ack(&[2], 7);
-    assert_eq!([collect(&mut it, 7), collect(&mut it, 100)], [[100], [100]]);
-    assert_eq!(collect(&mut it, 8), [8, 100]);
-    it.ack(&[0, 1, 2], 100);
-    assert!(collect(&mut it, 9).is_empty());
-}
