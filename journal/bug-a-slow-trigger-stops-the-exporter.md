@@ -36,3 +36,7 @@ An independent review found this by reading. The watch leaves a call alone if it
 is ended only by the kernel, after about 15 minutes, if that same host name now leads to a server that refuses, or if the password or certificate file cannot be read then.
 Keepalives do not run while bytes are unsent. Before this fix the kernel ended it after 30 s. No row is lost or doubled, and a restart of the exporter ends the wait.
 `a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read` shows the second case, and is expected to fail.
+
+A tester, on real processes, found that one name for both the primary and a refusing standby is enough: the run had not ended after 110 s. By reading, the library tries every address of a name and
+reports the last failure, which the watch takes for its own server's. With the two listed as separate hosts, the run ends after 40 s. A fix would ask only the address that the session is connected to.
+`so_is_one_whose_host_name_leads_to_a_server_that_refuses` is expected to fail. It shows this case where `localhost` has two addresses, and elsewhere that of a name which has moved.

@@ -150,9 +150,10 @@ impl Watch<'_> {
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, ToSocketAddrs};
 
     use clap::{Args, Command, FromArgMatches};
+    use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
     use tokio::time::sleep;
 
     use super::*;
@@ -170,6 +171,19 @@ mod tests {
         let command = Database::augment_args(Command::new("export"));
         let args = [&["", &address], options].concat();
         Database::from_arg_matches(&command.get_matches_from(args)).unwrap()
+    }
+
+    /// Answers like a standby that takes no connections, and tells of each time.
+    fn refuse_all(refuser: TcpListener) -> UnboundedReceiver<()> {
+        let (refused, refusals) = unbounded_channel();
+        std::thread::spawn(move || {
+            for mut connection in refuser.incoming().flatten() {
+                let _ = connection.read(&mut [0; 1000]);
+                let _ = connection.write_all(b"E\0\0\0\x17SFATAL\0C57P03\0Mno\0\0");
+                let _ = refused.send(());
+            }
+        });
+        refusals
     }
 
     #[tokio::test(start_paused = true)]
@@ -212,14 +226,7 @@ mod tests {
     async fn only_the_refusal_of_the_session_s_own_host_keeps_a_call_waiting() {
         let refuser = TcpListener::bind("127.0.0.1:0").unwrap();
         let database = &at(&format!("127.0.0.1:1,{}", refuser.local_addr().unwrap()));
-        let (refused, mut refusals) = tokio::sync::mpsc::unbounded_channel();
-        std::thread::spawn(move || {
-            for mut connection in refuser.incoming().flatten() {
-                let _ = connection.read(&mut [0; 1000]);
-                let _ = connection.write_all(b"E\0\0\0\x17SFATAL\0C57P03\0Mno\0\0");
-                let _ = refused.send(());
-            }
-        });
+        let mut refusals = refuse_all(refuser);
         for (host, is_given_up) in [(0, true), (1, false)] {
             let patience = &Patience::new();
             patience.length.set(Duration::from_millis(1));
@@ -241,6 +248,29 @@ mod tests {
         let watch = Watch { database, session: "", host: 0, table: "", patience: &Patience::new() };
         let write = watch.over(std::future::pending::<Result<()>>());
         timeout(20 * SILENCE, write).await.expect("known issue: it waits on").unwrap_err();
+    }
+
+    /// The refuser is at the name's last address. Where `localhost` has only one that works, this is
+    /// the case of a name that has moved from the vanished machine to the refuser.
+    #[tokio::test]
+    #[should_panic(expected = "known issue")]
+    async fn so_is_one_whose_host_name_leads_to_a_server_that_refuses() {
+        let last = ("localhost", 0).to_socket_addrs().ok().and_then(Iterator::last);
+        let (name, refuser) = match last.map(TcpListener::bind) {
+            Some(Ok(refuser)) => ("localhost", refuser),
+            _ => ("127.0.0.1", TcpListener::bind("127.0.0.1:0").unwrap()),
+        };
+        let database = &at(&format!("{name}:{}", refuser.local_addr().unwrap().port()));
+        let (mut refusals, patience) = (refuse_all(refuser), &Patience::new());
+        patience.length.set(Duration::from_millis(1));
+        let watch = Watch { database, session: "", host: 0, table: "", patience };
+        let write = async {
+            for _ in 0..20 {
+                refusals.recv().await;
+            }
+            Ok(())
+        };
+        assert!(watch.over(write).await.is_err(), "known issue: it waits on");
     }
 
     #[test]

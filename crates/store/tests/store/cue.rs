@@ -196,6 +196,23 @@ fn unclean_batches_do_not_falsify_the_cue_of_a_validator_that_only_votes() {
     walk(Role::OnlyVotes, &partly_unclean(), &["archive/spilled/"]);
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
+    let (history, role) = (clean(), Role::Downloads);
+    let (machine, _) = aged(role, &history);
+    let end = machine.disk.size("log/index").unwrap();
+    machine.disk.write("log/index", end, &[0xa5; 5000]).unwrap();
+    let mut validator = Validator::start(&machine, &history, role, BLOCKS);
+    (0..STEPS_TO_SCRUB).for_each(|_| validator.step());
+    let has_cue_while_idle = validator.gives_the_cue();
+    assert_eq!(validator.first_unserved(), None);
+
+    (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
+    await_the_cue(validator).unwrap();
+    assert!(has_cue_while_idle, "known issue: it waits for slots that were never ordered");
+}
+
 /// Starts, meets the damage and restores, with power for so many `writes`. Says whether that was enough.
 fn restores_within(writes: u64, machine: &Machine, history: &History, role: Role) -> bool {
     let end = machine.disk.changes() + writes;

@@ -37,7 +37,7 @@ impl Machine {
 
     pub fn with(disk: MemoryDisk, settings: Settings) -> Self {
         let disk = Arc::new(disk);
-        let (down, full, refuses_packs, refused, remote, calls) = Default::default();
+        let (down, full, refuses_packs, refused, refusals, remote, calls) = Default::default();
         let folder = FolderArchive::new(disk.clone());
         Self {
             disk,
@@ -47,6 +47,7 @@ impl Machine {
                 full,
                 refuses_packs,
                 refused,
+                refusals,
                 remote,
                 calls,
             }),
@@ -123,6 +124,7 @@ pub struct FickleArchive {
     full: AtomicBool,
     refuses_packs: AtomicBool,
     refused: Mutex<Vec<String>>,
+    refusals: AtomicU64,
     remote: AtomicBool,
     calls: AtomicU64,
 }
@@ -145,6 +147,11 @@ impl FickleArchive {
     pub fn set_refusing(&self, paths: &[String]) {
         let names = paths.iter().map(|path| path.trim_start_matches("archive/").to_owned());
         *self.refused.lock().unwrap() = names.collect();
+    }
+
+    /// How many reads it has refused.
+    pub fn refusals(&self) -> u64 {
+        self.refusals.load(Relaxed)
     }
 
     pub fn set_remote(&self) {
@@ -176,6 +183,7 @@ impl Archive for FickleArchive {
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
         let is_refused = self.refused.lock().unwrap().iter().any(|it| it == name);
         if is_refused || self.refuses_packs.load(Relaxed) && name.contains('/') {
+            self.refusals.fetch_add(1, Relaxed);
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         self.reach()?.get(name)

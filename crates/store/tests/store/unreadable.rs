@@ -1,7 +1,7 @@
 //! Files and packs that stay unreadable. They count as damaged, so there is no cue while one is needed.
 
 use tidelog_core::{Slot, ValidatorId};
-use tidelog_store::{Disk, ReadFault};
+use tidelog_store::{Disk, Maintenance, ReadFault};
 
 use crate::{
     cue::{BLOCKS, STEPS_TO_SCRUB, aged, await_the_cue},
@@ -216,4 +216,24 @@ fn a_spilled_pack_that_was_passed_over_is_not_called_damaged() {
     let health = validator.store.health();
     assert!(health.lost_spilled > 0);
     assert_eq!(health.damaged_files, [""; 0]);
+}
+
+/// Each such read would take a bucket's 30 s if it hung. The store has no clock, so this counts them.
+#[test]
+#[should_panic(expected = "known issue")]
+fn thinning_waits_for_no_further_read_of_a_pack_that_has_failed() {
+    let history = history();
+    let (machine, _) = aged(Role::Thins, &history);
+    let mut validator = rested(&machine, &history, Role::Thins);
+    let pack = &machine.files_in("archive/log/")[..1];
+    machine.archive.set_refusing(pack);
+    scrub_until_named(&mut validator, &pack[0]);
+
+    let (log, before) = (validator.store.log(), machine.archive.refusals());
+    log.append(&history.entries(log.len().0..history.slots.len() as u64)).unwrap();
+    assert!(!log.has_room());
+    while validator.store.maintain(Maintenance::Archive).unwrap() && !log.has_room() {}
+    assert!(log.has_room());
+    let reads = machine.archive.refusals() - before;
+    assert_eq!(reads, 0, "known issue: the download had no room until those reads had ended");
 }
