@@ -121,7 +121,8 @@ impl Blocks {
 
     /// Indexes the last segment, or all of them if it is told to or finds that it must.
     fn replay(&self, everything: bool) -> Result<Series<Numbers>> {
-        let mut series = Series::<Numbers>::resume(&self.files, FOLDER, self.segment_bytes)?;
+        let doubt = || self.losses.add(Loss::Unknown);
+        let mut series = Series::<Numbers>::resume(&self.files, FOLDER, self.segment_bytes, doubt)?;
         let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
         let mut held: RangeSet<u64> = runs.cloned().collect();
         let indexed = self.rows.len()?;
@@ -220,7 +221,8 @@ impl Blocks {
         let mut held = self.held.lock().clone();
         held.extend(self.synced.lock().iter().flat_map(RangeSet::iter).cloned());
         series.manifest.state = held.into_iter().collect();
-        series.roll()
+        // Every reopening comes here while the newest blocks are lost, and must not leave a file each time.
+        if series.last_size() == Draft::EMPTY { series.save() } else { series.roll() }
     }
 
     /// The block of this number, if it is held.

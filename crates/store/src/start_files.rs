@@ -176,7 +176,12 @@ pub(crate) fn mend_series<W, S: Default + Serialize + DeserializeOwned>(
                 losses.add(loss(written.last_path));
                 losses.save()?;
                 series(writing).replace_missing_last()?;
-                roll(writing).map(|()| outcome)
+                // A disk that reads only garbage must not fill up with empty segments.
+                if written.last_size == Draft::EMPTY {
+                    Ok(outcome)
+                } else {
+                    roll(writing).map(|()| outcome)
+                }
             }
             // A disk that reads nothing must not fill up with empty segments.
             Seen::Unreadable(error) if series(writing).last_size() == Draft::EMPTY => {

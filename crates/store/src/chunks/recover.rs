@@ -31,7 +31,9 @@ impl Chunks {
     pub(super) fn recover(&self) -> Result<Series<Progress>> {
         let known = self.index.lock().charges.last_key_value().map(|(segment, _)| *segment);
         self.list_what_opening_hides(known.is_some())?;
-        let series = Series::<Progress>::resume(&self.files, FOLDER, self.budget.segment_bytes)?;
+        let doubt = || self.losses.add(Loss::Unknown);
+        let series =
+            Series::<Progress>::resume(&self.files, FOLDER, self.budget.segment_bytes, doubt)?;
         if series.state_was_lost {
             series.save()?;
         }
@@ -108,7 +110,8 @@ impl Chunks {
     /// manifest, which alone could tell that whole segments are gone.
     fn list_what_opening_hides(&self, was_open: bool) -> Result<()> {
         let path = Manifest::<Progress>::path(FOLDER);
-        let (manifest, found) = Manifest::<Progress>::read_or_recall(&self.files, FOLDER)?;
+        let doubt = || self.losses.add(Loss::Unknown);
+        let (manifest, found) = Manifest::<Progress>::read_or_recall(&self.files, FOLDER, doubt)?;
         if was_open || found || self.files.has_damage(&path) {
             let last = Segment::scan(&self.files, &segment_path(FOLDER, manifest.last))?;
             if last.is_cut_short() || !found {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Draft, Frame, Reopen, Scan, Segment, note};
-use crate::{Result, disk::Files};
+use crate::{Error, Result, disk::Files};
 
 /// Where a frame lies in a series. Later frames compare greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +57,11 @@ pub(crate) fn segment_path(folder: &str, segment: u32) -> String {
     format!("{folder}/{segment:010}")
 }
 
+/// Whether the segment after `last` has frames. It gets them only once a manifest names it.
+fn has_frames_after(files: &Files, folder: &str, last: u32) -> Result<bool> {
+    Ok(files.size(&segment_path(folder, last.saturating_add(1)))? > Draft::EMPTY)
+}
+
 /// Which segments exist, and what their owner knew when the last one began.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Manifest<S> {
@@ -70,8 +75,17 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
         format!("{folder}/manifest")
     }
 
+    /// The name under which the manifest is remembered that was last given to a save, even one that failed.
+    fn attempt(folder: &str) -> String {
+        format!("{folder}/manifest, attempted")
+    }
+
+    fn encode(&self, folder: &str) -> Bytes {
+        note::encode(&Self::path(folder), self)
+    }
+
     fn remember(&self, files: &Files, folder: &str) {
-        files.remember(&Self::path(folder), note::encode(&Self::path(folder), self));
+        files.remember(&Self::path(folder), self.encode(folder));
     }
 
     /// Reads the manifest, or rebuilds it from the files that are there and returns `false`. It may write
@@ -89,26 +103,43 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
             files.report_damage(&segment_path(folder, manifest.last));
             files.report_damage(&Self::path(folder));
         }
+        Ok((Self::from_names(files, folder)?, false))
+    }
+
+    fn from_names(files: &Files, folder: &str) -> Result<Self> {
         let names = files.list(folder)?;
         let segments = || names.iter().filter_map(|name| name.parse::<u32>().ok());
         let (first, last) = (segments().min().unwrap_or(0), segments().max().unwrap_or(0));
         if last > 0 || files.size(&segment_path(folder, 0))? > Draft::EMPTY {
             files.report_damage(&Self::path(folder));
         }
-        Ok((Self { first, last, state: S::default() }, false))
+        Ok(Self { first, last, state: S::default() })
     }
 
-    /// The same, but one that seems lost is taken from memory if this process has had the series open.
-    pub fn read_or_recall(files: &Files, folder: &str) -> Result<(Self, bool)> {
-        let (path, (manifest, found)) = (Self::path(folder), Self::read(files, folder)?);
-        if !found
-            && let Some(file) = files.recall(&path)
-            && let (Some(known), _) = note::decode::<Self>(&path, &file)?
-            && files.size(&segment_path(folder, known.last))? > 0
-        {
+    /// The same, but it does not believe an old copy, and calls `doubt` before it passes over what the disk says.
+    ///
+    /// If this process has had the series open, the manifest is the one it knows, or one whose save failed. In
+    /// place of any other it takes the known one, or if the last segment of that is gone, counts it as lost.
+    pub fn read_or_recall(files: &Files, folder: &str, doubt: impl Fn()) -> Result<(Self, bool)> {
+        let (path, (mut manifest, mut found)) = (Self::path(folder), Self::read(files, folder)?);
+        let report = || {
             // So opening writes it anew.
             files.report_damage(&path);
-            return Ok((known, true));
+            doubt();
+        };
+        let is = |name: &str| found && files.recall(name) == Some(manifest.encode(folder));
+        if !is(&path)
+            && !is(&Self::attempt(folder))
+            && let Some(file) = files.recall(&path)
+            && let (Some(known), _) = note::decode::<Self>(&path, &file)?
+        {
+            report();
+            found = files.size(&segment_path(folder, known.last))? > 0;
+            manifest = if found { known } else { Self::from_names(files, folder)? };
+        }
+        if found && has_frames_after(files, folder, manifest.last)? {
+            report();
+            return Ok((Self::from_names(files, folder)?, false));
         }
         Ok((manifest, found))
     }
@@ -119,7 +150,7 @@ pub(crate) struct Written {
     pub manifest_path: String,
     manifest: Bytes,
     pub last_path: String,
-    last_size: u64,
+    pub last_size: u64,
 }
 
 impl Written {
@@ -156,8 +187,14 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     }
 
     /// Opens a series, perhaps again after a failed write. Then no bad read costs what this process has synced.
-    pub fn resume(files: &Files, folder: &'static str, segment_bytes: u64) -> Result<Self> {
-        let manifest = Manifest::read_or_recall(files, folder)?;
+    /// `doubt` must begin a search: what has struck the manifest may have struck other files too.
+    pub fn resume(
+        files: &Files,
+        folder: &'static str,
+        segment_bytes: u64,
+        doubt: impl Fn(),
+    ) -> Result<Self> {
+        let manifest = Manifest::read_or_recall(files, folder, doubt)?;
         Self::open_with(files, folder, segment_bytes, manifest, Segment::resume)
     }
 
@@ -254,8 +291,12 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         self.last.sync().map(|()| self.remember_synced())
     }
 
-    /// Syncs the last segment and starts another.
+    /// Syncs the last segment and starts another. It fails rather than overwrite frames, which the next
+    /// opening then takes in.
     pub fn roll(&mut self) -> Result<()> {
+        if has_frames_after(&self.files, self.folder, self.manifest.last)? {
+            return Err(Error::Damaged(Manifest::<S>::path(self.folder)));
+        }
         self.last.close()?;
         self.remember_synced();
         self.manifest.last += 1;
@@ -281,6 +322,8 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
 
     /// Makes the manifest durable as it now is.
     pub fn save(&self) -> Result<()> {
+        self.files
+            .remember(&Manifest::<S>::attempt(self.folder), self.manifest.encode(self.folder));
         note::write(&self.files, &Manifest::<S>::path(self.folder), &self.manifest)?;
         self.manifest.remember(&self.files, self.folder);
         Ok(())

@@ -72,7 +72,8 @@ impl WholeLog {
 impl Appender {
     pub fn recover(log: &WholeLog, replay: Replay) -> Result<Self> {
         let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
-        let series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes)?;
+        let doubt = || log.losses.add(Loss::Unknown);
+        let series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
         let rows = log.rows.len()?;

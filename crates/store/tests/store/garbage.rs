@@ -14,16 +14,25 @@ use crate::{
 const BLOCKS: u64 = 12;
 
 /// A store with a vote, an accepted batch, and some blocks with their chunks and slots.
-struct Running {
-    machine: Machine,
+pub struct Running {
+    pub machine: Machine,
     disk: Arc<Bewitched>,
-    store: Store,
+    pub store: Store,
     history: History,
 }
 
 impl Running {
-    fn new(prefix: &'static str, blocks: u64, seed: u64) -> Self {
-        let machine = Machine::seeded(Settings { segment_bytes: 6000, ..settings() }, seed);
+    pub fn new(prefix: &'static str, blocks: u64, seed: u64) -> Self {
+        Self::with_segments_of(6000, prefix, blocks, seed)
+    }
+
+    pub fn with_segments_of(
+        segment_bytes: u32,
+        prefix: &'static str,
+        blocks: u64,
+        seed: u64,
+    ) -> Self {
+        let machine = Machine::seeded(Settings { segment_bytes, ..settings() }, seed);
         let disk = Bewitched::new(&machine, prefix, seed);
         let store = Store::open(disk.clone(), machine.archive.clone(), machine.settings).unwrap().0;
         let running = Self { machine, disk, store, history: History::of(BLOCKS as usize, 300) };
@@ -34,7 +43,7 @@ impl Running {
         running
     }
 
-    fn add(&self, block: u64) -> Result<()> {
+    pub fn add(&self, block: u64) -> Result<()> {
         let slots = 2 * block - 2..2 * block;
         self.store.commit(&vote(&self.history.slots[slots.start as usize..slots.end as usize]))?;
         self.store.commit(&decide(&self.history.blocks[block as usize]))?;
@@ -42,7 +51,7 @@ impl Running {
     }
 
     /// Has a write of the log fail, and opens all series again.
-    fn reopen(&self) -> Result<()> {
+    pub fn reopen(&self) -> Result<()> {
         self.machine.disk.fail_writes(Some("log/"));
         let len = self.store.log().len().0;
         self.store.log().append(&self.history.entries(len..len + 1)).unwrap_err();
@@ -53,7 +62,7 @@ impl Running {
 
     /// Asserts that `store` has `block`, with its chunks and slots.
     #[track_caller]
-    fn assert_has(&self, store: &Store, block: u64, case: &str) {
+    pub fn assert_has(&self, store: &Store, block: u64, case: &str) {
         assert!(store.blocks().get(BlockNumber(block)).unwrap().is_some(), "block {block}, {case}");
         for slot in 2 * block - 2..2 * block {
             let header = &self.history.slots[slot as usize].header;
@@ -65,7 +74,7 @@ impl Running {
 
     /// The store that a power cut would leave now. It must have kept its journal.
     #[track_caller]
-    fn after_a_power_cut(&self, case: &str) -> Store {
+    pub fn after_a_power_cut(&self, case: &str) -> Store {
         let machine = self.machine.snapshot();
         machine.disk.power_cut();
         let (store, found) = machine.try_open().unwrap();
@@ -139,7 +148,6 @@ fn real_damage_that_a_reopening_meets_is_listed_and_hides_nothing_that_is_writte
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn reopenings_that_read_only_garbage_leave_no_pile_of_empty_segments() {
     let running = Running::new("", 3, 0);
     let segments =
@@ -155,5 +163,5 @@ fn reopenings_that_read_only_garbage_leave_no_pile_of_empty_segments() {
     let store = running.after_a_power_cut("");
     (1..=3).for_each(|block| running.assert_has(&store, block, ""));
     let are_few = before.iter().zip(after).all(|(before, after)| after <= before + 2);
-    assert!(are_few, "known issue: {before:?} segments have become {after:?}");
+    assert!(are_few, "{before:?} segments have become {after:?}");
 }
