@@ -111,6 +111,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Copies of unreadable own batches filled the disk](bug-copies-of-unreadable-batches.md)
 - [Garbage that was read during a reopening cost accepted transactions](bug-garbage-during-a-reopening.md)
 - [Garbage in a reopening still cut the blocks, the log and the chunks](bug-garbage-in-the-other-series.md)
+- [After an old manifest and a failed write, a validator erased its own log](bug-old-manifest-in-a-reopening.md)
 - [A saved batch that was read as garbage was saved again by a retry](bug-garbage-in-the-retry-cache.md)
 - [One unreadable batch that was long ordered stopped all submissions](bug-unreadable-ordered-batch.md)
 - [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)

@@ -25,8 +25,5 @@ and `real_damage_that_a_reopening_meets_is_listed_and_hides_nothing_that_is_writ
 ## Cost
 A last segment that is truly damaged stays on the disk, as when the scrub closes it, so `fsck` names it. What it has cost is known only after the search. No format changes.
 
-## What is left
-
-A tester, on real processes, saw `blocks/` and `log/` gain about 10 empty segments a second while all reads returned garbage and writes failed now and then. That was before this fix, which does not end it.
-A reopening that cannot read the rows of the newest blocks indexes them anew and begins a segment. So does each look at a last segment that seems damaged, also in `log/` and `chunks/`, though that segment is empty.
-Each takes 40 bytes and a file. Nothing is lost. `reopenings_that_read_only_garbage_leave_no_pile_of_empty_segments` shows it, and is expected to fail.
+## Afterwards
+This fix [brought a bug of its own, and left empty segments piling up](bug-old-manifest-in-a-reopening.md). Both are fixed.
