@@ -294,7 +294,8 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
     /// Syncs the last segment and starts another. It fails rather than overwrite frames, which the next
     /// opening then takes in.
     pub fn roll(&mut self) -> Result<()> {
-        if has_frames_after(&self.files, self.folder, self.manifest.last)? {
+        // A disk that reads nothing must still take writes, and the opening has looked at least once.
+        if has_frames_after(&self.files, self.folder, self.manifest.last).unwrap_or(false) {
             return Err(Error::Damaged(Manifest::<S>::path(self.folder)));
         }
         self.last.close()?;
