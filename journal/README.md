@@ -253,6 +253,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 **Ports and clients**
 
+- [With its home down, a client sent nothing for a minute after a stall](bug-all-validators-disbelieved.md)
 - [Survivors said ready though more than f validators did not vote](bug-ready-without-voters.md)
 - [A validator that had not caught up said that the log ends early](bug-answers-before-catching-up.md)
 - [A survivor's export passed for complete while it was still downloading](bug-export-that-passed-for-complete.md)

@@ -52,7 +52,7 @@ pub(super) struct Route {
     /// It has used up its grace, and the ban that followed is not over.
     pub lost: bool,
     /// Until then its claims do not count, because it has refused a stale transaction.
-    disbelieved_until: Instant,
+    pub disbelieved_until: Instant,
     /// When it last proved something saved.
     delivered: Option<Instant>,
     /// The bytes of `owed` that are not accepted.

@@ -134,3 +134,34 @@ fn a_validator_that_refuses_everything_is_asked_only_as_often_as_it_sends_a_wind
     world.offer(0, 10);
     assert!(world.refused() <= 41, "{}", world.refused());
 }
+
+/// Home is dead, and for 20 s the others refuse everything, as honest ones do in a stall.
+fn after_all_have_refused(n: u16) -> World {
+    let mut world = World::roaming(n);
+    world.change_all(|validator| validator.manner = Manner::Refuses);
+    world.home().manner = Manner::Dead;
+    world.offer(2000, 20);
+    world.validators[1..].iter_mut().for_each(|validator| validator.manner = Manner::Honest);
+    world
+}
+
+#[test]
+fn validators_that_have_refused_in_a_stall_are_used_again_while_home_is_dead() {
+    let mut world = after_all_have_refused(4);
+    world.offer(2000, 5);
+    let later = world.offer(2000, 10);
+    world.settle();
+    assert_eq!((world.share_within(&later, 4000), world.repeats()), (1.0, 0));
+}
+
+#[test]
+fn so_they_are_beside_one_that_goes_on_refusing() {
+    for liar in 1..7 {
+        let mut world = after_all_have_refused(7);
+        world.validators[liar].manner = Manner::Refuses;
+        world.offer(2000, 15);
+        let later = world.offer(2000, 10);
+        world.settle();
+        assert_eq!(world.share_within(&later, 12_000), 1.0);
+    }
+}
