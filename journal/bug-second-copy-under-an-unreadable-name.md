@@ -14,8 +14,11 @@ A put lists its folder first, so it needs no memory of what failed before a rest
 One that is passed over is kept, and so is a sound pack of the log that is larger than the new one. The new pack then gets a number after its name.
 A second copy is read back before the put counts as done. So the segment stays, and the cue stays away, until the archive has shown that it gives the slots back.
 
+Another tester, on real processes, lost saved transactions in the same way with a key that gave other bytes, or 404: any answer passed for a copy. Now it must be the bytes that were put.
+If not, the next name is taken. After three the put fails, and the segment stays.
+
 ## Test
-The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, and for stand-ins.
+The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, for stand-ins, and with other bytes under one name or three.
 
 ## Cost
 See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.

@@ -79,6 +79,9 @@ pub struct ArchivePlace {
     pub packs: Vec<String>,
 }
 
+/// Under how many names a second copy may come back wrong before its put fails. The next try uses the same names.
+const BAD_COPIES: u32 = 3;
+
 type Listing = Vec<(PackName, String)>;
 
 #[derive(Default)]
@@ -180,24 +183,34 @@ impl Packs {
                 pack.iter().for_each(|value| draft.push(value));
                 draft.into_file()
             };
-            let (mut path, mut copy) = (section.path(pack_name), 1);
-            let mut file = file_at(&path);
-            while listed.1.iter().any(|(_, taken)| *taken == path)
-                && !self.may_overwrite(&path, file.len(), slots.len())?
-            {
-                copy += 1;
-                path = format!("{}-{copy}", section.path(pack_name));
-                file = file_at(&path);
-            }
-            self.write("store", &path, || self.archive.put(&path, file))?;
-            self.seen.lock().bytes_put += size;
             // The listing tells this after a restart too. Spilled packs overlap as a matter of course.
             let is_second = listed.1.iter().any(|(old, _)| match section {
                 Section::Log => old.first <= pack_name.last && pack_name.first <= old.last,
                 Section::Spilled => *old == pack_name,
             });
-            if self.seen.lock().unreadable.note_put(&path, pack_name, is_second) {
-                self.read("read", &path, || self.archive.get(&path))?;
+            let (plain, mut bad_copies) = (section.path(pack_name), 0);
+            for copy in 1.. {
+                let path = if copy == 1 { plain.clone() } else { format!("{plain}-{copy}") };
+                let file = file_at(&path);
+                if listed.1.iter().any(|(_, taken)| *taken == path)
+                    && !self.may_overwrite(&path, file.len(), slots.len())?
+                {
+                    continue;
+                }
+                self.write("store", &path, || self.archive.put(&path, file.clone()))?;
+                self.seen.lock().bytes_put += size;
+                let is_doubted = is_second || bad_copies > 0;
+                let is_doubted = self.seen.lock().unreadable.note_put(&path, pack_name, is_doubted);
+                if !is_doubted
+                    || self.read("read", &path, || self.archive.get(&path))?.0 == Some(file)
+                {
+                    break;
+                }
+                bad_copies += 1;
+                if bad_copies == BAD_COPIES {
+                    let cause = io::Error::other("it does not give back what was put");
+                    self.write("store", &path, || Err(cause))?;
+                }
             }
             if let Section::Spilled = section {
                 self.spills.add(&[pack_name])?;

@@ -48,6 +48,7 @@ impl Machine {
                 refuses_packs,
                 refused,
                 refusals,
+                garbled: Mutex::default(),
                 remote,
                 calls,
             }),
@@ -125,6 +126,7 @@ pub struct FickleArchive {
     refuses_packs: AtomicBool,
     refused: Mutex<Vec<String>>,
     refusals: AtomicU64,
+    garbled: Mutex<Vec<String>>,
     remote: AtomicBool,
     calls: AtomicU64,
 }
@@ -147,6 +149,12 @@ impl FickleArchive {
     pub fn set_refusing(&self, paths: &[String]) {
         let names = paths.iter().map(|path| path.trim_start_matches("archive/").to_owned());
         *self.refused.lock().unwrap() = names.collect();
+    }
+
+    /// Has it give back other bytes under these names, whatever is put there.
+    pub fn set_garbling(&self, paths: &[String]) {
+        let names = paths.iter().map(|path| path.trim_start_matches("archive/").to_owned());
+        *self.garbled.lock().unwrap() = names.collect();
     }
 
     /// How many reads it has refused.
@@ -186,7 +194,11 @@ impl Archive for FickleArchive {
             self.refusals.fetch_add(1, Relaxed);
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        self.reach()?.get(name)
+        let is_garbled = self.garbled.lock().unwrap().iter().any(|it| it == name);
+        Ok(self
+            .reach()?
+            .get(name)?
+            .map(|it| if is_garbled { vec![0; it.len()].into() } else { it }))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

@@ -86,6 +86,28 @@ fn repairs_stay_on_the_disk_until_their_pack_has_been_read() {
 }
 
 #[test]
+fn nor_does_a_pack_count_as_read_if_other_bytes_come_back() {
+    let history = history();
+    for bad_names in [1, 3] {
+        let (machine, pack) = thinned(&history, Retention::Thin);
+        let copies = [pack.clone(), format!("{pack}-2"), format!("{pack}-3")];
+        let mut validator = rested(&machine, &history, Role::Thins);
+        machine.archive.set_garbling(&copies[..bad_names]);
+        steps(&mut validator, STEPS_TO_SCRUB);
+        step_to_the_cue(&mut validator);
+        grow(&mut validator);
+        assert_eq!(machine.files_in(&pack), copies[..bad_names.max(2)]);
+        assert_eq!(validator.store.log().needs_archive(Slot(0)), bad_names == 1);
+
+        machine.archive.set_garbling(&copies[..1]);
+        steps(&mut validator, STEPS_TO_SCRUB);
+        assert!(validator.store.log().needs_archive(Slot(0)) && validator.gives_the_cue());
+        assert!(ask_for_all_chunks(&validator, &history));
+        assert_eq!(validator.first_unserved(), None);
+    }
+}
+
+#[test]
 fn a_whole_pack_that_was_unreadable_for_a_while_is_not_overwritten_by_a_thinned_one() {
     let history = history();
     for is_over in [false, true] {
