@@ -16,9 +16,10 @@ A second copy is read back before the put counts as done. So the segment stays, 
 
 Another tester, on real processes, lost saved transactions in the same way with a key that gave other bytes, or 404: any answer passed for a copy. Now it must be the bytes that were put.
 If not, the next name is taken. After three the put fails, and the segment stays.
+That tester also deleted the unreadable pack and restarted, after which no listing showed the repair to be a second copy. Now every pack with a slot that was thinned before is read back.
 
 ## Test
-The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, for stand-ins, and with other bytes under one name or three.
+The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, for stand-ins, after a deletion, and with other bytes under one name or three.
 
 ## Cost
 See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.

@@ -160,6 +160,16 @@ impl Packs {
     /// [may be overwritten](Self::may_overwrite). Whatever called for a second copy may strike that too, so
     /// it is read back before the caller deletes its own.
     pub fn put<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
+        self.put_with_repairs(section, values, Slot(0))
+    }
+
+    /// The same, where the slots below `repairs_end` are second copies even if the first have been deleted.
+    pub fn put_with_repairs<T: Serialize>(
+        &self,
+        section: Section,
+        values: &BTreeMap<Slot, T>,
+        repairs_end: Slot,
+    ) -> Result<()> {
         // Thinning would come to the same pack again, and upload all before it at each try.
         if let (Section::Log, Some(error)) = (section, self.failed_second_copy()) {
             return Err(error);
@@ -199,7 +209,7 @@ impl Packs {
                 }
                 self.write("store", &path, || self.archive.put(&path, file.clone()))?;
                 self.seen.lock().bytes_put += size;
-                let is_doubted = is_second || bad_copies > 0;
+                let is_doubted = is_second || pack_name.first < repairs_end || bad_copies > 0;
                 let is_doubted = self.seen.lock().unreadable.note_put(&path, pack_name, is_doubted);
                 if !is_doubted
                     || self.read("read", &path, || self.archive.get(&path))?.0 == Some(file)

@@ -86,6 +86,24 @@ fn repairs_stay_on_the_disk_until_their_pack_has_been_read() {
 }
 
 #[test]
+fn so_they_do_if_the_first_pack_was_deleted_before_a_restart() {
+    let history = history();
+    let (machine, pack) = thinned(&history, Retention::Thin);
+    let validator = repaired(&machine, &history, std::slice::from_ref(&pack));
+    machine.disk.remove(&pack).unwrap();
+    let mut validator = validator.restart();
+    for _ in 0..BLOCKS / 4 {
+        validator.take_part_in_a_block();
+        assert!(!validator.store.log().needs_archive(Slot(0)), "its only readable copy is gone");
+    }
+
+    machine.archive.set_refusing(&[]);
+    steps(&mut validator, STEPS_TO_SCRUB);
+    assert!(validator.store.log().needs_archive(Slot(0)) && validator.gives_the_cue());
+    assert_eq!(validator.first_unserved(), None);
+}
+
+#[test]
 fn nor_does_a_pack_count_as_read_if_other_bytes_come_back() {
     let history = history();
     for bad_names in [1, 3] {
