@@ -299,7 +299,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 
 **Tests and documents**
 
-- [Three runbooks left a step out](bug-gaps-in-three-runbooks.md)
+- [Four runbooks left a step out](bug-gaps-in-four-runbooks.md)
 - [Three checks of the promises judged wrongly](bug-checks-that-judged-wrongly.md)
 - [A fuzzer held a liar to the disk that it had forged](bug-fuzzer-held-a-liar-to-its-disk.md)
 - [Tests had been loosened until they passed](bug-loosened-tests.md)

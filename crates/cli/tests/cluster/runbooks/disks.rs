@@ -69,6 +69,7 @@ fn a_backup_without_its_journal_recovers_and_keeps_its_log() {
     log.push(cluster.submit(3, "after the backup"));
     assert_all_read(&cluster, &log);
     (0..4).for_each(|node| cluster.kill(node));
+    says(OPERATIONS, "Restore a backup or a snapshot into an empty folder");
     fs::remove_dir_all(cluster.data(3)).unwrap();
     copy(&cluster.path("backup"), &cluster.data(3));
 
