@@ -140,7 +140,7 @@ fn what_peers_have_released_stays_owed_until_q_sign_a_new_release() {
 
     (0..3).for_each(|index| cluster[index].signs = true);
     cluster.bring_back(0);
-    (0..30).for_each(|_| _ = cluster.run_for(seconds(1)));
+    (0..10).for_each(|_| _ = cluster.run_for(seconds(1)));
     assert_eq!(released_and_owed(&cluster), (cluster.end(), 0));
 }
 
