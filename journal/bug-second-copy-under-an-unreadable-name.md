@@ -23,3 +23,7 @@ The store's `second_copies.rs`: with and without a restart, with the second name
 
 ## Cost
 See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.
+
+## What is left
+A tester, on real processes, found that a put which comes back wrong under all three names is repeated with no pause, and a restart takes the same names. The cue stays, rightly, since the slots are on the disk.
+A bucket whose new keys give 404 for 2 s kept some 20 needless packs, and the download lagged by up to 27 s. `a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step` is expected to fail.

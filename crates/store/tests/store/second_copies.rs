@@ -126,6 +126,22 @@ fn nor_does_a_pack_count_as_read_if_other_bytes_come_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step() {
+    let history = history();
+    let (machine, pack) = thinned(&history, Retention::Thin);
+    let mut validator = rested(&machine, &history, Role::Thins);
+    machine.archive.set_garbling(&[pack.clone(), format!("{pack}-2"), format!("{pack}-3")]);
+    steps(&mut validator, STEPS_TO_SCRUB);
+    step_to_the_cue(&mut validator);
+    grow(&mut validator);
+    let before = validator.store.health().archived_bytes;
+    steps(&mut validator, 100);
+    let put = validator.store.health().archived_bytes - before;
+    assert!(put < 20 * machine.disk.size(&pack).unwrap(), "known issue: it has put {put} bytes");
+}
+
+#[test]
 fn a_whole_pack_that_was_unreadable_for_a_while_is_not_overwritten_by_a_thinned_one() {
     let history = history();
     for is_over in [false, true] {
