@@ -14,7 +14,7 @@ reached 115 s and doubled once more. The last requests were lost as well, and a 
 ## Fix
 
 The timeouts still grow, but an open request whose answer has not begun is sent again after every 20 s of silence (R4). It keeps its id,
-so either answer counts. An answer that loses a later part on a connection that stays up is still waited for until its timeout.
+so either answer counts. An answer that loses a later part was [mended later](bug-backfill-that-stops.md).
 
 ## Test
 

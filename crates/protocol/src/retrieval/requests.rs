@@ -2,7 +2,8 @@
 //!
 //! A part counts only if it comes from the peer that was asked, names the question, and continues
 //! the answer that has begun (rule R10). An answer may be no longer than its question allows, which
-//! bounds what a liar can keep in memory.
+//! bounds what a liar can keep in memory. If a request is repeated because its answer has broken off, a
+//! newer answer may take the place of that one.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -23,6 +24,8 @@ const ENVELOPE_BYTES: usize = 72;
 pub enum Received {
     /// More is to come.
     Part,
+    /// More is to come, and an answer that broke off had come this far already.
+    Again,
     /// The answer waits in [`Requests::take_answer`].
     Complete,
     /// The answer is too long, does not fit its question or cannot be decoded. The request is closed.
@@ -45,6 +48,20 @@ struct Open {
     /// That of the answer, once it has begun.
     serial: Option<u64>,
     received: Vec<u8>,
+    /// Whether the request was repeated since that answer began.
+    was_repeated: bool,
+    /// The length of the longest answer that broke off.
+    broken_off: usize,
+}
+
+impl Open {
+    /// Drops the answer that has begun, if `part` is the start of the answer to a repetition.
+    fn make_way_for(&mut self, part: &Part) {
+        if self.was_repeated && part.offset == 0 && self.serial < Some(part.serial) {
+            self.broken_off = self.broken_off.max(mem::take(&mut self.received).len());
+            (self.serial, self.was_repeated) = (None, false);
+        }
+    }
 }
 
 pub struct Requests {
@@ -73,10 +90,18 @@ impl Requests {
             "too many requests to one peer"
         );
         let (question, digest) = (request.question.clone(), request.question.digest());
-        let open = Open { question, digest, serial: None, received: Vec::new() };
+        let (serial, received, was_repeated, broken_off) = Default::default();
+        let open = Open { question, digest, serial, received, was_repeated, broken_off };
         let earlier = self.open.insert((peer, request.id), open);
         debug_assert!(earlier.is_none(), "each request has an id of its own");
         self.changed.insert(peer);
+    }
+
+    /// The request is being sent again, after a long silence.
+    pub fn repeat(&mut self, peer: ValidatorId, id: RequestId) {
+        if let Some(open) = self.open.get_mut(&(peer, id)) {
+            open.was_repeated = open.serial.is_some();
+        }
     }
 
     /// Drops what has come of the answer, and ignores the rest.
@@ -91,8 +116,11 @@ impl Requests {
         self.changed.insert(from);
         let open = self.open.get_mut(&(from, part.id))?;
         // It may be an honest answer to a request with the same id, from before a restart.
-        if part.question != open.digest
-            || part.offset as usize != open.received.len()
+        if part.question != open.digest {
+            return None;
+        }
+        open.make_way_for(&part);
+        if part.offset as usize != open.received.len()
             || *open.serial.get_or_insert(part.serial) != part.serial
         {
             return None;
@@ -107,7 +135,8 @@ impl Requests {
         }
         open.received.extend_from_slice(&part.bytes);
         if !part.last {
-            return Some(Received::Part);
+            let is_new = part.offset as usize >= open.broken_off;
+            return Some(if is_new { Received::Part } else { Received::Again });
         }
         let Open { question, received, .. } = self.open.remove(&(from, part.id))?;
         let Some(answer) = Answer::decode(&received, &question) else {

@@ -68,6 +68,8 @@ impl Retriever {
                 let (id, bytes) = (part.id, part.bytes.len());
                 let reply = match self.requests.handle_part(from, part) {
                     Some(Received::Part) => Reply::Part(bytes),
+                    // Bytes buy time only once, or a liar could begin again for ever.
+                    Some(Received::Again) => Reply::Part(0),
                     Some(Received::Complete) => Reply::Last(bytes),
                     Some(Received::Malformed) => Reply::Malformed,
                     None => return,

@@ -94,7 +94,10 @@ impl Retriever {
                     self.requests.open(peer, &request);
                     self.step.send(peer, Message::Request(request));
                 }
-                Action::Repeat(peer, request) => self.step.send(peer, Message::Request(request)),
+                Action::Repeat(peer, request) => {
+                    self.requests.repeat(peer, request.id);
+                    self.step.send(peer, Message::Request(request));
+                }
                 Action::Cancel(peer, id) => {
                     self.requests.close(peer, id);
                     self.step.send(peer, Message::Cancel(id));

@@ -57,11 +57,8 @@ fn histories_of_archives_that_outlive_their_disks_keep_every_promise() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn the_last_of_four_replaced_disks_catches_up() {
-    let failure = std::panic::catch_unwind(|| tidelog_sim::play_kept_archives(13_013_215)).err();
-    let text = failure.and_then(|it| it.downcast::<String>().ok()).unwrap_or_default();
-    assert!(!text.contains("waited in vain for all to catch up"), "known issue: it gets no slot");
+    tidelog_sim::play_kept_archives(13_013_215);
 }
 
 #[test]

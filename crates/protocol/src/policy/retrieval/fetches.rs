@@ -153,6 +153,7 @@ mod tests {
 
     use super::super::{Action, Reply, RetrievalPolicy};
     use super::*;
+    use crate::policy::parameters::retrieval::sources::REPEAT;
 
     /// How long the first request may take after ten rounds, in which peers answer emptily or not at all.
     fn timeout_after_ten_rounds(
@@ -193,6 +194,19 @@ mod tests {
             assert!(timeout_after_ten_rounds(true, fetch) < Duration::from_secs(2));
             assert!(timeout_after_ten_rounds(false, fetch) > Duration::from_secs(100));
         }
+    }
+
+    #[test]
+    fn a_request_is_repeated_when_its_answer_breaks_off() {
+        let (peer, mut sources) = (ValidatorId(1), Sources::new(ValidatorId(0), Thresholds::of(4)));
+        let question = Question::Blocks { first: BlockNumber(1), last: BlockNumber(200) };
+        sources.ask(Duration::ZERO, peer, question, 9);
+        let Some(Action::Request(_, request)) = sources.actions.pop() else { unreachable!() };
+        sources.handle_reply(TIMEOUT, peer, request.id, Reply::Part(100));
+        sources.advance(REPEAT);
+        assert!(sources.actions.is_empty());
+        sources.advance(TIMEOUT + REPEAT);
+        assert!(matches!(sources.actions[..], [Action::Repeat(..)]));
     }
 
     /// Otherwise each silent liar would cost minutes in every round, for as long as honest answers are slow.

@@ -330,10 +330,11 @@ impl Sources {
     }
 
     /// Timeouts grow without bound, so that the slowest answer counts in the end. A request that was
-    /// lost must not be waited for as long, so it is repeated. Either answer will do.
+    /// lost, or has lost a part of its answer, must not be waited for as long, so it is repeated.
+    /// Either answer will do.
     fn repeat_requests(&mut self, now: Duration) {
         for (peer, source) in self.thresholds.validators().zip(&mut self.sources) {
-            let is_due = |it: &&mut Open| it.received == 0 && now >= it.silent_since + REPEAT;
+            let is_due = |it: &&mut Open| now >= it.silent_since + REPEAT;
             for open in source.open.iter_mut().filter(is_due) {
                 (open.silent_since, open.was_repeated) = (now, true);
                 let request = Request { id: open.id, question: open.question.clone() };

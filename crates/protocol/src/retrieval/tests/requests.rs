@@ -43,6 +43,36 @@ fn the_parts_of_two_answers_to_one_question_are_not_joined() {
     assert!(matches!(requests.handle_part(PEER, end), Some(Received::Complete)));
 }
 
+/// The byte at `offset` of an answer of three bytes.
+fn byte(serial: u64, offset: usize) -> Part {
+    let part = whole(&about(0), &Answer::Holdings(vec![Holding::Missing]));
+    let (last, bytes) = (offset + 1 == part.bytes.len(), part.bytes.slice(offset..=offset));
+    Part { serial, offset: offset as u32, last, bytes, ..part }
+}
+
+#[test]
+fn a_newer_answer_takes_the_place_of_one_that_broke_off_once_for_each_repetition() {
+    let mut requests = asking(about(0));
+    assert!(matches!(requests.handle_part(PEER, byte(5, 0)), Some(Received::Part)));
+    assert!(requests.handle_part(PEER, byte(6, 0)).is_none());
+    requests.repeat(PEER, ID);
+    assert!(requests.handle_part(PEER, byte(4, 0)).is_none());
+    assert!(matches!(requests.handle_part(PEER, byte(6, 0)), Some(Received::Again)));
+    assert!(requests.handle_part(PEER, byte(7, 0)).is_none());
+    assert!(requests.handle_part(PEER, byte(5, 1)).is_none());
+    assert!(matches!(requests.handle_part(PEER, byte(6, 1)), Some(Received::Part)));
+    assert!(matches!(requests.handle_part(PEER, byte(6, 2)), Some(Received::Complete)));
+}
+
+#[test]
+fn an_answer_that_was_only_slow_goes_on_after_a_repetition() {
+    let mut requests = asking(about(0));
+    requests.handle_part(PEER, byte(0, 0));
+    requests.repeat(PEER, ID);
+    requests.handle_part(PEER, byte(0, 1));
+    assert!(matches!(requests.handle_part(PEER, byte(0, 2)), Some(Received::Complete)));
+}
+
 #[test]
 fn an_answer_is_taken_only_if_its_kind_and_its_count_fit_the_question() {
     let (number, slot) = (BlockNumber(1), Slot(0));
