@@ -178,13 +178,18 @@ impl EntryReader {
             self.source.witness = Some(page.validator);
             let (from, copies) = (self.from, page.entries.iter().filter_map(copy));
             let prepared = self.counter.prepare(&self.source, (from, page.next), copies);
-            if page.entries.len() <= CROWDED_ENTRIES {
-                return prepared.await.map(Some);
-            }
             if let Some(next) = prepared.now_or_never() {
                 return next.map(Some);
             }
-            // The counter has to look back, which can take hours. The page is read again after that.
+            // The counter has to look back, which can take hours. Pages that were not taken meanwhile would
+            // fill the connection's window, and stop the look back and every other read on it.
+            self.reader.interrupt();
+            if page.entries.len() <= CROWDED_ENTRIES {
+                let copies = page.entries.iter().filter_map(copy);
+                let prepared = self.counter.prepare(&self.source, (from, page.next), copies);
+                return prepared.await.map(Some);
+            }
+            // A crowded page is read again after that.
             let read =
                 Read { follow: self.source.follow, current: self.current, ..Read::default() };
             (self.reader, self.unjudged) =

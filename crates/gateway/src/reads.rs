@@ -89,8 +89,7 @@ impl Reads {
     }
 
     pub fn keep(&self, mut cursor: Cursor) {
-        // This closes its stream, which would hold up the others of its connection.
-        cursor.reader.resume(false, false);
+        cursor.stop_reading();
         let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
         kept.truncate(KEPT - 1);
         let mut total = bytes;
@@ -124,6 +123,11 @@ impl Cursor {
         ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
         Ok(true)
+    }
+
+    /// Closes its stream, which would hold up the others of its connection. It keeps what it has read.
+    pub fn stop_reading(&mut self) {
+        self.reader.resume(false, false);
     }
 
     /// Whether it has read more than a page of `limit` entries can take, or too much to read on.

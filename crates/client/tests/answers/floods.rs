@@ -20,6 +20,7 @@ use crate::validator::Script;
 const SLOTS: u64 = 120;
 const PER_SLOT: usize = 6;
 const PER_PAGE: usize = 5;
+const SECOND: Duration = Duration::from_secs(1);
 
 pub type Log = Arc<Vec<Vec<Payment>>>;
 
@@ -145,4 +146,33 @@ async fn a_new_reader_that_finds_nothing_at_home_asks_another_validator_at_once(
         found.extend(positions);
     }
     assert_eq!(found, [Position { slot: Slot(1), index: 0 }]);
+}
+
+/// The pages that a reader is not taking would fill the window of the connection that all of them use.
+#[tokio::test]
+async fn readers_that_look_back_at_once_do_not_block_their_connection() {
+    let mut slots = vec![Vec::new(); 3];
+    slots[2] = vec![payment(0, 0, 1000)];
+    let (log, all_have_begun) = (Arc::new(slots), Arc::new(tokio::sync::Barrier::new(8)));
+    let answer = move |request: ReadRequest| {
+        let pages = stream::iter(pages(&log, &request, 1));
+        if request.until > 0 {
+            let all_have_begun = all_have_begun.clone();
+            let late = async move { (all_have_begun.wait().await, sleep(SECOND).await, pages).2 };
+            return stream::once(late).flatten().boxed();
+        }
+        let bulk = |slot| SlotContent {
+            slot,
+            header: vec![0; 32].into(),
+            valid: true,
+            transactions: vec![vec![0; 100_000].into()],
+            proof: None,
+        };
+        let page = move |slot| Ok(Page { slots: vec![bulk(slot)], ..Page::default() });
+        pages.chain(stream::iter((3..).map(page))).boxed()
+    };
+    let client = Script::Stream(Box::new(answer)).client(false);
+    let read = |_| async { next_positions(&mut open(&client, 2)).await };
+    let found = timeout(60 * SECOND, futures::future::join_all((0..8).map(read))).await;
+    assert_eq!(found, Ok(vec![Some(vec![Position { slot: Slot(2), index: 0 }]); 8]));
 }

@@ -181,6 +181,7 @@ async fn read(
             break;
         }
     }
+    cursor.stop_reading();
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
     shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
