@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Select};
+use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Read, Select};
 use tidelog_core::{Payment, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::Refusal;
 
@@ -27,6 +29,10 @@ const REMEMBERED_BYTES: usize = 40;
 const PAGE_BYTES: usize = 8 << 20;
 /// What an entry can take in protobuf beyond the bytes of its transaction: its position, tags and lengths.
 const ENTRY_FRAME_BYTES: usize = 24;
+/// For how long a validator's word on its prefix is passed on with entries that were read ahead.
+const PREFIX_AGE: Duration = Duration::from_secs(1);
+/// A read from here has one empty page, which names the validator's prefix.
+const BEYOND_THE_LOG: Position = Position { slot: Slot(1 << 53), index: 0 };
 
 /// Consecutive entries.
 pub struct Page {
@@ -59,6 +65,8 @@ pub struct Cursor {
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,
+    /// When a validator last named its prefix.
+    told_at: Instant,
 }
 
 impl Reads {
@@ -71,12 +79,28 @@ impl Reads {
         self.open.clone().try_acquire_owned().map_err(|_| Refusal::Busy)
     }
 
+    /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
+    /// application may end its read there. The cursor stays kept meanwhile, since it may be crowded.
+    pub async fn update_prefix(&self, select: &Select, limit: u64) -> Result<(), Refusal> {
+        let is_meant = |cursor: &Cursor| cursor.is_at(select) && cursor.overflows(limit);
+        let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
+        if select.current || !self.kept.lock().iter().any(is_old) {
+            return Ok(());
+        }
+        let mut reader = self.client.read(Read { from: BEYOND_THE_LOG, ..Read::default() });
+        let Some(page) = reader.next().await.transpose()? else { return Ok(()) };
+        for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
+            cursor.ahead.retrieved = cursor.ahead.retrieved.max(page.retrieved);
+            cursor.told_at = Instant::now();
+        }
+        Ok(())
+    }
+
     /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Cursor::new) one.
     pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |(cursor, _): &(Cursor, usize)| {
-            (cursor.from.slot, &cursor.topic) == (select.from, &select.topic)
-                && !(select.current && cursor.overflows(limit))
+            cursor.is_at(&select) && !(select.current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
         let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
@@ -109,7 +133,12 @@ impl Cursor {
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
         let from = Position { slot: from, index };
-        Ok(Self { topic: topic.clone(), from, ahead, reader: client.entries(select) })
+        let (topic, told_at) = (topic.clone(), Instant::now());
+        Ok(Self { topic, from, ahead, told_at, reader: client.entries(select) })
+    }
+
+    fn is_at(&self, select: &Select) -> bool {
+        (self.from.slot, &self.topic) == (select.from, &select.topic)
     }
 
     /// Reads on, and returns false at the end. Cancelling this loses nothing.
@@ -122,6 +151,7 @@ impl Cursor {
         };
         ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
+        self.told_at = Instant::now();
         Ok(true)
     }
 

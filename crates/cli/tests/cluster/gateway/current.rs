@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{Payment, Validity};
+use tidelog_core::{Payment, ValidatorId, Validity};
 use tidelog_node::port::Tamper;
 use tokio::task::block_in_place;
 
@@ -71,4 +71,23 @@ async fn a_page_never_ends_beyond_the_prefix_that_it_names() {
         }
     };
     assert_eq!(page["retrieved"], page["next"]);
+}
+
+/// Python's `read` ends at the least `retrieved` that it is told.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_was_read_ahead_long_ago_names_the_present_prefix() {
+    let (cluster, _stop) = tampered(Pages(|_| ()));
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    for key in 0..8 {
+        app.pay(&key.to_string(), "", "alice pays bob 10").await;
+    }
+    let (_, first) = insist(app.get("/v1/log?from=0&limit=1")).await;
+    let later = position(&app.pay("later", "", "alice pays bob 11").await).slot;
+    while direct(&cluster, 0).status(ValidatorId(0)).await.unwrap().retrieved <= later.0 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    // That is how old the figure may be.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let (_, second) = insist(app.get(&format!("/v1/log?from={}&limit=1", first["next"]))).await;
+    assert!(second["retrieved"].as_u64().unwrap() > later.0, "{second}");
 }

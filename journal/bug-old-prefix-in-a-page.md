@@ -1,0 +1,17 @@
+# A read ended where the log had ended at an earlier request
+
+## How it showed
+A tester found it, on real processes and with no fault. An application took one page from a gateway and stopped. Ten payments were saved, and 12 s later Python's `Gateway.read` went on from that page and ended without any of them.
+A current read was not affected.
+
+## Cause
+The gateway answered from the entries that it had read ahead, with the `retrieved` of that time. Python ends a read at the least `retrieved` that it is told.
+
+## Fix
+If that figure is over a second old, the gateway first asks a validator for it again. To drop those entries instead would make a slow application look back for each page.
+
+## Test
+`a_page_that_was_read_ahead_long_ago_names_the_present_prefix`, in the commands' `gateway/current.rs`.
+
+## Cost
+Such a page waits for one round trip, and gets 503 if no validator answers. The entries stay kept for a retry.
