@@ -251,6 +251,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A gateway's page was too large for gRPC's libraries](bug-pages-too-large-for-grpc.md)
 - [Readers that looked back at once blocked all reads of a gateway](bug-look-backs-that-blocked-their-connection.md)
 - [A read ended where the log had ended at an earlier request](bug-old-prefix-in-a-page.md)
+- [Each page of a payee waited for a hung home](bug-each-page-waited-for-a-hung-home.md)
 - [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
 - [A gateway that started before its validator exited, or took the wrong home](bug-gateway-before-its-validator.md)
 

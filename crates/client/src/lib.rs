@@ -34,6 +34,7 @@ mod audit;
 mod client;
 mod connection;
 mod counting;
+mod detour;
 mod driver;
 mod entries;
 mod error;

@@ -119,13 +119,16 @@ pub struct Reader {
     latest_end: Option<Arc<OnceLock<Result<Slot, Error>>>>,
     /// Failures since the last slot was received.
     interruptions: u32,
+    /// Whether home has let an attempt run out with no page, and nobody has given one since.
+    was_home_silent: bool,
     ended: bool,
 }
 
 impl Reader {
     pub(crate) fn new(validators: Validators, read: Read, scope: Scope) -> Self {
         let mut candidates = validators.candidates();
-        candidates.sort_by_key(|validator| Some(*validator) != scope.first);
+        let detour = validators.detour.validator();
+        candidates.sort_by_key(|it| (Some(*it) != scope.first, Some(*it) != detour));
         Self {
             rotation: Rotation::new(candidates, (!read.follow).then(|| validators.tries())),
             timer: PageTimer::new(validators.options.failover),
@@ -139,6 +142,7 @@ impl Reader {
             remaining: read.limit.unwrap_or(u64::MAX),
             barrier: None,
             interruptions: 0,
+            was_home_silent: false,
             ended: false,
             validators,
             read,
@@ -150,21 +154,32 @@ impl Reader {
     pub async fn next(&mut self) -> Option<Result<Page, Error>> {
         let mut lull_began = Instant::now();
         while !self.ended {
+            let (began, home) = (Instant::now(), self.validators.home());
             let error = match self.receive().await {
                 Ok(page) => {
+                    if let Some(page) = &page
+                        && std::mem::take(&mut self.was_home_silent)
+                        && page.validator != home
+                    {
+                        self.validators.detour.begin(page.validator);
+                    }
                     self.ended = page.is_none() || self.remaining == 0;
                     return page.map(Ok);
                 }
                 Err(Interruption::Failed(error)) => error,
                 Err(Interruption::CutOff) => {
                     (self.answer, lull_began) = (None, Instant::now());
-                    self.rotation.cut_off(self.validators.home());
+                    self.rotation.cut_off(home);
                     continue;
                 }
             };
             tracing::debug!(%error, "a read was interrupted");
+            let had_begun = self.answer.as_ref().is_some_and(|answer| !answer.first);
             let advanced = self.answer.take().is_some_and(|answer| answer.from < self.next);
             let asked = self.rotation.present();
+            self.validators.detour.end(asked);
+            self.was_home_silent |=
+                asked == home && !had_begun && began.elapsed() >= ATTEMPT_TIMEOUT;
             if !self.rotation.fail(&error, advanced) {
                 self.ended = true;
                 return Some(Err(error));

@@ -9,6 +9,7 @@ use tidelog_core::{Committee, ValidatorId, Verifier};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Stub};
+use crate::detour::Detour;
 use crate::lag::{Lag, Lead};
 use crate::{Error, Options};
 
@@ -23,6 +24,7 @@ pub(crate) struct Validators {
     pub connections: Arc<[Connection]>,
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
+    pub detour: Detour,
     lag: Lag,
     /// Once it is set, this takes the place of the home in `options`.
     later_home: Arc<OnceLock<ValidatorId>>,
@@ -44,6 +46,7 @@ impl Validators {
             options: Arc::new(options),
             connections,
             remembered: Arc::default(),
+            detour: Detour::default(),
             lag: Lag::new(),
             later_home: Arc::default(),
         };

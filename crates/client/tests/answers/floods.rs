@@ -15,6 +15,7 @@ use tidelog_client::{Client, EntryReader, Options, Select};
 use tidelog_core::{Payment, Position, Slot, Validity};
 use tokio::time::{sleep, timeout};
 
+use crate::log::COMMITTEE;
 use crate::validator::Script;
 
 const SLOTS: u64 = 120;
@@ -175,4 +176,26 @@ async fn readers_that_look_back_at_once_do_not_block_their_connection() {
     let read = |_| async { next_positions(&mut open(&client, 2)).await };
     let found = timeout(60 * SECOND, futures::future::join_all((0..8).map(read))).await;
     assert_eq!(found, Ok(vec![Some(vec![Position { slot: Slot(2), index: 0 }]); 8]));
+}
+
+/// A gateway resumes a reader for each page that an application asks for.
+#[tokio::test]
+async fn a_reader_that_is_resumed_for_each_page_does_not_wait_for_a_hung_home_each_time() {
+    let log = flood(0);
+    let served = log.clone();
+    let sound = move |request: ReadRequest| pages(&served, &request, 1);
+    let hung = |_| stream::pending().boxed();
+    let mut addresses = vec![Script::Read(Box::new(sound)).serve(); 4];
+    addresses[0] = Script::Stream(Box::new(hung)).serve();
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let (mut reader, mut found) = (open(&client, 0), Vec::new());
+    let read = async {
+        while let Some(positions) = next_positions(&mut reader).await {
+            found.extend(positions);
+            reader.resume(false, false);
+        }
+    };
+    // That is 12 times the wait for home, and there are 120 pages.
+    timeout(60 * SECOND, read).await.unwrap();
+    assert_eq!(found, first_copies(&log, 0));
 }
