@@ -118,6 +118,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
 - [Liars could fill the ordering thread with signature checks](bug-signature-checks-without-a-budget.md)
+- [The move to a bucket failed with some prefixes](bug-odd-bucket-prefix.md)
 - [The survivors of a halted log could not export it](bug-survivors-could-not-export.md)
 - [The last resort after more than f lost disks stopped at the first thinned slot](bug-lone-survivor-runbook.md)
 - [A validator 1.1 s away fell behind without end](bug-distant-validator.md)
@@ -252,6 +253,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Readers that looked back at once blocked all reads of a gateway](bug-look-backs-that-blocked-their-connection.md)
 - [A read ended where the log had ended at an earlier request](bug-old-prefix-in-a-page.md)
 - [Each page of a payee waited for a hung home](bug-each-page-waited-for-a-hung-home.md)
+- [A gateway whose first start reached no validator searches the whole log (open)](bug-first-start-without-a-validator.md)
 - [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
 - [A gateway that started before its validator exited, or took the wrong home](bug-gateway-before-its-validator.md)
 
@@ -295,6 +297,8 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A rush of reports held an estimate above its link](bug-estimate-above-the-link.md)
 - [Liars and their victims made an idle link look full](bug-idle-link-looks-full.md)
 - [Liars could fill a link with bytes that nobody asked for](bug-unasked-bytes.md)
+- [A member with an IPv6 address did not listen there](bug-ceremony-ipv6.md)
+- [One host that was not ASCII kept an upgraded cluster from starting](bug-host-that-is-not-ascii.md)
 - [A power cut undid steps of the ceremony](bug-ceremony-power-cut.md)
 - [One cheat could fail the ceremony for a member that checked twice](bug-ceremony-second-check.md)
 - [A cheat's addresses kept the founded cluster from starting](bug-ceremony-clashing-addresses.md)

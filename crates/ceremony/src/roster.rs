@@ -87,9 +87,12 @@ impl Application {
             |what: &str, (key, remedy)| FileError::new(path, format!("`{key}` {what}"), remedy);
         self.operator.check().map_err(|wrong| refuse("is malformed", wrong))?;
         self.addresses.check().map_err(|wrong| refuse("is no address", wrong))?;
-        // These two rules are not those of the cluster file, since clusters were founded without them.
+        // These three rules are not those of the cluster file, since clusters were founded without them.
         if self.operator.name.chars().all(|c| c.is_ascii_digit()) {
             return Err(refuse("could be taken for an id", ("name", "put a letter in it")));
+        }
+        if !self.addresses.peer.is_ascii() {
+            return Err(refuse("is no address", ("peer", "write its host in ASCII")));
         }
         if !has_sound_host(&self.addresses.client) {
             let remedy = "write its host as a DNS name or an IP address";

@@ -58,8 +58,8 @@ pub fn is_host_and_port(address: &str) -> bool {
     let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
     !is_wildcard
         && address.rsplit_once(':').is_some_and(|(host, port)| {
-            let is_name =
-                !host.is_empty() && host.chars().all(|c| c.is_ascii_graphic() && c != '/');
+            let is_printable = |c: char| c.is_ascii_graphic() || c.is_alphanumeric();
+            let is_name = !host.is_empty() && host.chars().all(|c| is_printable(c) && c != '/');
             is_name && port.parse::<u16>().is_ok_and(|port| port > 0)
         })
 }

@@ -120,3 +120,12 @@ fn secrets_fit_only_their_own_committee_and_are_never_printed() {
     assert_eq!(Keyring::new(committee.into(), &mixed).err(), Some(KeyError::CoinShare));
     assert_eq!(format!("{mixed:?}"), "SecretKeys(hidden)");
 }
+
+/// 77a5a8b founded clusters with such hosts, and one member's would keep all from starting.
+#[test]
+fn a_host_may_have_any_letters_but_nothing_that_steers_a_terminal() {
+    assert!(is_host_and_port("tidelog.zürich.example:7400"));
+    for host in ["a\x1b[2K", "a\u{9b}2K", "a\u{202e}b", "a b", "a/b"] {
+        assert!(!is_host_and_port(&format!("{host}:7400")), "{host:?}");
+    }
+}

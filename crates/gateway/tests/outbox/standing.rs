@@ -264,3 +264,15 @@ fn nobody_else_can_make_a_seal_and_repeating_one_shows_nothing() {
         assert_eq!(show(&mut outbox, slot, &with(topics.clone())), Standing::AtHome);
     }
 }
+
+/// Its first start reached no validator. The folder is then just like a backup that was made at that time.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_outbox_that_never_saw_the_log_need_not_search_all_of_it() {
+    let folder = Folder::new(0);
+    let mut outbox = folder.open_unchecked(LIMITS).unwrap();
+    outbox.sync().unwrap();
+    drop(outbox);
+    let unread = folder.open_unchecked(LIMITS).unwrap().unread();
+    assert_ne!(unread, Some(Slot(0)), "known issue: it searches from the first slot");
+}
