@@ -105,6 +105,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 **Agreement, recovery and catching up**
 
 - [A validator on a new disk stopped fetching old blocks](bug-backfill-that-stops.md)
+- [After an outage, the search for blocks waited for a peer that stayed down](bug-search-that-waited-for-a-dead-peer.md)
 - [Two members with keys that cancel halted the log](bug-keys-that-cancel.md)
 - [A damaged recent block halted the log at the next restart](bug-damaged-recent-block.md)
 - [A bad sector in the journal went unread until the next start](bug-journal-that-nobody-read.md)

@@ -208,6 +208,6 @@ impl RetrievalPolicy {
     /// An answer had blocks that were wanted. It `is_full` if they were all that fit.
     pub fn handle_blocks(&mut self, now: Duration, from: ValidatorId, is_full: bool) {
         self.blocks.got_blocks(now, from, is_full);
-        self.sources.cancel_overdue(|_, question| matches!(question, Question::Blocks { .. }));
+        self.blocks.cancel(now, &mut self.sources);
     }
 }

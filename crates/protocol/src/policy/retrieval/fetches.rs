@@ -1,4 +1,7 @@
 //! Whom to ask for blocks and leaves. One good answer is enough, so peers are tried one at a time.
+//!
+//! In an outage timeouts grow to its length, and the peer whose turn it is may never come back. So one that
+//! has *stalled* keeps its request and all its time, but the next peer is asked meanwhile.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -38,7 +41,9 @@ pub(super) struct BlockFetch {
     tried: ValidatorSet,
     /// The peer that is being asked, and the newest block that it is asked for.
     awaited: Option<(ValidatorId, BlockNumber)>,
-    asked_at: Duration,
+    asked_at: BTreeMap<ValidatorId, Duration>,
+    /// The end of the pause between two rounds, while peers that have stalled may still answer.
+    ask_after: Duration,
     patience: Patience,
     /// Whether this round has brought blocks slowly. Its patience is then known to be enough.
     is_patient_enough: bool,
@@ -52,18 +57,34 @@ impl BlockFetch {
         sources: &mut Sources,
         timer: &mut Timer,
     ) -> bool {
-        if self.awaited.is_some() {
+        self.awaited.take_if(|(peer, _)| sources.has_stalled(*peer, is_for_blocks));
+        if self.awaited.is_some() || !timer.reached(self.ask_after) {
             return true;
         }
-        let Some(peer) = sources.best(timer.now, |peer| !self.tried.contains(peer)) else {
+        let is_free = |peer| !self.tried.contains(peer) && !sources.owes(peer, is_for_blocks);
+        let Some(peer) = sources.best(timer.now, is_free) else {
             let next = if self.is_patient_enough { self.patience.now } else { self.patience.next };
-            *self = Self { patience: Patience { now: next, next }, ..Self::default() };
-            return false;
+            (self.tried, self.is_patient_enough) = Default::default();
+            self.patience = Patience { now: next, next };
+            let is_owed = sources.validators().any(|peer| sources.owes(peer, is_for_blocks));
+            if is_owed {
+                self.ask_after = timer.now + RETRY;
+                timer.reached(self.ask_after);
+            }
+            return is_owed;
         };
         self.tried.insert(peer);
-        (self.awaited, self.asked_at) = (Some((peer, last)), timer.now);
+        self.awaited = Some((peer, last));
+        self.asked_at.insert(peer, timer.now);
         sources.ask(timer.now, peer, Question::Blocks { first, last }, self.patience.now);
         true
+    }
+
+    /// Cancels the requests that another's answer has made needless.
+    pub fn cancel(&mut self, now: Duration, sources: &mut Sources) {
+        sources.validators().for_each(|peer| sources.cancel(now, peer, |it| !is_for_blocks(it)));
+        sources.cancel_overdue(|_, question| is_for_blocks(question));
+        self.awaited = None;
     }
 
     /// Only a peer whose answer `is_full` is asked again in this round. Otherwise a liar could set the
@@ -75,7 +96,7 @@ impl BlockFetch {
         if !is_full {
             return;
         }
-        let took = now - self.asked_at;
+        let took = now - *self.asked_at.get(&peer).unwrap_or(&now);
         let is_enough =
             |patience: &u32| took.div_duration_f64(TIMEOUT).log2() <= f64::from(*patience);
         let needed = (0..self.patience.now).find(is_enough).unwrap_or(self.patience.now);
@@ -91,6 +112,10 @@ impl BlockFetch {
         self.awaited.take_if(|awaited| *awaited == (peer, last));
         self.patience.report(end);
     }
+}
+
+fn is_for_blocks(question: &Question) -> bool {
+    matches!(question, Question::Blocks { .. })
 }
 
 #[derive(Default)]
@@ -116,11 +141,14 @@ impl LeafFetches {
         let (now, mut earlier) = (timer.now, mem::take(&mut self.0));
         for (slot, slots, signers) in wanted {
             let fetch = self.0.entry(slot).or_insert(earlier.remove(&slot).unwrap_or_default());
+            let is_this =
+                |it: &Question| matches!(it, Question::Leaf { slot: of, .. } if *of == slot);
+            fetch.awaited.take_if(|peer| sources.has_stalled(*peer, is_this));
             if fetch.awaited.is_some() || !timer.reached(fetch.ask_after) {
                 continue;
             }
             // Those that signed have the leaf for sure, but others may too by now.
-            let untried = |peer| !fetch.tried.contains(peer);
+            let untried = |peer| !fetch.tried.contains(peer) && !sources.owes(peer, is_this);
             let signer = sources.best(now, |peer| untried(peer) && signers.contains(peer));
             fetch.awaited = signer.or_else(|| sources.best(now, untried));
             if let Some(peer) = fetch.awaited {
@@ -182,17 +210,47 @@ mod tests {
         }
     }
 
+    fn blocks(policy: &mut RetrievalPolicy, timer: &mut Timer) {
+        policy.fetch_blocks((BlockNumber(1), BlockNumber(2)), timer);
+    }
+
+    fn leaf(policy: &mut RetrievalPolicy, timer: &mut Timer) {
+        policy.fetch_leaves([(Slot(0), Slot(1), &ValidatorSet::default())].into_iter(), timer);
+    }
+
     #[test]
     fn only_late_answers_lengthen_the_timeout() {
-        let blocks = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
-            policy.fetch_blocks((BlockNumber(1), BlockNumber(2)), timer);
-        };
-        let leaf = |policy: &mut RetrievalPolicy, timer: &mut Timer| {
-            policy.fetch_leaves([(Slot(0), Slot(1), &ValidatorSet::default())].into_iter(), timer);
-        };
         for fetch in [blocks, leaf] {
             assert!(timeout_after_ten_rounds(true, fetch) < Duration::from_secs(2));
             assert!(timeout_after_ten_rounds(false, fetch) > Duration::from_secs(100));
+        }
+    }
+
+    /// For how long, at the worst, the peers that are back after an outage go unasked while one stays down.
+    fn longest_wait_after_an_outage(fetch: impl Fn(&mut RetrievalPolicy, &mut Timer)) -> u64 {
+        let wait_after = |outage: u64| {
+            let mut policy = RetrievalPolicy::new(ValidatorId(0), Thresholds::of(4));
+            let is_asked = |second: &u64| {
+                let now = Duration::from_secs(*second);
+                if *second == outage {
+                    [2, 3].into_iter().for_each(|it| policy.handle_connected(now, ValidatorId(it)));
+                }
+                policy.advance(now);
+                while policy.next_answer().is_some() {}
+                fetch(&mut policy, &mut Timer { now, next: None });
+                let is_back = |it: &Action| matches!(it, Action::Request(peer, _) if peer.0 > 1);
+                policy.take_actions().iter().any(is_back) && *second >= outage
+            };
+            (0..).find(is_asked).unwrap() - outage
+        };
+        (1..100).map(|it| wait_after(37 * it)).max().unwrap()
+    }
+
+    #[test]
+    fn a_peer_that_stays_down_after_a_long_outage_holds_no_search_up() {
+        for fetch in [blocks, leaf] {
+            let wait = longest_wait_after_an_outage(fetch);
+            assert!(wait <= REPEAT.as_secs() + 2, "{wait} s");
         }
     }
 

@@ -199,6 +199,20 @@ impl Sources {
         forecasts.min_by(|a, b| a.time_for(0).total_cmp(&b.time_for(0))).map(|it| it.peer)
     }
 
+    /// Whether `peer` owes the answer to a question that is `meant`.
+    pub fn owes(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
+        self.sources[peer.index()].open.iter().any(|it| meant(&it.question))
+    }
+
+    /// Whether it has been silent about one for so long that the request was repeated.
+    pub fn has_stalled(&self, peer: ValidatorId, meant: impl Fn(&Question) -> bool) -> bool {
+        self.sources[peer.index()].open.iter().any(|it| it.was_repeated && meant(&it.question))
+    }
+
+    pub fn validators(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        self.thresholds.validators()
+    }
+
     pub fn has_whole(&self, peer: ValidatorId, slot: Slot) -> bool {
         self.sources[peer.index()].whole.contains(&slot)
     }
