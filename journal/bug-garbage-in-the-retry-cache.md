@@ -15,5 +15,15 @@ Such a batch is taken from the log, like [one that cannot be read](bug-unreadabl
 ## Cost
 After damage to `own/`, submissions wait until the log can give those batches. No format changes.
 
-## What is left
-A validator that only votes has no log, and still leaves the batch out. If it waited, real damage would stop its submissions for good. `nor_is_one_at_a_validator_that_only_votes` is expected to fail.
+## At a validator that only votes
+That fix left such a validator out. It has no log, so it still skipped the batch, and saved the retry again.
+
+It now fetches the slot from its peers. Retrieval recalls it like a thinned one, though it lies beyond the retrieved prefix, and checks it against the ordered header (rule S8).
+That works even if nobody keeps the log, since the voters then keep their chunks. The receipt of a retry is made from the same source. Nothing is written.
+
+Two other ways were not taken. To keep the cache in memory over a reopening would not help at a start. To give up after a time would save the retry twice just when the network is slow too.
+
+The cost is that submissions wait until the batches are there, after each start or reopening, until the damaged segment expires. It fetches 16 at a time, so a full segment of 2,048 takes at least 128 round trips.
+If more than f validators have lost a slot for good, they wait for good, as at a validator that keeps the log. No format or message changes.
+
+The tests are `nor_is_one_at_a_validator_that_only_votes`, `nor_are_many_though_nobody_has_the_log_and_the_peers_come_late` and `nor_after_a_failed_write_at_a_validator_that_only_votes`.

@@ -16,6 +16,6 @@ An ordered batch is in the log too. The port takes it from there, or from the pe
 ## Cost
 If the log cannot give the batch either, the disk is tried again every 11 s, not every second. No format changes.
 
-## What is left
-A validator that only votes has no log, and still waits until [the file is given up](../docs/storage.md#reads-that-fail). To skip the batch would give up G8 for an error that may pass.
-`nor_do_they_at_a_validator_that_only_votes` is expected to fail.
+## At a validator that only votes
+It has no log, and at first still waited until the file was given up. It now [takes the batch from its peers](bug-garbage-in-the-retry-cache.md#at-a-validator-that-only-votes).
+The test is `nor_do_they_at_a_validator_that_only_votes`.

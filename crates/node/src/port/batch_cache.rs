@@ -12,7 +12,7 @@ use tidelog_core::{Batch, Digest, OrderProof, Pages};
 use tidelog_store::Store;
 
 use super::rejection::Rejection;
-use super::storage::{entry, off_runtime};
+use super::storage::off_runtime;
 use crate::reading::{Payer, Reader};
 
 /// More than the default quota lets a lane have unordered, so that a busy lane's batches are still here
@@ -74,11 +74,11 @@ impl BatchCache {
             return Ok(cached.clone());
         }
         let store = self.store.clone();
-        // If the store cannot read it, the log may.
+        // If the store cannot read it, the log may, or the peers.
         let stored = off_runtime(move || Batch::parse(store.own_batch(&root).ok()??)).await?;
         let batch = match stored {
             Some(batch) => batch,
-            None => entry(&self.log, order.slot, payer).await?.batch.ok_or_else(Rejection::away)?,
+            None => self.log.entry(order.slot, payer).await?.batch.ok_or_else(Rejection::away)?,
         };
         // It is kept, because a client that has reconnected retries one batch in many groups.
         let (thresholds, coded) = (self.store.thresholds(), batch.clone());

@@ -9,8 +9,8 @@ use crate::reading::{Payer, Reader};
 
 /// What the log holds at `slot`, once that is retrieved.
 pub async fn entry(log: &Reader, slot: Slot, payer: Payer<'_>) -> Result<Entry, Rejection> {
-    wait_until_retrieved(log, slot).await?;
-    log.read(slot, 1, payer).await?.into_iter().next().ok_or_else(Rejection::away)
+    require_log(log)?;
+    Ok(log.entry(slot, payer).await?)
 }
 
 pub fn retrieved(log: &Reader) -> Slot {

@@ -230,7 +230,7 @@ impl Reader {
             if !entries.is_empty() {
                 return Ok(entries);
             }
-            self.recall(from, payer).await?;
+            self.recall(from..end, payer).await?;
             // Other news is no reason to read the disk and the archive again.
             let arrives = async {
                 while self.in_memory(from, payer.share.ask(from).as_deref()).is_none() {
@@ -238,6 +238,25 @@ impl Reader {
                 }
             };
             let _ = tokio::time::timeout(REPEAT, arrives).await;
+        }
+    }
+
+    /// The entry at an ordered `slot`. A validator that only votes fetches that one slot from its peers,
+    /// and does not keep it (rule S8). Any other waits until it is retrieved.
+    pub async fn entry(&self, slot: Slot, payer: Payer<'_>) -> Result<Entry, Stopped> {
+        let (mut news, mut retrieved) = (self.0.news.subscribe(), self.retrieved());
+        loop {
+            if let Some(entry) = self.read(slot, 1, payer).await?.into_iter().next() {
+                return Ok(entry);
+            }
+            if !self.0.stores.is_vote_only() {
+                retrieved.wait_for(|end| *end > slot).await.map_err(|_| Stopped)?;
+            } else if let Some(entry) = self.in_memory(slot, payer.share.ask(slot).as_deref()) {
+                return Ok(entry);
+            } else {
+                self.recall(slot..slot.next(), payer).await?;
+                let _ = tokio::time::timeout(REPEAT, news.changed()).await;
+            }
         }
     }
 
@@ -251,8 +270,9 @@ impl Reader {
         })
     }
 
-    /// Waits for the client's turn and begins a run from `from`, unless that has become needless.
-    async fn recall(&self, from: Slot, payer: Payer<'_>) -> Result<(), Stopped> {
+    /// Waits for the client's turn and begins a run with the first of `slots`, unless that has become needless.
+    async fn recall(&self, slots: Range<Slot>, payer: Payer<'_>) -> Result<(), Stopped> {
+        let from = slots.start;
         if self.0.requests.is_closed() {
             return Err(Stopped);
         }
@@ -265,9 +285,8 @@ impl Reader {
         if is_needless() {
             return Ok(());
         }
-        let (end, allowance) = (*self.0.retrieved.borrow(), self.0.recalls.allowance(payer, from));
-        let (slots, weight) =
-            self.on_disk(move |stores| plan(stores, from..end, allowance)).await?;
+        let allowance = self.0.recalls.allowance(payer, from);
+        let (slots, weight) = self.on_disk(move |stores| plan(stores, slots, allowance)).await?;
         if slots.is_empty() {
             return Ok(());
         }

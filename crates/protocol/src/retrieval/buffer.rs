@@ -182,15 +182,16 @@ impl DownloadBuffer {
         new
     }
 
-    /// The same on the budget of readers.
+    /// The same on the budget of readers. If the validator only votes, the slots need not be retrieved
+    /// (rule S8). A download that comes to such a slot waits until it has left, and takes it in anew.
     pub fn recall_for_readers(
         &mut self,
         slots: Range<Slot>,
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
         let room = (RECALL_BYTES - self.readers_bytes).min(ONE_RECALL_BYTES);
-        let slots = slots.start..slots.end.min(self.retrieved);
-        let (new, used) = self.enter(slots, (room, room), Claim::Readers, storage);
+        let end = if storage.is_vote_only() { slots.end } else { slots.end.min(self.retrieved) };
+        let (new, used) = self.enter(slots.start..end, (room, room), Claim::Readers, storage);
         self.readers_bytes += used;
         new
     }
@@ -307,8 +308,9 @@ impl DownloadBuffer {
                     .is_none_or(|entry| entry.slot() == slot && entry.header == buffered.header),
                 "a verdict is for the header that was ordered at its slot"
             );
+            let is_recalled = slot < self.retrieved || buffered.claim == Claim::Readers;
             match entry {
-                Ok(entry) if slot < self.retrieved => recalled.push(entry),
+                Ok(entry) if is_recalled => recalled.push(entry),
                 Ok(entry) => buffered.stage = Stage::Judged(Box::new(entry)),
                 Err(failure) => {
                     buffered.stage = Stage::Gathering(Box::new(match failure {

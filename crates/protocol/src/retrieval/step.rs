@@ -32,7 +32,8 @@ pub enum Input {
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
     /// Somebody wants to read these retrieved slots, which the whole log no longer has whole. As many
-    /// of the first ones are recalled as there is room for.
+    /// of the first ones are recalled as there is room for. At a validator that only votes, they may
+    /// be any ordered slots.
     Recall(Range<Slot>),
     /// No reader waits any more for these slots of an [`Input::Recall`].
     Forget(Vec<Slot>),
@@ -211,6 +212,11 @@ pub trait Storage {
     /// has the slots from there on (rule S10).
     fn download_end(&self) -> Slot {
         Slot(u64::MAX)
+    }
+
+    /// Whether the validator only votes (rule S8), so that to wait for a slot would not bring it.
+    fn is_vote_only(&self) -> bool {
+        false
     }
 
     /// The root of the tree over the first `slots` slots.

@@ -41,7 +41,10 @@ fn thresholds() -> Thresholds {
 }
 
 /// One block, of batches of one byte. It usually has three.
-struct OneBlock(Arc<FullBlock>);
+struct OneBlock {
+    block: Arc<FullBlock>,
+    is_vote_only: bool,
+}
 
 impl OneBlock {
     fn new() -> Self {
@@ -56,7 +59,8 @@ impl OneBlock {
 
     fn with(headers: Vec<Header>) -> Self {
         let genesis = FullBlock::genesis(thresholds());
-        Self(Arc::new(genesis.child(Digest::ZERO, headers, genesis.tips.clone(), Bytes::new())))
+        let block = genesis.child(Digest::ZERO, headers, genesis.tips.clone(), Bytes::new());
+        Self { block: Arc::new(block), is_vote_only: false }
     }
 }
 
@@ -66,7 +70,7 @@ impl Storage for OneBlock {
     }
 
     fn block_of(&self, _: Slot) -> Option<Arc<FullBlock>> {
-        Some(self.0.clone())
+        Some(self.block.clone())
     }
 
     fn first_gap(&self) -> Option<Range<BlockNumber>> {
@@ -83,6 +87,10 @@ impl Storage for OneBlock {
 
     fn first_whole(&self) -> Slot {
         Slot(0)
+    }
+
+    fn is_vote_only(&self) -> bool {
+        self.is_vote_only
     }
 
     fn root(&self, _: Slot) -> Option<Digest> {
@@ -214,6 +222,23 @@ fn so_is_one_whose_evidence_they_search_for_unless_a_stand_in_needs_it() {
     assert_eq!(buffer.recall(Slot(0)..Slot(9), &storage).len(), 2);
     let repairs = [2, 5, 7, 8].map(|slot| call_invalid(&mut buffer, Slot(slot)).len());
     assert_eq!(repairs, [1, 1, 0, 0]);
+}
+
+#[test]
+fn only_one_that_only_votes_recalls_beyond_its_log_and_a_download_then_takes_the_slot_anew() {
+    let mut buffer = buffer(Slot(0));
+    assert_eq!(buffer.recall_for_readers(Slot(1)..Slot(2), &OneBlock::new()).len(), 0);
+    let storage = OneBlock { is_vote_only: true, ..OneBlock::new() };
+    assert_eq!(buffer.recall_for_readers(Slot(1)..Slot(2), &storage).len(), 1);
+
+    // It has lost chunks meanwhile, and must download after all.
+    assert_eq!(buffer.admit(Slot(3), usize::MAX, &storage).len(), 1);
+    retrieve(&mut buffer, Slot(0));
+    assert!(call_invalid(&mut buffer, Slot(1)).is_empty() && poll(&mut buffer).is_empty());
+    assert_eq!(buffer.admit(Slot(3), usize::MAX, &storage).len(), 2);
+    assert_eq!(buffer.recall_for_readers(Slot(2)..Slot(3), &storage).len(), 0);
+    [1, 2].into_iter().for_each(|slot| retrieve(&mut buffer, Slot(slot)));
+    assert_eq!(buffer.retrieved(), Slot(3));
 }
 
 #[test]

@@ -9,11 +9,12 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tidelog_core::{Batch, Digest, Slot};
 use tidelog_store::{OwnBatch, Store};
 use tokio::time::{sleep, timeout};
 
-use crate::port::storage::{entry, off_runtime, require_log};
+use crate::port::storage::off_runtime;
 use crate::reading::{Payer, Reader, Share};
 
 const BYTES: usize = 64_000_000;
@@ -23,6 +24,9 @@ const BATCHES: usize = 8192;
 const READ_AGAIN: Duration = Duration::from_secs(1);
 /// How long the log may take to give it, before the store has another turn.
 const LOG_PATIENCE: Duration = Duration::from_secs(10);
+/// How many batches a validator that only votes fetches at once. Each takes round trips, and a segment can hold
+/// 2,048. Such a validator has no readers whose room for recalls this would take.
+const FETCHES: usize = 16;
 
 /// The first 128 bits of a transaction's hash. A second preimage is still out of reach, so nobody
 /// can collide with another's transaction. A client that makes two of its own collide only gets a
@@ -61,59 +65,44 @@ impl RetryCache {
     /// Fills the cache from the store, unless `is_needless` says so first.
     ///
     /// A batch that cannot be read or seems damaged is taken from the `log`, or else waited for, or a retry would
-    /// be taken for new and saved twice. Only a validator without a log leaves a damaged one out.
+    /// be taken for new and saved twice. A validator that only votes gets it from its peers.
     pub async fn load(
         store: &Arc<Store>,
         log: &Reader,
         is_needless: impl Fn() -> bool,
     ) -> Option<Self> {
-        let (mut cache, mut left) = (Self::default(), VecDeque::from(store.own_batches()));
-        let share = Share::default();
-        loop {
-            let (stored, has_log) = (store.clone(), require_log(log).is_ok());
-            let read_on = move || {
-                cache.take_readable(&stored, &mut left, has_log);
-                (cache, left)
+        let stored = store.clone();
+        let (mut cache, left) = off_runtime(move || Self::readable_part(&stored)).await.ok()?;
+        let at_once = if log.stores().is_vote_only() { FETCHES } else { 1 };
+        let shares = Vec::from_iter((0..at_once).map(|_| Share::default()));
+        let fetch =
+            |(number, own)| wait_for(store, log, &shares[number % at_once], own, &is_needless);
+        let mut fetched = stream::iter(left).enumerate().map(fetch).buffered(at_once);
+        while let Some(next) = fetched.next().await {
+            let (own, batch) = next?;
+            let take = move || {
+                cache.take(own, batch);
+                cache
             };
-            (cache, left) = off_runtime(read_on).await.ok()?;
-            let Some(&own) = left.front() else { return Some(cache) };
-            if is_needless() {
-                return None;
-            }
-            match timeout(LOG_PATIENCE, from_log(store, log, &share, own)).await {
-                Ok(Some(batch)) => {
-                    let take = move || {
-                        cache.take(own, &batch);
-                        cache
-                    };
-                    cache = off_runtime(take).await.ok()?;
-                    left.pop_front();
-                }
-                _ => sleep(READ_AGAIN).await,
-            }
+            cache = off_runtime(take).await.ok()?;
         }
+        Some(cache)
     }
 
-    /// Takes the batches that are `left` from the store, up to the first that cannot be read.
-    fn take_readable(&mut self, store: &Store, left: &mut VecDeque<OwnBatch>, has_log: bool) {
+    /// The cache up to the first batch that the store does not give, and the batches from there on.
+    fn readable_part(store: &Store) -> (Self, VecDeque<OwnBatch>) {
+        let (mut cache, mut left) = (Self::default(), VecDeque::from(store.own_batches()));
         while let Some(&own) = left.front()
-            && let Ok(bytes) = store.own_batch(&own.root)
+            && let Ok(batch) = from_store(store, own)
         {
-            // The read may have been bad, unless the batch has expired meanwhile.
-            if bytes.is_none()
-                && has_log
-                && store.own_batches().iter().any(|it| it.root == own.root)
-            {
-                return;
-            }
-            if let Some(batch) = bytes.and_then(Batch::parse) {
-                self.take(own, &batch);
-            }
+            cache.take(own, batch);
             left.pop_front();
         }
+        (cache, left)
     }
 
-    fn take(&mut self, own: OwnBatch, batch: &Batch) {
+    fn take(&mut self, own: OwnBatch, batch: Option<Batch>) {
+        let Some(batch) = batch else { return };
         self.add(own.root, 0, batch.transactions().map(Id::of).collect(), batch.bytes().len());
         if let Some(slot) = own.slot {
             self.ordered(own.root, slot);
@@ -164,10 +153,42 @@ impl RetryCache {
     }
 }
 
-/// The batch as the log has it, if it is ordered and this validator keeps a log.
+/// The store lists a batch, but cannot read it or finds it damaged.
+struct Unreadable;
+
+/// The batch, unless it has expired meanwhile.
+fn from_store(store: &Store, own: OwnBatch) -> Result<Option<Batch>, Unreadable> {
+    match store.own_batch(&own.root).map_err(|_| Unreadable)? {
+        None if store.own_batches().iter().any(|it| it.root == own.root) => Err(Unreadable),
+        bytes => Ok(bytes.and_then(Batch::parse)),
+    }
+}
+
+/// Asks the store and the log in turn for `own`, until one answers or it `is_needless`.
+async fn wait_for(
+    store: &Arc<Store>,
+    log: &Reader,
+    share: &Share,
+    own: OwnBatch,
+    is_needless: impl Fn() -> bool,
+) -> Option<(OwnBatch, Option<Batch>)> {
+    while !is_needless() {
+        let stored = store.clone();
+        if let Ok(batch) = off_runtime(move || from_store(&stored, own)).await.ok()? {
+            return Some((own, batch));
+        }
+        match timeout(LOG_PATIENCE, from_log(store, log, share, own)).await {
+            Ok(Some(batch)) => return Some((own, Some(batch))),
+            _ => sleep(READ_AGAIN).await,
+        }
+    }
+    None
+}
+
+/// The batch as the log has it, if it is ordered.
 async fn from_log(store: &Store, log: &Reader, share: &Share, own: OwnBatch) -> Option<Batch> {
     let ordered_since = || store.own_batches().into_iter().find(|it| it.root == own.root)?.slot;
     let slot = own.slot.or_else(ordered_since)?;
-    let entry = entry(log, slot, Payer { share, bytes_per_s: None }).await.ok()?;
+    let entry = log.entry(slot, Payer { share, bytes_per_s: None }).await.ok()?;
     entry.batch.filter(|_| entry.header.root == own.root)
 }

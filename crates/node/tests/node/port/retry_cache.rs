@@ -1,14 +1,18 @@
 //! Guarantee G8 at its edge: a retry is recognised up to the stated volume, and not beyond.
 
+use std::fs::File;
+use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use bytes::Bytes;
 use tidelog_client::RETRY_ADVICE;
-use tidelog_core::{Batch, Position};
-use tokio::time::timeout;
+use tidelog_core::{Batch, Position, ValidatorId};
 
-use crate::cluster::{Cluster, positions, save};
+use crate::cluster::{Cluster, eventually, payments, positions, save};
+use crate::slow_disk::{Access, unless_refused};
 
 /// Fills the cache of validator 0 exactly, with one payment and then `traffic`. The payment is
 /// recognised, also after a restart, until one more byte has been accepted.
@@ -80,15 +84,14 @@ async fn own_batches_that_cannot_be_read_hold_up_no_submission_and_are_not_saved
     assert!(submit(&cluster, "new").await > first);
 }
 
-/// It has no log to take them from.
+/// It has no log, and takes them from its peers.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn nor_do_they_at_a_validator_that_only_votes() {
     let mut cluster = Cluster::start();
     cluster.restart_as(0, true);
-    restart_with_an_unreadable_segment(&mut cluster).await;
-    let saved = timeout(Duration::from_secs(10), submit(&cluster, "new")).await;
-    saved.expect("known issue: submissions wait");
+    let first = restart_with_an_unreadable_segment(&mut cluster).await;
+    assert!(submit(&cluster, "new").await > first);
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
 }
 
 /// Saves the payment, and restarts validator 0 with garbage in place of its own copy.
@@ -97,11 +100,7 @@ async fn restart_with_a_damaged_batch(cluster: &mut Cluster) -> Position {
     // Once this is accepted, the journal knows that the payment is ordered, so no start needs it.
     submit(cluster, "last").await;
     cluster.stop(0);
-    let segment = cluster.data_folder(0).join("own/0000000000");
-    let mut bytes = std::fs::read(&segment).unwrap();
-    let at = bytes.windows(PAYMENT.len()).position(|it| it == PAYMENT.as_bytes()).unwrap();
-    bytes[at] ^= 1;
-    std::fs::write(&segment, bytes).unwrap();
+    damage(cluster, &[PAYMENT.into()]);
     cluster.run(0);
     cluster.wait_until_ready().await;
     first
@@ -115,10 +114,69 @@ async fn an_own_batch_that_is_read_as_garbage_is_not_saved_twice() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn nor_is_one_at_a_validator_that_only_votes() {
     let mut cluster = Cluster::start();
     cluster.restart_as(0, true);
     let first = restart_with_a_damaged_batch(&mut cluster).await;
-    assert_eq!(submit(&cluster, PAYMENT).await, first, "known issue: it is saved twice");
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
+}
+
+/// Saves more batches at validator 0 than it fetches at once, and returns their transactions and positions.
+async fn save_one_by_one(cluster: &Cluster) -> (Vec<Bytes>, Vec<Position>) {
+    let (sent, mut saved) = (payments(0..40), Vec::new());
+    for one in sent.chunks(1) {
+        saved.extend(positions(&save(&cluster.pinned(0), one).await));
+    }
+    // Once this is accepted, the journal knows that those are ordered, so no start needs them.
+    submit(cluster, "last").await;
+    (sent, saved)
+}
+
+/// Flips a bit in validator 0's own copy of each of `transactions`.
+fn damage(cluster: &Cluster, transactions: &[Bytes]) {
+    let segment = cluster.data_folder(0).join("own/0000000000");
+    let bytes = std::fs::read(&segment).unwrap();
+    let file = File::options().write(true).open(segment).unwrap();
+    for transaction in transactions {
+        let at = bytes.windows(transaction.len()).position(|it| it == transaction).unwrap();
+        file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn nor_are_many_though_nobody_has_the_log_and_the_peers_come_late() {
+    let mut cluster = Cluster::start();
+    (0..4).for_each(|id| cluster.restart_as(id, true));
+    let (sent, saved) = save_one_by_one(&cluster).await;
+    (0..4).for_each(|id| cluster.stop(id));
+    damage(&cluster, &sent);
+    cluster.run(0);
+    let client = cluster.pinned(0);
+    eventually(async || client.status(ValidatorId(0)).await.ok()).await;
+    (1..3).for_each(|id| cluster.run(id));
+
+    assert_eq!(positions(&save(&client, &sent).await), saved);
+    assert_eq!(client.status(ValidatorId(0)).await.unwrap().retrieved, 0, "it keeps no log");
+}
+
+#[tokio::test]
+async fn nor_after_a_failed_write_at_a_validator_that_only_votes() {
+    let mut cluster = Cluster::start();
+    cluster.restart_as(0, true);
+    cluster.stop(0);
+    let must_fail = Arc::new(AtomicBool::new(false));
+    let fails = must_fail.clone();
+    let hooks = unless_refused(move |access, path| {
+        let is_hit =
+            access == Access::Sync && path == "safety/journal" && fails.swap(false, SeqCst);
+        if is_hit { Err(io::Error::other("worn out")) } else { Ok(()) }
+    });
+    cluster.run_with(0, hooks);
+    let (sent, saved) = save_one_by_one(&cluster).await;
+    damage(&cluster, &sent);
+    must_fail.store(true, SeqCst);
+    submit(&cluster, "this needs the journal").await;
+    assert!(!must_fail.load(SeqCst));
+
+    assert_eq!(positions(&save(&cluster.pinned(0), &sent).await), saved);
 }
