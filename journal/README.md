@@ -200,7 +200,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [Repairs were archived under the name that could not be read](bug-second-copy-under-an-unreadable-name.md)
 - [Packs stayed passed over long after an outage, and were called damaged (partly open)](bug-passed-over-for-too-long.md)
-- [Junk behind the log's index withholds the cue (open)](bug-junk-behind-the-index.md)
+- [Junk behind the log's index withheld the cue](bug-junk-behind-the-index.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)

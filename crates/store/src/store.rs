@@ -170,6 +170,7 @@ impl Store {
             _ => store.losses.strike(|lost| lost.log_end = Slot(0)),
         }
         let found = store.reopen()?;
+        store.log.settle_end(|| store.ordered_at_most(&found))?;
         store.packs.spills.compare_edition(store.chunks.needed_edition())?;
         store.release(store.release.slots());
         store.owe_unlisted_chunks()?;
@@ -180,6 +181,15 @@ impl Store {
         store.note_room();
         store.note_first_pass();
         Ok((store, found))
+    }
+
+    /// How many slots this validator can have known of. That has a bound only if the journal is intact, and
+    /// the newest block that it names is there.
+    fn ordered_at_most(&self, found: &Found) -> Result<Slot> {
+        let newest = self.blocks.newest()?.map(|it| (it.block.number, it.block.end_slot()));
+        let (number, end) = newest.unwrap_or_default();
+        let is_known = matches!(found, Found::Intact(_)) && number >= self.safety.newest_block();
+        Ok(if is_known { end } else { Slot(u64::MAX) })
     }
 
     /// A disk that cannot tell counts as full.

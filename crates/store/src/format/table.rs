@@ -49,6 +49,11 @@ impl<T: Serialize + DeserializeOwned, const WIDTH: usize> Table<T, WIDTH> {
         Ok(self.files.size(self.path)? / Self::STORED)
     }
 
+    /// Drops all but the first `rows`.
+    pub fn truncate(&self, rows: u64) -> Result<()> {
+        self.files.truncate(self.path, rows * Self::STORED)
+    }
+
     pub fn sync(&self) -> Result<()> {
         if self.len()? == 0 { Ok(()) } else { self.files.sync(self.path) }
     }

@@ -55,6 +55,27 @@ pub(super) enum Replay {
 }
 
 impl WholeLog {
+    /// Decides what the bytes behind the last sound row of the index are. As far as slots may have been
+    /// `ordered`, they count as the damaged rows of lost slots. The rest is junk, and is cut off.
+    pub(crate) fn settle_end(&self, ordered: impl FnOnce() -> Result<Slot>) -> Result<()> {
+        let rows = Slot(self.rows.len()?);
+        if rows <= self.len() {
+            return Ok(());
+        }
+        let end = rows.min(ordered()?);
+        if end > self.len() {
+            self.losses.add(Loss::LogEnd(end));
+        }
+        let end = self.losses.look(|lost| lost.log_end).max(self.len());
+        if end >= rows {
+            return self.losses.save();
+        }
+        self.rows.report_damage();
+        self.losses.add(Loss::Unknown);
+        self.losses.save()?;
+        self.rows.truncate(end.0)
+    }
+
     pub(crate) fn mend_series(&self) -> Result<()> {
         let writer = (&self.writer, || Appender::recover(self, Replay::Needed));
         let roll =
@@ -113,9 +134,11 @@ impl Appender {
         }
         // A row is written only after its frame is synced, so rows beyond the last frame prove that
         // frames were lost, unless they are of adopted slots.
-        let known = closed.len.max(Slot(rows));
-        appender.bridge(log, known, replay)?;
-        let (known, len) = (known.max(log.len()), appender.len());
+        appender.bridge(log, closed.len.max(Slot(rows)), replay)?;
+        let len = appender.len();
+        // What fails its checksum behind the last row may be junk. A start decides that in `settle_end`.
+        let last_row = (len.0..rows).rfind(|slot| !matches!(log.rows.get(*slot), Ok(None)));
+        let known = last_row.map_or(len, |slot| Slot(slot).next()).max(closed.len).max(log.len());
         if len < known {
             log.losses.add(Loss::LogEnd(known));
         }

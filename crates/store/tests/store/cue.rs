@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidelog_core::Slot;
 use tidelog_store::{Disk, Settings, rebuild};
 
 use crate::{
@@ -197,7 +198,6 @@ fn unclean_batches_do_not_falsify_the_cue_of_a_validator_that_only_votes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
     let (history, role) = (clean(), Role::Downloads);
     let (machine, _) = aged(role, &history);
@@ -210,7 +210,52 @@ fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
 
     (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
     await_the_cue(validator).unwrap();
-    assert!(has_cue_while_idle, "known issue: it waits for slots that were never ordered");
+    assert!(has_cue_while_idle, "it waits for slots that were never ordered");
+}
+
+/// Lets the log grow by a block, and then puts back the files that `is_old`, but for the index. Its new
+/// rows are garbled, and junk follows them if asked for. Returns the machine and how long the log was.
+fn with_garbled_rows(history: &History, junk: usize, is_old: fn(&str) -> bool) -> (Machine, Slot) {
+    let (machine, _) = aged(Role::Downloads, history);
+    let old = machine.snapshot();
+    let mut validator = Validator::start(&machine, history, Role::Downloads, BLOCKS);
+    validator.take_part_in_a_block();
+    let length = validator.store.log().len();
+    drop(validator);
+    let mut index = machine.disk.read("log/index", 0, usize::MAX).unwrap();
+    index[old.disk.size("log/index").unwrap() as usize..].fill(0xa5);
+    index.resize(index.len() + junk, 0xa5);
+    for path in machine.files_in("").into_iter().filter(|path| is_old(path)) {
+        let harm = old.disk.read(&path, 0, usize::MAX).map_or(Harm::Deleted, Harm::PutBack);
+        inflict(&machine, &path, &harm);
+    }
+    inflict(&machine, "log/index", &Harm::PutBack(index));
+    (machine, length)
+}
+
+#[test]
+fn garbled_rows_of_ordered_slots_still_show_that_those_are_lost() {
+    let is_old = |path: &str| path.starts_with("log/") || path.starts_with("losses/");
+    let (machine, length) = with_garbled_rows(&clean(), 5000, is_old);
+    for cut in 0.. {
+        let machine = machine.snapshot();
+        machine.disk.cut_power_after(cut);
+        let is_done = machine.try_open().is_ok();
+        machine.disk.power_cut();
+        let (store, _) = machine.try_open().unwrap();
+        assert!(store.log().len() < length);
+        assert_eq!(store.lost_up_to(), length, "after a power cut at write {cut}");
+        if is_done {
+            break;
+        }
+    }
+}
+
+#[test]
+fn so_they_do_if_the_block_of_those_slots_is_lost_too() {
+    let is_old = |path: &str| ["log/", "losses/", "blocks/"].iter().any(|it| path.starts_with(it));
+    let (machine, length) = with_garbled_rows(&clean(), 0, is_old);
+    assert_eq!(machine.try_open().unwrap().0.lost_up_to(), length);
 }
 
 /// Starts, meets the damage and restores, with power for so many `writes`. Says whether that was enough.
