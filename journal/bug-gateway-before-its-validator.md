@@ -40,8 +40,15 @@ So did, for the two faults, `so_it_does_though_another_has_given_it_one_of_its_t
 Those three commands wait for a mistyped URL, and say so once. After such a start their messages may call the validator by a wrong id.
 Trying a right takes a round trip. If no validator gives all, a start waits up to 5 s for those that are silent.
 
-## What is left
+## A short command did not wait
 
-A tester found this on real processes, by pausing the only validator that lets a certificate submit. If that stays silent through the 5 s of the search, a short `submit --identity`
-makes do with another home, and ends when that and f others have denied it. Nothing is saved, but it should have waited. With `--node` there is no search.
-`a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search` shows it, and is expected to fail.
+A tester found this on real processes, by pausing the only validator that lets a certificate submit. If that stayed silent through the 5 s of the search, a short `submit --identity`
+made do with another home, and ended when that and f others had denied it. Nothing was saved, but it should have waited.
+
+Now a short command sends nothing while all that answer deny it and some validator is silent. It says so once, and asks again every 2 s until its timeout. Then it names a silent one.
+If nobody answers twice in a row it ends, since a home that was guessed could deny it in the same way. A port whose certificate is not trusted has answered.
+Tokens play no part in this: with a token there is no search, since `--via` or `--node` must name its validator.
+
+`a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search` and `so_do_a_pinned_payment_and_a_read_while_that_is_down_but_not_beyond_their_timeout` fail without the fix.
+
+The cost: while a validator is down, a certificate that nobody admits fails only after the timeout. The last search may end up to 5 s after that, and a command that finds its home late still has its whole timeout.

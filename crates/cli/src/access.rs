@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
 use tidelog_core::{Cluster, ValidatorId, Verifier};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
 /// The pause between two searches for a validator that admits this client.
@@ -75,7 +75,7 @@ impl Access {
             return Ok(client);
         }
         if self.node.is_none() && self.identity.is_some() {
-            return self.client_of_whoever_admits(cluster, options, needs).await;
+            return self.client_of_whoever_admits(cluster, options, needs, stays).await;
         }
         self.client_of_all(
             cluster,
@@ -158,17 +158,23 @@ impl Access {
         self.connect(cluster, addresses_of_all(cluster), options)
     }
 
-    /// Its home is the first validator that gives it all it `needs`. If none does yet, a short command makes do
-    /// or says why. But a gateway may only have started before its validator, so the search goes on.
+    /// Its home is the first validator that gives it all it `needs`. If none does yet, a short command waits for
+    /// those that are silent, makes do, or says why. One that `stays` starts at once, and the search goes on.
     async fn client_of_whoever_admits(
         &self,
         cluster: &Cluster,
         options: Options,
         needs: &'static [Right],
+        stays: bool,
     ) -> Result<Client> {
         let scout = self.client_of_all(cluster, Options::default())?;
         let all = Vec::from_iter(cluster.committee.thresholds().validators());
-        let best = best_welcome(&scout, &all, needs).await;
+        let found = if stays {
+            Welcomes::ask(&scout, &all, needs).await
+        } else {
+            Welcomes::wait(&scout, &all, needs, options.timeout).await?
+        };
+        let best = found.best.filter(|(welcome, _)| *welcome != Welcome::Stranger);
         let home = best.map_or(options.home, |(_, home)| home);
         let client = self.client_of_all(cluster, Options { home, ..options })?;
         if matches!(best, Some((Welcome::Full, _))) {
@@ -178,7 +184,7 @@ impl Access {
         tokio::spawn(async move {
             loop {
                 sleep(ASK_AGAIN).await;
-                if let Some((Welcome::Full, home)) = best_welcome(&scout, &all, needs).await {
+                if let Some((Welcome::Full, home)) = Welcomes::ask(&scout, &all, needs).await.best {
                     return homeless.settle_home(home);
                 }
             }
@@ -220,7 +226,7 @@ impl Access {
     }
 }
 
-/// What a validator that knows a client gives of the rights that it needs, from best to worst.
+/// What a validator that answers gives of the rights that a client needs, from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Welcome {
     Full,
@@ -228,38 +234,96 @@ enum Welcome {
     Unproven,
     FirstOnly,
     NotTheFirst,
+    /// It does not know the client, or the client does not trust it.
+    Stranger,
 }
 
-async fn welcome(client: &Client, validator: ValidatorId, needs: &[Right]) -> Option<Welcome> {
-    client.status(validator).await.ok()?;
+/// Fails if `validator` does not answer.
+async fn welcome(
+    client: &Client,
+    validator: ValidatorId,
+    needs: &[Right],
+) -> Result<Welcome, Error> {
+    if let Err(error) = client.status(validator).await {
+        let is_silent =
+            matches!(&error, Error::Unavailable { reason, .. } if !reason.contains(UNTRUSTED));
+        return if is_silent { Err(error) } else { Ok(Welcome::Stranger) };
+    }
     let mut welcome = Welcome::Full;
     for (rank, right) in needs.iter().enumerate() {
         match client.try_right(validator, *right).await {
             Ok(()) | Err(Error::VoteOnly { .. }) => {}
-            Err(Error::Denied { .. }) if rank == 0 => return Some(Welcome::NotTheFirst),
-            Err(Error::Denied { .. }) => return Some(Welcome::FirstOnly),
+            Err(Error::Denied { .. }) if rank == 0 => return Ok(Welcome::NotTheFirst),
+            Err(Error::Denied { .. }) => return Ok(Welcome::FirstOnly),
             Err(_) => welcome = Welcome::Unproven,
         }
     }
-    Some(welcome)
+    Ok(welcome)
 }
 
-/// The first validator to give a full welcome, or else the best of all.
-async fn best_welcome(
-    client: &Client,
-    validators: &[ValidatorId],
-    needs: &[Right],
-) -> Option<(Welcome, ValidatorId)> {
-    let ask = |id| async move { Some((welcome(client, id, needs).await?, id)) };
-    let mut answers = FuturesUnordered::from_iter(validators.iter().copied().map(ask));
-    let mut best = None;
-    while let Some(answer) = answers.next().await {
-        best = best.into_iter().chain(answer).min();
-        if matches!(best, Some((Welcome::Full, _))) {
-            break;
+/// The outcome of asking all validators once.
+#[derive(Default)]
+struct Welcomes {
+    /// The first validator to give a full welcome, or else the best of all that answer.
+    best: Option<(Welcome, ValidatorId)>,
+    /// The failure of one that does not answer.
+    silence: Option<Error>,
+}
+
+impl Welcomes {
+    async fn ask(client: &Client, validators: &[ValidatorId], needs: &[Right]) -> Self {
+        let ask = |id| async move { Ok((welcome(client, id, needs).await?, id)) };
+        let mut answers = FuturesUnordered::from_iter(validators.iter().copied().map(ask));
+        let mut found = Self::default();
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(answer) => found.best = found.best.into_iter().chain([answer]).min(),
+                Err(error) => found.silence = Some(error),
+            }
+            if matches!(found.best, Some((Welcome::Full, _))) {
+                break;
+            }
+        }
+        found
+    }
+
+    /// The failure of a silent validator, if none that answers is of any use. That one may be the client's own.
+    fn reason_to_wait(&self) -> Option<&Error> {
+        let is_useless = self.best.is_none_or(|(welcome, _)| welcome >= Welcome::NotTheFirst);
+        self.silence.as_ref().filter(|_| is_useless)
+    }
+
+    /// Asks until there is no reason to wait, or for as long as `patience`. A command that went on sooner would
+    /// be denied by the others, and would take that for the answer.
+    async fn wait(
+        client: &Client,
+        validators: &[ValidatorId],
+        needs: &[Right],
+        patience: Duration,
+    ) -> Result<Self> {
+        let (began, mut is_first) = (Instant::now(), true);
+        loop {
+            let found = Self::ask(client, validators, needs).await;
+            let Some(silence) = found.reason_to_wait() else { return Ok(found) };
+            let is_late = began.elapsed() + ASK_AGAIN >= patience;
+            // That nobody can be reached is not worth a whole timeout.
+            if found.best.is_none() && (is_late || !is_first) {
+                let why = "no validator answers, and nothing was sent";
+                return Err(with_remedy(silence.clone()).context(why));
+            }
+            ensure!(
+                !is_late,
+                "no validator that answers gives this certificate the right that it needs, and nothing was \
+                 sent: {silence}\n\
+                 remedy: make sure that its own validator runs and lists it; --node names that one"
+            );
+            if std::mem::take(&mut is_first) {
+                let what = "a validator that admits this certificate";
+                let _ = writeln!(io::stderr(), "waiting for {what}: {silence}");
+            }
+            sleep(ASK_AGAIN).await;
         }
     }
-    best
 }
 
 fn addresses_of_all(cluster: &Cluster) -> Vec<String> {

@@ -124,7 +124,6 @@ fn a_command_turns_to_the_validator_that_gives_the_right_it_needs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search() {
     let mut cluster = locked([None, Some("'read'"), Some(BOTH), None]);
     (0..4).for_each(|node| cluster.start(node));
@@ -141,8 +140,34 @@ fn a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_se
     cluster.signal(2, Signal::CONT);
     let is_saved = command.0.wait().unwrap().success();
     let said = fs::read_to_string(cluster.path("said")).unwrap();
-    assert!(!said.contains("denies access"), "known issue: {said}");
+    assert!(!said.contains("denies access"), "{said}");
     assert!(is_saved, "{said}");
+}
+
+#[test]
+fn so_do_a_pinned_payment_and_a_read_while_that_is_down_but_not_beyond_their_timeout() {
+    let mut cluster = locked([None, None, Some(BOTH), None]);
+    [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
+    let with_identity = |args: &[&'static str]| [args, &IDENTITY].concat();
+    until("it gives up, and not for a denial", || {
+        let refusal = cluster.refusal(&with_identity(&["submit", "--timeout", "1", "never"]));
+        refusal.contains("no validator that answers") && refusal.contains("validator 2")
+    });
+
+    let pay = ["submit", "--timeout", "600", "--no-failover", "--key", "invoice", "pay alice 10"];
+    let commands = [("paid", &pay[..]), ("read", &["read"])].map(|(name, args)| {
+        let said = File::create(cluster.path(name)).unwrap();
+        let command = Process(cluster.command(&with_identity(args)).stderr(said).spawn().unwrap());
+        let said = || fs::read_to_string(cluster.path(name)).unwrap();
+        until("it waits", || said().contains("waiting for a validator"));
+        command
+    });
+    cluster.start(2);
+    let [mut payment, mut read] = commands;
+    assert!(payment.0.wait().unwrap().success());
+    // A validator that has just started may not serve reads yet.
+    read.0.wait().unwrap();
+    assert!(!fs::read_to_string(cluster.path("read")).unwrap().contains("no validator"));
 }
 
 #[test]
