@@ -30,13 +30,17 @@ A machine that vanishes in the middle of a write is left when the watch next ask
 doubled since rows last got through.
 A call keeps waiting while its own host refuses a second connection, even if another host is down.
 
-## What is left
+## A wait of 15 minutes
 
-An independent review found this by reading. The watch leaves a call alone if its own host refuses, or if it cannot ask at all. So a write with unsent bytes to a vanished machine
-is ended only by the kernel, after about 15 minutes, if that same host name now leads to a server that refuses, or if the password or certificate file cannot be read then.
-Keepalives do not run while bytes are unsent. Before this fix the kernel ended it after 30 s. No row is lost or doubled, and a restart of the exporter ends the wait.
-`a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read` shows the second case, and is expected to fail.
+An independent review found this by reading. The watch left a call alone if its own host refused, or if it could not ask at all. So a write with unsent bytes to a vanished machine
+was ended only by the kernel, after about 15 minutes, if that host's name had moved to a server that refuses, or if the password or certificate file could not be read then.
+A tester, on real processes, found that one name for both the primary and a refusing standby is enough: the library tries every address of a name, and reports the last failure.
 
-A tester, on real processes, found that one name for both the primary and a refusing standby is enough: the run had not ended after 110 s. By reading, the library tries every address of a name and
-reports the last failure, which the watch takes for its own server's. With the two listed as separate hosts, the run ends after 40 s. A fix would ask only the address that the session is connected to.
-`so_is_one_whose_host_name_leads_to_a_server_that_refuses` is expected to fail. It shows this case where `localhost` has two addresses, and elsewhere that of a name which has moved.
+No option of the socket ends this. Keepalives do not run while bytes are unsent, and `TCP_USER_TIMEOUT` of any length is the first bug again, for a trigger that takes longer.
+
+So the exporter now looks up a name's addresses itself, and a session remembers the one that it is connected to, with its password and certificates (`Server` in `database.rs`).
+Where the watch used to leave a call alone, it connects there with those. If that machine is silent, the call is given up. If it lets the watch in, that asks after the session as usual.
+Only its own refusal keeps the call waiting. TLS still verifies the name. This costs one more try to connect at each such question.
+
+`a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read`, `so_is_one_whose_host_name_leads_to_a_server_that_refuses` and, on real processes,
+`nor_does_a_password_that_cannot_be_read` fail without the fix.

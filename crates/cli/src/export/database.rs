@@ -22,7 +22,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::hosts::first_to_connect;
+use super::hosts::{at_each_address, first_to_connect};
 
 const ADDRESS_VARIABLE: &str = "TIDELOG_DATABASE";
 /// After this long, each side gives up on a machine that does not answer.
@@ -65,10 +65,11 @@ impl Database {
         let config = self.config()?;
         let tls = self.tls(config.get_ssl_mode())?;
         let open = async |host| {
-            timeout(SILENCE, Session::open(host, tls.clone())).await.map_err(io::Error::from)?
+            timeout(SILENCE, Session::open_any(host, &tls)).await.map_err(io::Error::from)?
         };
-        let (host, session) = first_to_connect(&config, open).await.map_err(explain)?;
-        Ok(Session { host, ..session })
+        let (host, mut session) = first_to_connect(&config, open).await.map_err(explain)?;
+        session.server.host = host;
+        Ok(session)
     }
 
     fn config(&self) -> Result<Config> {
@@ -126,18 +127,58 @@ impl Database {
     }
 }
 
+/// The machine that a session is connected to, and the password and certificates with which it got in.
+#[derive(Clone)]
+pub struct Server {
+    /// The index of its host among those of the address.
+    pub host: usize,
+    config: Config,
+    tls: MakeRustlsConnect,
+}
+
+impl Server {
+    /// Connects again, wherever the host's name leads by now, and reads no file.
+    pub async fn connect(&self) -> Result<Session> {
+        let session = Session::open(self.config.clone(), self.tls.clone());
+        timeout(SILENCE, session).await.map_err(io::Error::from)?
+    }
+
+    #[cfg(test)]
+    pub fn at(host: usize, address: &str) -> Self {
+        let config = format!("postgresql://exporter@{address}?sslmode=disable").parse().unwrap();
+        let database = Database {
+            database: String::new(),
+            database_password_file: None,
+            database_ca: None,
+            database_identity: None,
+        };
+        Self { host, config, tls: database.tls(SslMode::Disable).unwrap() }
+    }
+}
+
 /// A connection to a primary.
 pub struct Session {
     pub client: Client,
     /// Its [`SESSION_NAME`].
     pub name: String,
-    /// The index of its host among those of the address.
-    pub host: usize,
+    pub server: Server,
     /// Dropping this closes the socket, even if an answer is still owed.
     _driver: JoinSet<Result<(), tokio_postgres::Error>>,
 }
 
 impl Session {
+    /// Tries the addresses of `host` in turn. The library would too, but does not tell which it has taken.
+    async fn open_any(host: Config, tls: &MakeRustlsConnect) -> Result<Self> {
+        let mut addresses = at_each_address(host).await.into_iter().peekable();
+        loop {
+            let address = addresses.next().expect("a host has at least one");
+            let opened = Self::open(address, tls.clone()).await;
+            if opened.is_ok() || addresses.peek().is_none() {
+                return opened;
+            }
+        }
+    }
+
     async fn open(mut host: Config, tls: MakeRustlsConnect) -> Result<Self> {
         host.connect_timeout(host.get_connect_timeout().copied().unwrap_or(SILENCE / 6));
         // No `tcp_user_timeout` at this end: it would also end a large write to a server that is in a trigger, and
@@ -146,7 +187,7 @@ impl Session {
             .keepalives_idle(SILENCE / 3)
             .keepalives_interval(SILENCE / 3)
             .keepalives_retries(2);
-        let (client, connection) = host.connect(tls).await?;
+        let (client, connection) = host.connect(tls.clone()).await?;
         // If it fails, so does the client's next call.
         let _driver = JoinSet::from_iter([connection]);
         // An exporter that is cut off in a transaction would otherwise block its successor for hours.
@@ -159,7 +200,7 @@ impl Session {
         client.batch_execute(&settings).await?;
         let own_name = format!("SELECT {SESSION_NAME} FROM pg_backend_pid() AS pid");
         let name = client.query_one(&own_name, &[]).await?.try_get(0)?;
-        Ok(Self { client, name, host: 0, _driver })
+        Ok(Self { client, name, server: Server { host: 0, config: host, tls }, _driver })
     }
 }
 

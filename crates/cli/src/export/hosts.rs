@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Error, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
+use rand::seq::SliceRandom;
+use tokio::net::lookup_host;
 use tokio_postgres::Config;
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 
 /// Far longer than a sound server takes, so that the order of the hosts still counts.
 const HEAD_START: Duration = Duration::from_secs(5);
@@ -38,6 +40,20 @@ pub async fn first_to_connect<T>(
             Err(_still_trying) => {}
         }
     }
+}
+
+/// The settings of one `host` for each address that its name has now. The name stays, for TLS to verify.
+/// If it has no such name, or that has no address, the library finds its way or says why not.
+pub async fn at_each_address(host: Config) -> Vec<Config> {
+    let ([Host::Tcp(name)], []) = (host.get_hosts(), host.get_hostaddrs()) else {
+        return vec![host];
+    };
+    let found = lookup_host((name.as_str(), 0)).await.into_iter().flatten();
+    let mut all = Vec::from_iter(found.map(|it| host.clone().hostaddr(it.ip()).clone()));
+    if host.get_load_balance_hosts() == LoadBalanceHosts::Random {
+        all.shuffle(&mut rand::rng());
+    }
+    if all.is_empty() { vec![host] } else { all }
 }
 
 /// The settings for each host alone. Lists that do not fit together are left for the library to refuse.

@@ -89,7 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
                     patience.require_signs_of_work(&session, &given_up).await?;
                 }
                 let watch = Watch {
-                    host: session.host,
+                    server: &session.server,
                     database: &database,
                     session: &session.name,
                     table: &names.rows,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::database::{Database, SESSION_NAME, SILENCE, Session, is_passing, state_of};
+use super::database::{Database, SESSION_NAME, SILENCE, Server, Session, is_passing, state_of};
 use super::frozen::Copiers;
 
 /// A table that gets no rows never resets its [`Patience`], and a frozen server must still be left.
@@ -94,7 +94,7 @@ impl Patience {
 pub struct Watch<'a> {
     pub database: &'a Database,
     pub session: &'a str,
-    pub host: usize,
+    pub server: &'a Server,
     pub table: &'a str,
     pub patience: &'a Patience,
 }
@@ -115,13 +115,13 @@ impl Watch<'_> {
         loop {
             self.patience.run_out().await;
             let since = self.patience.since.get();
-            let is_lost = match self.database.connect_beside(self.host).await {
+            let is_lost = match self.connect_again().await {
                 Ok(second) => {
                     timeout(SILENCE, self.is_lost(&second, &mut copiers)).await.unwrap_or(true)
                 }
                 // Rows were taken while it waited for that answer.
                 Err(_) if self.patience.since.get() > since => false,
-                Err(error) if is_passing(&error) && state_of(&error).is_none() => {
+                Err(error) if is_silence(&error) => {
                     self.patience.double();
                     true
                 }
@@ -131,6 +131,15 @@ impl Watch<'_> {
             if is_lost {
                 return;
             }
+        }
+    }
+
+    /// A second connection to the primary, or else what has become of the session's own server.
+    async fn connect_again(&self) -> Result<Session> {
+        match self.database.connect_beside(self.server.host).await {
+            // That may be the refusal of another machine with the same name, or a file that cannot be read.
+            Err(error) if !is_silence(&error) => self.server.connect().await,
+            outcome => outcome,
         }
     }
 
@@ -147,6 +156,11 @@ impl Watch<'_> {
     }
 }
 
+/// Whether no server has said anything to a try to connect.
+fn is_silence(error: &anyhow::Error) -> bool {
+    is_passing(error) && state_of(error).is_none()
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
@@ -158,8 +172,12 @@ mod tests {
 
     use super::*;
 
-    fn behind(pooler: &TcpListener) -> Database {
-        at(&pooler.local_addr().unwrap().to_string())
+    /// Nothing listens here.
+    const GONE: &str = "127.0.0.1:1";
+
+    fn behind(pooler: &TcpListener) -> (Database, Server) {
+        let address = pooler.local_addr().unwrap().to_string();
+        (at(&address), Server::at(0, &address))
     }
 
     fn at(hosts: &str) -> Database {
@@ -189,8 +207,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_long_write_gets_through_a_pooler_with_no_connection_to_spare() {
         let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
-        let database = &behind(&pooler);
-        let watch = Watch { database, session: "", host: 0, table: "", patience: &Patience::new() };
+        let (database, server) = &behind(&pooler);
+        let watch = Watch { database, session: "", server, table: "", patience: &Patience::new() };
         let write = async || {
             sleep(7 * SILENCE).await;
             Ok(())
@@ -207,8 +225,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_whose_rows_are_being_taken_does_so_at_its_first_try() {
         let pooler = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (database, patience) = (&behind(&pooler), &Patience::new());
-        let watch = Watch { database, session: "", host: 0, table: "", patience };
+        let ((database, server), patience) = (&behind(&pooler), &Patience::new());
+        let watch = Watch { database, session: "", server, table: "", patience };
         // A socket takes rows in bursts, which can be further apart than the questions.
         for pause in [SILENCE / 2, SILENCE + Duration::from_secs(1)] {
             let upload = async {
@@ -225,12 +243,14 @@ mod tests {
     #[tokio::test]
     async fn only_the_refusal_of_the_session_s_own_host_keeps_a_call_waiting() {
         let refuser = TcpListener::bind("127.0.0.1:0").unwrap();
-        let database = &at(&format!("127.0.0.1:1,{}", refuser.local_addr().unwrap()));
+        let hosts = [GONE.into(), refuser.local_addr().unwrap().to_string()];
+        let database = &at(&hosts.join(","));
         let mut refusals = refuse_all(refuser);
         for (host, is_given_up) in [(0, true), (1, false)] {
             let patience = &Patience::new();
             patience.length.set(Duration::from_millis(1));
-            let watch = Watch { database, session: "", host, table: "", patience };
+            let server = &Server::at(host, &hosts[host]);
+            let watch = Watch { database, session: "", server, table: "", patience };
             let call = async {
                 for _ in 0..5 {
                     refusals.recv().await;
@@ -242,18 +262,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue")]
     async fn a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read() {
-        let database = &with("127.0.0.1:1", &["--database-password-file=/nowhere/password"]);
-        let watch = Watch { database, session: "", host: 0, table: "", patience: &Patience::new() };
+        let database = &with(GONE, &["--database-password-file=/nowhere/password"]);
+        let server = &Server::at(0, GONE);
+        let watch = Watch { database, session: "", server, table: "", patience: &Patience::new() };
         let write = watch.over(std::future::pending::<Result<()>>());
-        timeout(20 * SILENCE, write).await.expect("known issue: it waits on").unwrap_err();
+        timeout(20 * SILENCE, write).await.expect("it waits on").unwrap_err();
     }
 
     /// The refuser is at the name's last address. Where `localhost` has only one that works, this is
     /// the case of a name that has moved from the vanished machine to the refuser.
     #[tokio::test]
-    #[should_panic(expected = "known issue")]
     async fn so_is_one_whose_host_name_leads_to_a_server_that_refuses() {
         let last = ("localhost", 0).to_socket_addrs().ok().and_then(Iterator::last);
         let (name, refuser) = match last.map(TcpListener::bind) {
@@ -261,16 +280,17 @@ mod tests {
             _ => ("127.0.0.1", TcpListener::bind("127.0.0.1:0").unwrap()),
         };
         let database = &at(&format!("{name}:{}", refuser.local_addr().unwrap().port()));
+        let server = &Server::at(0, GONE);
         let (mut refusals, patience) = (refuse_all(refuser), &Patience::new());
         patience.length.set(Duration::from_millis(1));
-        let watch = Watch { database, session: "", host: 0, table: "", patience };
+        let watch = Watch { database, session: "", server, table: "", patience };
         let write = async {
             for _ in 0..20 {
                 refusals.recv().await;
             }
             Ok(())
         };
-        assert!(watch.over(write).await.is_err(), "known issue: it waits on");
+        assert!(watch.over(write).await.is_err(), "it waits on");
     }
 
     #[test]

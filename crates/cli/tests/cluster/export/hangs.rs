@@ -300,6 +300,27 @@ fn the_refusal_of_another_host_does_not_keep_it_waiting_for_a_silent_one() {
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
+fn nor_does_a_password_that_cannot_be_read() {
+    let cluster = Cluster::running(4);
+    let postgres = Postgres::running(cluster.spare_port());
+    cluster.submit(1, "pay alice 10");
+    let proxy = Arc::new(Proxy::losing_at(b"PGCOPY"));
+    let port = proxy.clone().start(cluster.spare_port());
+    let (address, file) =
+        (format!("host=localhost port={port} user=postgres"), cluster.path("word"));
+    std::fs::write(&file, "open sesame").unwrap();
+    let mut exporter = Exporter::at(&cluster, &address, &["--database-password-file", "word"]);
+    until("its write is lost", || proxy.has_lost_one.load(SeqCst));
+    std::fs::remove_file(&file).unwrap();
+    until("it has left that write", || exporter.logged().contains("cannot read"));
+    std::fs::write(&file, "open sesame").unwrap();
+    let all = expected(&cluster, 0, None);
+    exporter.until_beyond(&postgres, "tidelog", all.next - 1);
+    assert_rows(&postgres, "tidelog", &all.rows);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
 fn that_of_its_own_host_lets_a_slow_write_go_on() {
     let cluster = Cluster::running(4);
     let postgres = Postgres::running(cluster.spare_port());
