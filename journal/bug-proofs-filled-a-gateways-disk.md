@@ -39,6 +39,26 @@ A tester attacked this fix on real processes, and found three things.
 - **`settled_total` counted a settlement that waited,** and again if the courier started anew. Now it is counted when the outbox takes it (`a_settlement_is_counted_only_once_it_has_room`).
 - **Honest proofs outgrow the reserve.** While another client loaded 100,000 lines of 200 bytes, single payments took about 30 KB each. With `--disk-mb 64` on 80 MB and 51 MB used, some 250 that were in the log stayed `pending`.
 
-The last is open. Such payments wait until old keys can be forgotten or the disk is grown (`single_payments_beside_a_bulk_load_need_not_wait`, and `no_proof_is_so_large_that_its_payment_must_wait` for far larger proofs).
-A reserve of 32 KiB was tried, once, in a test build on a busy machine. Nothing waited in that case then, but with no room to spare, and 50,000 payments in one request near the budget took 67 s.
-A reserve that follows recent proofs would come too late, since the payments are accepted before the first large proof arrives. What could end it is to ask for a compact receipt when a settlement finds no room.
+For the last, a reserve of 32 KiB was tried, once, in a test build on a busy machine. Nothing waited in that case then, but with no room to spare, and 50,000 payments in one request near the budget took 67 s.
+A reserve that follows recent proofs would come too late, since the payments are accepted before the first large proof arrives.
+
+## Compact proofs
+
+A compact proof has two Merkle paths and the acks, so it fits the reserve whatever the batch holds. The gateway now keeps one in place of a page proof that is larger than its own reserve and would
+leave too little for the reserves of all else that is pending (`Outbox::needs_compact_proof`). To wait until the disk has no room would be too late, since then a compact proof has none either.
+
+Validators need no change, and a liar cannot foil it. A verified read of any topic proves the slot's leaf under a checkpoint, and the slot's batch gives the paths (`Client::compact_slot`).
+The position stays the same. The proof is changed before anything is written or answered, so no answer changes, and after a crash the payment is just pending.
+
+Neighbours share a compact proof as they do a page proof, or a request of a hundred payments would again outgrow its reserve. An earlier release would cut false receipts from such a record, so the outbox has format 5.
+
+The cost, only on a disk that is that full: the gateway downloads those batches, and their payments and the settlements behind them wait until f + 1 validators have.
+
+On real processes and a disk of 80 MB, `payments_whose_page_proofs_would_fill_the_disk_are_saved_with_compact_ones` verifies every receipt, also after a restart, and fails without the fix.
+`single_payments_beside_a_bulk_load_need_not_wait` and `no_proof_is_so_large_that_its_payment_must_wait` try the outbox's rule, and `it_keeps_its_keys_and_its_home_and_only_its_format_is_raised` the upgrade.
+
+## What is left
+
+One proof is reserved for each request, since an honest validator keeps its payments side by side. A liar can scatter them, and then each needs a compact proof of its own, of 1 to 4 KB where 256 bytes are reserved.
+Thousands of those can still use up a small disk. They then wait until old keys can be forgotten or the disk is grown (`nor_need_those_of_a_large_request_that_a_liar_has_scattered`, which is expected to fail).
+To reserve that much for each payment would slow large requests near the budget several times over, by arithmetic, with no liar about.

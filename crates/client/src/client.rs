@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
-use tidelog_core::{Committee, Payment, Position, Receipt, Slot, ValidatorId, Verifier};
+use tidelog_core::{Committee, Payment, Position, Proof, Receipt, Slot, ValidatorId, Verifier};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
@@ -20,8 +20,11 @@ use crate::rotation::Rotation;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators, answered};
 use crate::{
     EntryReader, Error, Options, Outcome, Read, Reader, Saved, Saves, Scan, Search, Select, Sender,
-    Traffic, audit, outcomes, pipeline, text,
+    SlotContent, Traffic, audit, outcomes, pipeline, text,
 };
+
+/// A read of any topic proves a slot's leaf. One that few use downloads least.
+const RARE_TOPIC: &[u8] = b"tidelog/no-topic";
 
 /// What a validator may let a client do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -259,22 +262,53 @@ impl Client {
         position: Position,
         patience: Duration,
     ) -> Result<Saved, Error> {
-        let read = Read { from: Position { index: 0, ..position }, ..Read::default() };
-        let scope =
-            Scope { until: Some(position.slot.next()), first: Some(first), ..Scope::default() };
-        let mut reader = Reader::new(self.validators.clone(), read, scope);
-        let content = async {
-            loop {
-                let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
-                if let Some(content) = page.slots.into_iter().next() {
-                    return Ok((content, page.validator));
-                }
-            }
-        };
+        let content = self.content_of(first, position.slot);
         let (receipt, (content, validator)) =
             tokio::try_join!(self.receipt_patiently(first, position, patience), content)?;
         Saved::of_slot(self.validators.committee.thresholds(), receipt.proof, content, validator)
             .ok_or_else(|| Error::unavailable(first, "its receipt proves only part of the batch"))
+    }
+
+    /// The same for a valid `slot`, but always with compact receipts, whose size does not grow with the batch.
+    /// It fails until f + 1 validators have downloaded the slot.
+    pub async fn compact_slot(&self, first: ValidatorId, slot: Slot) -> Result<Saved, Error> {
+        let topic = Some(Bytes::from_static(RARE_TOPIC));
+        let scope = Scope { topic, keeps_first_leaf: true, ..Scope::default() };
+        let mut reader = self.reader_of(first, slot, scope);
+        let (log, witness) = loop {
+            let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
+            if let Some(log) = reader.first_leaf.take() {
+                break (log, page.validator);
+            }
+        };
+        drop(reader);
+        let (content, validator) = self.content_of(witness, slot).await?;
+        let proof = Proof::Compact { log, path: Vec::new() };
+        Saved::of_slot(self.validators.committee.thresholds(), proof, content, validator)
+            .ok_or_else(|| {
+                Error::unavailable(validator, "its batch is not that of the slot's leaf")
+            })
+    }
+
+    /// All of `slot`, verified, and who has served it.
+    async fn content_of(
+        &self,
+        first: ValidatorId,
+        slot: Slot,
+    ) -> Result<(SlotContent, ValidatorId), Error> {
+        let mut reader = self.reader_of(first, slot, Scope::default());
+        loop {
+            let page = reader.next().await.unwrap_or(Err(Error::Stopped))?;
+            if let Some(content) = page.slots.into_iter().next() {
+                return Ok((content, page.validator));
+            }
+        }
+    }
+
+    fn reader_of(&self, first: ValidatorId, slot: Slot, scope: Scope) -> Reader {
+        let read = Read { from: Position { slot, index: 0 }, ..Read::default() };
+        let scope = Scope { until: Some(slot.next()), first: Some(first), ..scope };
+        Reader::new(self.validators.clone(), read, scope)
     }
 
     /// Whether a validator would serve this client a read: false if home only votes or denies that, and

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_api::{self as api, ReadRequest, digest, present};
-use tidelog_core::{Position, Slot, ValidatorId};
+use tidelog_core::{CheckpointProof, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 use tonic::Streaming;
 
@@ -84,6 +84,8 @@ pub(crate) struct Scope {
     pub first: Option<ValidatorId>,
     /// The read fails once no page has been on its way for this long, whoever is left to ask.
     pub longest_lull: Option<Duration>,
+    /// Whether a read by topic keeps the proof of its first slot, for [`Reader::first_leaf`].
+    pub keeps_first_leaf: bool,
 }
 
 /// One request to one validator.
@@ -122,6 +124,8 @@ pub struct Reader {
     /// Whether home has let an attempt run out with no page, and nobody has given one since.
     was_home_silent: bool,
     ended: bool,
+    /// Verified, if its scope asks for it.
+    pub(crate) first_leaf: Option<CheckpointProof>,
 }
 
 impl Reader {
@@ -144,6 +148,7 @@ impl Reader {
             interruptions: 0,
             was_home_silent: false,
             ended: false,
+            first_leaf: None,
             validators,
             read,
             scope,
@@ -357,6 +362,9 @@ impl Reader {
         let (matches, next) = if self.read.verify {
             let Some(proof) = page.topic.take() else { return Ok(Vec::new()) };
             let proven = self.auditor.topic(self.next, topic, proof)?;
+            if self.scope.keeps_first_leaf && self.first_leaf.is_none() {
+                self.first_leaf = Some(proven.prove_first(self.next, topic)?);
+            }
             let matches = proven.payments(self.next).map(|(at, bytes)| (at, bytes.clone()));
             (matches.collect(), self.next.plus(proven.slots.len() as u64))
         } else {

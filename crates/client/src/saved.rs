@@ -52,7 +52,9 @@ impl Saved {
                 Evidence::Pages { order: Box::new(order), pages }
             }
             Proof::Compact { log, .. } => {
-                Evidence::Compact { log: Arc::new(log), branch: Branch::from(&batch.tree()) }
+                let branch = Branch::from(&batch.tree());
+                log.leaf.contents.filter(|it| it.root == branch.root())?;
+                Evidence::Compact { log: Arc::new(log), branch }
             }
         });
         let position = Position { slot: content.slot, index: 0 };
@@ -81,12 +83,19 @@ impl Saved {
         }
     }
 
-    /// One proof for all of `transactions()[offsets]`, from which `PageProof::verify` can cut their
-    /// receipts later. Compact receipts have none.
+    /// One proof for all of `transactions()[offsets]`, from which their receipts can be cut later: by
+    /// `PageProof::verify`, or if it is compact by `Branch::new`, since it has their joint path.
     pub fn joint_proof(&self, offsets: Range<usize>) -> Option<Proof> {
-        let Evidence::Pages { order, pages } = &*self.evidence else { return None };
-        let pages = pages.prove(offsets.map(|offset| self.position.index + offset as u32))?;
-        Some(Proof::Pages { order: (**order).clone(), pages })
+        let indices = offsets.map(|offset| self.position.index + offset as u32);
+        Some(match &*self.evidence {
+            Evidence::Pages { order, pages } => {
+                Proof::Pages { order: (**order).clone(), pages: pages.prove(indices)? }
+            }
+            Evidence::Compact { log, branch } => {
+                let path = branch.joint_path(indices.map(|index| index as usize))?;
+                Proof::Compact { log: (**log).clone(), path }
+            }
+        })
     }
 
     /// A receipt for `transactions()[offset]` that stands on its own.

@@ -149,8 +149,13 @@ impl Scan {
         let mut reader = self.reader.take().unwrap_or_else(|| {
             let read = Read { from: Position { slot: from, index: 0 }, ..Read::default() };
             let longest_lull = Some(limit.saturating_mul(self.patience));
-            let scope =
-                Scope { topic, until: Some(self.until), first: Some(witness), longest_lull };
+            let scope = Scope {
+                topic,
+                until: Some(self.until),
+                first: Some(witness),
+                longest_lull,
+                ..Scope::default()
+            };
             Reader::new(self.validators.clone(), read, scope)
         });
         let page = loop {

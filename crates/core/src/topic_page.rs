@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::Branch;
 use crate::{
-    Ack, Checkpoint, Contents, Digest, Leaf, Position, ProofError, Slot, TopicIndex, TopicProof,
+    Ack, Checkpoint, CheckpointProof, Contents, Digest, Leaf, Position, ProofError, Slot,
+    TopicIndex, TopicProof,
 };
 
 /// All that some consecutive slots list under one topic.
@@ -62,12 +63,12 @@ impl TopicSlot {
         listed.map(move |it| (Position { slot, index: it.index }, &it.transaction))
     }
 
-    fn leaf(&self, slot: Slot, topic: &[u8]) -> Result<Digest, ProofError> {
+    fn leaf(&self, slot: Slot, topic: &[u8]) -> Result<Leaf, ProofError> {
         let widen = |of: &TopicContents| {
             of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
         };
         let contents = self.contents.as_ref().map(widen).transpose()?;
-        Ok(Leaf { slot, header: self.header, contents }.hash())
+        Ok(Leaf { slot, header: self.header, contents })
     }
 }
 
@@ -75,12 +76,22 @@ impl TopicPage {
     /// Checks that these are the slots from `first` on, and all that they list under `topic`. The caller
     /// must verify the acks.
     pub fn verify_paths(&self, first: Slot, topic: &[u8]) -> Result<(), ProofError> {
+        self.branch(first, topic).map(drop)
+    }
+
+    /// The proof of the leaf of its `first` slot, as a compact receipt has it. The caller must verify the acks.
+    pub fn prove_first(&self, first: Slot, topic: &[u8]) -> Result<CheckpointProof, ProofError> {
+        let path = self.branch(first, topic)?.path(first.0 as usize);
+        let leaf = self.slots.first().ok_or(ProofError::Elsewhere)?.leaf(first, topic)?;
+        Ok(CheckpointProof { checkpoint: self.checkpoint, acks: self.acks.clone(), leaf, path })
+    }
+
+    fn branch(&self, first: Slot, topic: &[u8]) -> Result<Branch, ProofError> {
         let leaves = (0..).zip(&self.slots).map(|(offset, it)| it.leaf(first.plus(offset), topic));
-        let leaves = leaves.collect::<Result<_, _>>()?;
+        let leaves = leaves.map(|leaf| Ok(leaf?.hash())).collect::<Result<_, ProofError>>()?;
         let place = usize::try_from(first.0).ok().zip(self.checkpoint.slots.0.try_into().ok());
         let branch = place.and_then(|(first, size)| Branch::new(first, leaves, size, &self.path));
-        let holds = branch.is_some_and(|branch| branch.root() == self.checkpoint.root);
-        holds.then_some(()).ok_or(ProofError::Path("slots"))
+        branch.filter(|it| it.root() == self.checkpoint.root).ok_or(ProofError::Path("slots"))
     }
 
     /// Its payments with their positions, if it starts at `first`.

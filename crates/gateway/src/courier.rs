@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidelog_client::{Client, Saved, Saves};
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::{Payment, Slot, ValidatorId, Validity};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
@@ -207,11 +207,24 @@ impl Courier {
     /// While the disk has no room it waits, and so no further receipts pile up in memory.
     pub async fn settle(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
         let (mut rest, mut has_waited) = (settlements, false);
+        let (mut witness, mut has_failed) = (self.searcher.home(), false);
         loop {
             let metrics = self.metrics.clone();
             let call =
                 move |outbox: &mut Outbox, now| settle_what_fits(outbox, rest, now, &metrics);
-            let Some((refusal, left)) = self.outbox.call(call).await? else { return Ok(()) };
+            let Some((obstacle, left)) = self.outbox.call(call).await? else { return Ok(()) };
+            rest = left;
+            let refusal = match obstacle {
+                Obstacle::NoRoom(refusal) => refusal,
+                // After a failure it is offered again as it is, since room may have come meanwhile.
+                Obstacle::LargeProof(slot) => {
+                    if let Err(error) = self.compact_proofs(&mut rest, slot, witness).await {
+                        pause("get a compact proof", &error, &mut has_failed).await;
+                        witness = self.searcher.another(witness);
+                    }
+                    continue;
+                }
+            };
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!(
                     "payments stay pending until their proofs have room; grow the disk, or wait for --keep-hours"
@@ -222,10 +235,29 @@ impl Courier {
             if refusal == Refusal::Busy && self.stamp().await?.is_some_and(|it| !it.is_empty()) {
                 return Err(refusal);
             }
-            rest = left;
             sleep(PAUSE).await;
         }
     }
+
+    /// Gives compact proofs to all of `settlements` that are in `slot`, by one download of it.
+    async fn compact_proofs(
+        &self,
+        settlements: &mut [Settlement],
+        slot: Slot,
+        witness: ValidatorId,
+    ) -> Result<(), tidelog_client::Error> {
+        let whole = self.searcher.compact_slot(witness, slot).await?;
+        settlements.iter_mut().for_each(|settlement| settlement.prove_by(&whole));
+        Ok(())
+    }
+}
+
+/// Why a settlement was not written.
+#[derive(Debug, PartialEq)]
+enum Obstacle {
+    NoRoom(Refusal),
+    /// It needs a compact proof, of this slot.
+    LargeProof(Slot),
 }
 
 /// Returns the settlements from the first that finds no room, and why that is.
@@ -235,11 +267,17 @@ fn settle_what_fits(
     mut settlements: Vec<Settlement>,
     now: u64,
     metrics: &Metrics,
-) -> Result<Option<(Refusal, Vec<Settlement>)>, Refusal> {
+) -> Result<Option<(Obstacle, Vec<Settlement>)>, Refusal> {
+    outbox.advance(now)?;
     for (at, settlement) in settlements.iter().enumerate() {
+        if let Some(slot) = settlement.slot_of_pages()
+            && outbox.needs_compact_proof(settlement)?
+        {
+            return Ok(Some((Obstacle::LargeProof(slot), settlements.split_off(at))));
+        }
         match outbox.settle(settlement.clone(), now) {
             Err(refusal @ (Refusal::Full | Refusal::Busy)) => {
-                return Ok(Some((refusal, settlements.split_off(at))));
+                return Ok(Some((Obstacle::NoRoom(refusal), settlements.split_off(at))));
             }
             settled => settled?,
         }
@@ -306,8 +344,9 @@ mod tests {
 
         let both = [small, vec![0; 2_000_000].into()].map(|it| Settlement::expired(vec![it]));
         let metrics = Metrics::new(limits);
-        let (refusal, left) =
+        let (obstacle, left) =
             settle_what_fits(&mut outbox, both.into(), 0, &metrics).unwrap().unwrap();
-        assert_eq!((refusal, left.len(), metrics.expired.get()), (Refusal::Full, 1, 1));
+        assert_eq!(obstacle, Obstacle::NoRoom(Refusal::Full));
+        assert_eq!((left.len(), metrics.expired.get()), (1, 1));
     }
 }

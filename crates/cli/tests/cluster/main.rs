@@ -18,5 +18,6 @@ mod receipt_texts;
 mod refusals;
 mod reloads;
 mod runbooks;
+mod small_disk;
 mod storage;
 mod survivors;

@@ -2,7 +2,8 @@
 //!
 //! A payment that is accepted must be settled, and it is on the disk twice until its segment of `pending/`
 //! is deleted. A disk that fills meanwhile stays full. So room for both is made before it is accepted.
-//! The size of its proof is only a guess then, so a settlement that turns out not to fit waits.
+//! The size of its proof is only a guess then, so one that would take the room of others gives way to a compact
+//! proof. A settlement that does not fit even so waits.
 
 use std::time::Duration;
 
@@ -53,9 +54,38 @@ impl Outbox {
     /// A settlement may pass the budget, but only as far as the outbox can still start and forget on its disk.
     pub(super) fn make_room_to_settle(&mut self, settlement: &Settlement) -> Result<(), Refusal> {
         let bytes = codec::encode(settlement).len() as u64;
-        while self.disk_bytes(0) + bytes > self.limits.disk_bytes
-            && self.records() + self.tables + bytes + self.pending.room_to_shrink() > self.disk_size
-        {
+        self.make_room_to_write(bytes)
+    }
+
+    /// Whether `settlement` has a page proof that is larger than its reserve, and would leave too little for
+    /// the other pending payments, though all keys that are old enough are forgotten.
+    pub fn needs_compact_proof(&mut self, settlement: &Settlement) -> Result<bool, Refusal> {
+        if settlement.slot_of_pages().is_none() {
+            return Ok(false);
+        }
+        let (bytes, reserved) = (codec::encode(settlement).len() as u64, self.pending.reserved());
+        // This is the common case, and looks up no key.
+        if self.may_write(reserved + bytes) {
+            return Ok(false);
+        }
+        let own: u64 = settlement.envelopes.iter().map(|it| self.pending.reserved_for(it)).sum();
+        if bytes <= own {
+            return Ok(false);
+        }
+        match self.make_room_to_write(reserved + bytes - own) {
+            Err(Refusal::Full | Refusal::Busy) => Ok(true),
+            made => made.map(|()| false),
+        }
+    }
+
+    fn may_write(&self, bytes: u64) -> bool {
+        self.disk_bytes(0) + bytes <= self.limits.disk_bytes
+            || self.records() + self.tables + bytes + self.pending.room_to_shrink()
+                <= self.disk_size
+    }
+
+    fn make_room_to_write(&mut self, bytes: u64) -> Result<(), Refusal> {
+        while !self.may_write(bytes) {
             if !self.may_forget() {
                 return Err(Refusal::Full);
             }

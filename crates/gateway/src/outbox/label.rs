@@ -20,10 +20,12 @@ const FOLDER: &str = "identity";
 const LOGS: [&str; 2] = [pending::FOLDER, history::FOLDER];
 /// The layout of all records in the folder. The first has no seals, and its label is an [`Owner`] alone.
 /// In the second a payment could be saved without its seal. The third has a [`NotingConversion`].
+/// In the fourth no compact proof is shared, and a release that knows only that would give false receipts from one.
 const FIRST_FORMAT: u32 = 1;
 const SECOND_FORMAT: u32 = 2;
 const THIRD_FORMAT: u32 = 3;
-const FORMAT: u32 = 4;
+const FOURTH_FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 /// An outbox is made with an [`Owner`] alone, and gets the rest of its label when it is first opened.
 const UNOPENED: u32 = 0;
 
@@ -34,6 +36,7 @@ pub enum Origin {
     FirstFormat,
     SecondFormat,
     ThirdFormat,
+    FourthFormat,
     Present,
 }
 
@@ -103,6 +106,11 @@ impl Label {
         let mut conversion: Option<NotingConversion> = None;
         let (origin, (_, secret, home, outdated_at)) = match owner.format {
             FORMAT => return Ok((open(disk, FOLDER)?.read(location)?, Origin::Present)),
+            FOURTH_FORMAT => {
+                let label: Self = open(disk, FOLDER)?.read(location)?;
+                let owner = Owner { format: FORMAT, ..owner };
+                return Ok((Self { owner, ..label }, Origin::FourthFormat));
+            }
             THIRD_FORMAT => {
                 let as_in_the_second;
                 (as_in_the_second, conversion) = open(disk, FOLDER)?.read(location)?;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_client::Saved;
+use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{Payment, Position, Proof, Receipt, Slot, Thresholds, Validity};
 
 /// What has become of a payment, for good.
@@ -39,7 +40,7 @@ impl Settlement {
         Self { envelopes: vec![receipt.transaction], saved }
     }
 
-    /// For the payments at `offsets` in `saved`: one, unless a validator sent compact receipts.
+    /// For the payments at `offsets` in `saved`: one, unless they have no joint proof.
     pub fn of_saved(saved: &Saved, offsets: Range<usize>) -> Vec<Self> {
         let Some(proof) = saved.joint_proof(offsets.clone()) else {
             return offsets.map(|offset| Self::of_receipt(saved.receipt(offset))).collect();
@@ -49,6 +50,24 @@ impl Settlement {
             envelopes: saved.transactions()[offsets].to_vec(),
             saved: Some((first, proof)),
         }]
+    }
+
+    /// Its slot, if it has a page proof. That grows with the batch, and a compact one can take its place.
+    pub(crate) fn slot_of_pages(&self) -> Option<Slot> {
+        let (first, proof) = self.saved.as_ref()?;
+        matches!(proof, Proof::Pages { .. }).then_some(first.slot)
+    }
+
+    /// Takes its proof from `whole`, which is all of a slot, if that has its payments at its positions.
+    pub(crate) fn prove_by(&mut self, whole: &Saved) {
+        let Some((first, proof)) = &mut self.saved else { return };
+        let offsets = first.index as usize..first.index as usize + self.envelopes.len();
+        if whole.position == (Position { index: 0, ..*first })
+            && whole.transactions().get(offsets.clone()) == Some(&self.envelopes)
+            && let Some(other) = whole.joint_proof(offsets)
+        {
+            *proof = other;
+        }
     }
 
     /// How many payments it is about.
@@ -84,6 +103,12 @@ impl Settlement {
                 let all = (first.index..).zip(self.envelopes.iter().map(|bytes| &bytes[..]));
                 let pages = pages.verify(thresholds, &order.header, all).ok()?.prove([index])?;
                 Proof::Pages { order: order.clone(), pages }
+            }
+            Proof::Compact { log, path } if self.envelopes.len() > 1 => {
+                let leaves = self.envelopes.iter().map(|bytes| merkle::leaf(bytes)).collect();
+                let count = log.leaf.contents?.count as usize;
+                let branch = Branch::new(first.index as usize, leaves, count, path)?;
+                Proof::Compact { log: log.clone(), path: branch.path(index as usize) }
             }
             single => single.clone(),
         };

@@ -174,32 +174,61 @@ fn a_settlement_that_finds_no_room_waits_until_keys_are_old_enough_and_halts_not
     }
 }
 
+/// Settles each pending payment on its own, as the courier does: with `proof`, unless the outbox wants a
+/// compact one. Returns how often it did, or the first refusal.
+fn settle_singly(outbox: &mut Outbox, proof: &Proof) -> Result<usize, Refusal> {
+    while !outbox.stamp(validity(0)).unwrap().is_empty() {}
+    let mut compact = 0;
+    for payment in outbox.unsettled() {
+        let mut settlement = saved_with(proof, &payment);
+        if outbox.needs_compact_proof(&settlement)? {
+            (settlement, compact) = (saved_at(1, &payment), compact + 1);
+        }
+        outbox.settle(settlement, 0)?;
+        outbox.sync().unwrap();
+    }
+    Ok(compact)
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
 fn no_proof_is_so_large_that_its_payment_must_wait() {
     let proof = proof_of_last(4, 200_000, 1);
     let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
     request(&mut outbox, &mut 0, 100, 250).unwrap();
-    for payment in outbox.stamp(validity(0)).unwrap() {
-        let settled = outbox.settle(saved_with(&proof, &payment), 0);
-        assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
-        outbox.sync().unwrap();
-    }
+    settle_singly(&mut outbox, &proof).unwrap();
+    assert!((0..100).all(|key| outcome(&mut outbox, key).is_some()));
 }
 
 /// Honest validators make this proof when another client loads lines of 200 bytes in bulk.
 #[test]
-#[should_panic(expected = "known issue")]
 fn single_payments_beside_a_bulk_load_need_not_wait() {
     let proof = proof_of_last(4, 10_000, 200);
     let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
-    burst(&mut outbox, &mut 0, 1, 250);
-    while !outbox.stamp(validity(0)).unwrap().is_empty() {}
-    for payment in outbox.unsettled() {
-        let settled = outbox.settle(saved_with(&proof, &payment), 0);
-        assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
-        outbox.sync().unwrap();
+    let mut next = 0;
+    burst(&mut outbox, &mut next, 1, 250);
+    settle_singly(&mut outbox, &proof).unwrap();
+    assert!((0..next).all(|key| outcome(&mut outbox, key).is_some()));
+}
+
+/// A compact proof waits for f + 1 downloads, and takes one of the gateway's.
+#[test]
+fn no_compact_proof_is_wanted_for_a_usual_one_or_on_a_roomy_disk() {
+    for (disk, count) in [(QUARTER_MORE, 500), (10 * BUDGET, 10_000)] {
+        let (_folder, mut outbox) = open(disk, LIMITS.keep);
+        let mut next = 0;
+        while next < 1000 && request(&mut outbox, &mut next, 1, 250).is_ok() {}
+        assert_eq!(settle_singly(&mut outbox, &proof_of_last(4, count, 200)), Ok(0));
     }
+}
+
+/// An honest validator keeps the payments of a request side by side.
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_need_those_of_a_large_request_that_a_liar_has_scattered() {
+    let (_folder, mut outbox) = open(QUARTER_MORE, LIMITS.keep);
+    request(&mut outbox, &mut 0, 16_000, 10).unwrap();
+    let settled = settle_singly(&mut outbox, &proof_of_last(4, 10_000, 200));
+    assert_ne!(settled, Err(Refusal::Full), "known issue: it waits for room");
 }
 
 #[test]

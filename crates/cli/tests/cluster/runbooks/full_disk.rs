@@ -1,13 +1,13 @@
 //! "Full" in `docs/operations.md`: setting a budget, and moving the archive to a bucket.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use super::{OPERATIONS, says, until_the_cue};
 use crate::harness::{Cluster, Process, until};
+use crate::small_disk::SmallDisk;
 use crate::storage::{caught_up_log, config, cramped, load};
 
 /// What `aws s3 sync FOLDER s3://tidelog/PREFIX` does, with the library that the S3 server brings along.
@@ -29,28 +29,6 @@ for old in list(s3.Bucket("tidelog").objects.all()):
     new.copy({"Bucket": "tidelog", "Key": old.key}, old.key)
     old.delete()
 "#;
-
-/// A mounted disk of 200 MB. A shell unmounts it once its input ends, and so also if the test is killed.
-struct SmallDisk(Child);
-
-impl SmallDisk {
-    fn at(folder: &Path) -> Self {
-        let script = r#"mkdir "$0" && mount -t tmpfs -o size=200m small "$0" && echo mounted && cat && umount -l "$0""#;
-        let mut shell = Command::new("sh");
-        shell.args(["-c", script]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut disk = Self(shell.spawn().unwrap());
-        let said = BufReader::new(disk.0.stdout.take().unwrap()).lines().next();
-        assert_eq!(said.unwrap().unwrap(), "mounted");
-        disk
-    }
-}
-
-impl Drop for SmallDisk {
-    /// Waiting closes the shell's input first.
-    fn drop(&mut self) {
-        _ = self.0.wait();
-    }
-}
 
 #[test]
 #[ignore = "needs root and mount, for a small disk"]
@@ -74,7 +52,7 @@ fn so_it_does_without_a_reserve_if_its_archive_is_elsewhere() {
 fn gets_out_of_a_full_disk(while_stopped: impl FnOnce(&Cluster)) {
     let mut cluster = Cluster::created(4);
     let disk = cluster.path("small");
-    let _mounted = SmallDisk::at(&disk);
+    let _mounted = SmallDisk::at(&disk, 200);
     assert!(Command::new("mv").args([&cluster.data(3), &disk]).status().unwrap().success());
     symlink(disk.join("data"), cluster.data(3)).unwrap();
     cluster.start_all();

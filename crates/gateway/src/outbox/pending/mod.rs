@@ -289,6 +289,13 @@ impl Pending {
         self.weight + self.proofs * PROOF_BYTES
     }
 
+    /// The part of that which is for `envelope`.
+    pub fn reserved_for(&self, envelope: &Bytes) -> u64 {
+        let key = Payment::parse(envelope.clone()).map(|payment| KeyHash::of(payment.key()));
+        let entry = key.and_then(|key| self.entries.get(&key));
+        entry.map_or(0, |it| weight(&it.payment) + u64::from(it.has_proof) * PROOF_BYTES)
+    }
+
     /// The room that it needs in order to shrink: what is left in a segment is written again before that goes.
     pub fn room_to_shrink(&self) -> u64 {
         self.log.largest_size().min(self.weight).max(self.segment_bytes)
