@@ -44,3 +44,4 @@ Only its own refusal keeps the call waiting. TLS still verifies the name. This c
 
 `a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read`, `so_is_one_whose_host_name_leads_to_a_server_that_refuses` and, on real processes,
 `nor_does_a_password_that_cannot_be_read` fail without the fix.
+The case of one name for two machines was run again by hand, once, in network namespaces. The exporter left the vanished primary after 41 s, and without the fix was still waiting after 120 s.
