@@ -120,6 +120,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
 - [Liars could fill the ordering thread with signature checks](bug-signature-checks-without-a-budget.md)
 - [The move to a bucket failed with some prefixes](bug-odd-bucket-prefix.md)
+- [After a quota was lowered, a new disk stayed recovering while the log was idle](bug-recent-blocks-over-a-lowered-quota.md)
 - [The survivors of a halted log could not export it](bug-survivors-could-not-export.md)
 - [The last resort after more than f lost disks stopped at the first thinned slot](bug-lone-survivor-runbook.md)
 - [A validator 1.1 s away fell behind without end](bug-distant-validator.md)
