@@ -40,9 +40,10 @@ impl WholeLog {
         self.left_to_adopt().filter(|_| !has_failed).map(|left| left.start)
     }
 
-    /// Has the log adopt what it lacks of the slots below `end`. Without a budget it does not, since
+    /// Has the log adopt what it lacks of the slots below `end`, where its packs end. Without a budget it does not, since
     /// the operator then wants every batch on the disk.
     pub(crate) fn adopt_below(&self, end: Slot) {
+        self.archive_end.get_or_init(|| end);
         if self.settings.log_budget.is_some() {
             self.adoption.lock().left = Slot(0)..end;
         }

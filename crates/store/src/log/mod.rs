@@ -16,7 +16,10 @@ mod topics;
 mod tree;
 mod vouched;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -174,6 +177,8 @@ pub struct WholeLog {
     /// Held throughout a thinning.
     thinning: Mutex<()>,
     adoption: Mutex<Adoption>,
+    /// Where its packs ended at the opening, once the archive has said so.
+    archive_end: OnceLock<Slot>,
 }
 
 impl WholeLog {
@@ -215,6 +220,7 @@ impl WholeLog {
             writer: Writer::new(),
             thinning: Mutex::default(),
             adoption: Mutex::default(),
+            archive_end: OnceLock::new(),
         }
     }
 

@@ -23,8 +23,19 @@ impl WholeLog {
         let (slots, cuts) = (Vec::from_iter(slots), cuts(slots.keys().copied()));
         slots.chunk_by(|_, (next, _)| !cuts.contains(next)).try_for_each(|run| {
             let tagged = run.iter().map(|(slot, archived)| (**slot, (archived, tag(archived))));
-            self.packs.put_with_repairs(Section::Log, &tagged.collect(), self.thinned_below())
+            self.packs.put_with_repairs(Section::Log, &tagged.collect(), self.repairs_end())
         })
+    }
+
+    /// The slots below this may have been archived before. A lost manifest takes [`Self::thinned_below`]
+    /// back to zero, and the next thinnings may not bring it up at once. So the archive has a say too.
+    fn repairs_end(&self) -> Slot {
+        let extent = self.extent.lock();
+        let is_forgotten = extent.first_segment > 0 && extent.thinned_below == Slot(0);
+        match self.archive_end.get() {
+            Some(end) if !is_forgotten => extent.thinned_below.max(*end),
+            _ => extent.len,
+        }
     }
 
     /// A copy of `slot` that this validator has written itself, and that `fits`.
