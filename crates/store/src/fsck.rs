@@ -101,7 +101,7 @@ pub(crate) fn inspect(
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: matches!(found, Found::Intact(_)),
-        packs: store.packs.verify()?,
+        packs: store.packs.verify(|read| inspector.try_read(read).map(drop))?,
         chunks: inspector.chunks()?,
         slots: store.log().len(),
         ..Inspection::default()
@@ -154,9 +154,13 @@ struct Inspector<'a> {
 }
 
 impl Inspector<'_> {
-    /// Notes a read that the disk failed, so that one bad file does not hide the state of the rest.
+    /// Notes a read that has failed, so that one bad file or pack does not hide the state of the rest.
     fn try_read<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
-        let Err(error @ Error::Disk { .. }) = outcome else { return outcome.map(Some) };
+        let error = match outcome {
+            Err(error @ Error::Disk { .. }) => error,
+            Err(error @ Error::Archive { .. }) if self.store.packs.probe_reads() => error,
+            outcome => return outcome.map(Some),
+        };
         let mut errors = self.read_errors.borrow_mut();
         if errors.len() < NAMED_ERRORS {
             errors.insert(error.to_string());

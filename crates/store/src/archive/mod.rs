@@ -1,6 +1,7 @@
 //! The archive: an object store for what no longer fits a budget, but must not be lost.
 
 mod bucket;
+mod doubles;
 mod folder;
 pub(crate) mod name;
 pub(crate) mod ownership;

@@ -20,6 +20,7 @@ use tidelog_core::Slot;
 
 use super::{
     Archive,
+    doubles::{self, Doubles},
     name::{FOLDER_SLOTS, PackName},
     ownership::Ownership,
     spills::Spills,
@@ -120,6 +121,7 @@ struct Seen {
     read_fault: Option<String>,
     write_fault: Option<String>,
     unreadable: Unreadable,
+    doubles: Doubles,
 }
 
 impl Packs {
@@ -138,6 +140,7 @@ impl Packs {
             read_fault: None,
             write_fault: None,
             unreadable: Unreadable::default(),
+            doubles: Doubles::default(),
         };
         let spills = Spills::open(files, losses.clone())?;
         upgrade(files, &losses, &spills)?;
@@ -214,6 +217,9 @@ impl Packs {
                 if !is_doubted
                     || self.read("read", &path, || self.archive.get(&path))?.0 == Some(file)
                 {
+                    if is_second || copy > 1 {
+                        self.seen.lock().doubles.insert(&path);
+                    }
                     break;
                 }
                 bad_copies += 1;
@@ -350,15 +356,33 @@ impl Packs {
     }
 
     /// The packs that a folder holds now, if the archive is still this validator's. The caches then
-    /// hide no pack of that folder that has come or gone.
+    /// hide no pack of that folder that has come or gone. If [one of two copies](doubles) is gone, a search begins.
     pub fn list_afresh(&self, section: Section, folder: u64) -> Result<BTreeSet<PackName>> {
         let folder = section.folder(Slot(folder * FOLDER_SLOTS));
         self.ownership.forget();
+        // This comes first, since another thread may put a pack at any moment.
+        let doubles = self.seen.lock().doubles.in_folder(&folder);
         self.seen.lock().listings.pop(&folder);
         let listing = self.listing(folder.clone())?;
         let names: BTreeSet<_> = listing.iter().map(|(name, _)| *name).collect();
         let paths: BTreeSet<_> = listing.iter().map(|(_, path)| path).collect();
+        let is_owed = |path: &String| match section {
+            Section::Log => true,
+            Section::Spilled => {
+                PackName::parse(path).is_some_and(|name| name.last >= self.spills.released())
+            }
+        };
+        if doubles.iter().any(|path| !paths.contains(path) && is_owed(path)) {
+            self.losses.add(Loss::Unknown);
+        }
         let mut seen = self.seen.lock();
+        doubles.iter().for_each(|path| seen.doubles.remove(path));
+        for path in doubles::among(section, &listing) {
+            // What such a pack held has been restored, so it may be deleted.
+            if !seen.unreadable.get(path).is_some_and(|failed| failed.is_passed_over) {
+                seen.doubles.insert(path);
+            }
+        }
         let cached = seen.packs.iter().filter(|(path, _)| folder_of(path) == folder);
         let stale = cached.filter(|(path, pack)| paths.contains(path) == pack.frames.is_empty());
         for path in Vec::from_iter(stale.map(|(path, _)| path.clone())) {
@@ -408,6 +432,7 @@ impl Packs {
             return unlisted;
         }
         for (_, name) in spent {
+            self.seen.lock().doubles.remove(name);
             self.write("delete", name, || self.archive.delete(name))?;
             self.seen.lock().unreadable.note_deletion(name);
         }
@@ -417,16 +442,7 @@ impl Packs {
     /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
     /// is `work_waiting`, only that work's success shows that the archive has room.
     pub fn probe(&self, work_waiting: bool) {
-        let is_unreadable = self.seen.lock().read_fault.is_some();
-        let answers = || {
-            self.ownership.check(&*self.archive)?;
-            self.archive.list(&Section::Log.folder(Slot(0))).and(self.archive.get(PROBE))
-        };
-        if is_unreadable && answers().is_ok() {
-            self.seen.lock().read_fault = None;
-            tracing::info!("the archive can be read again");
-        }
-        if self.is_readable() {
+        if self.probe_reads() {
             self.repeat_failed_reads();
         }
         if self.ownership.is_harmed() && self.is_readable() {
@@ -438,6 +454,19 @@ impl Packs {
             // The result is ignored here, since the call itself raises or ends the alarm.
             self.write("store", PROBE, || self.archive.put(PROBE, empty)).ok();
         }
+    }
+
+    /// Ends the alarm of readers if the archive answers, and says whether it [is readable](Self::is_readable).
+    pub fn probe_reads(&self) -> bool {
+        let answers = || {
+            self.ownership.check(&*self.archive)?;
+            self.archive.list(&Section::Log.folder(Slot(0))).and(self.archive.get(PROBE))
+        };
+        if !self.is_readable() && answers().is_ok() {
+            self.seen.lock().read_fault = None;
+            tracing::info!("the archive can be read again");
+        }
+        self.is_readable()
     }
 
     /// Repeats those that are due, until one fails.
@@ -473,12 +502,13 @@ impl Packs {
         self.seen.lock().unreadable.is_in_doubt()
     }
 
-    /// Reads every pack, reports those that are damaged, and says how many there are.
-    pub fn verify(&self) -> Result<u64> {
+    /// Reads every pack, reports those that are damaged, and says how many there are. `judge` hears how each
+    /// read went, and can end this.
+    pub fn verify(&self, judge: impl Fn(Result<()>) -> Result<()>) -> Result<u64> {
         let mut count = 0;
         for folder in [self.folders(Section::Spilled)?, self.folders(Section::Log)?].concat() {
             for (_, name) in self.listing(folder)?.iter() {
-                self.pack(name)?;
+                judge(self.pack(name).map(drop))?;
                 count += 1;
             }
         }

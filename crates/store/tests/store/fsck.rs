@@ -8,6 +8,7 @@ use crate::{
     history::{Dispersed, History, decide, record, settings, vote},
     machine::{Machine, tidy},
     survey::{is_sound, maintain, restore},
+    validator::Role,
     whole_log::{BUDGET, thinned},
     workload::Workload,
 };
@@ -148,6 +149,32 @@ fn it_names_what_it_cannot_read_does_not_call_that_lost_and_checks_the_rest() {
         assert!(!inspection.is_clean() && !inspection.has_losses(), "{inspection:?}");
         assert!(matches!(&inspection.read_errors[..], [error] if error.contains(path)));
         assert_eq!(damaged.fsck().damaged_slots, [Slot(50)..Slot(51)]);
+    }
+}
+
+#[test]
+fn so_it_does_with_a_pack() {
+    let history = crate::unreadable::history();
+    for (role, folder) in [(Role::Thins, "archive/log/"), (Role::OnlyVotes, "archive/spilled/")] {
+        let (aged, _) = crate::cue::aged(role, &history);
+        let packs = aged.files_in(folder);
+        for (pack, other) in packs.iter().zip(packs.iter().cycle().skip(1)) {
+            let machine = aged.snapshot();
+            machine.archive.set_refusing(std::slice::from_ref(pack));
+            let inspection = machine.fsck();
+            assert!(!inspection.is_clean() && !inspection.has_losses(), "{inspection:?}");
+            let name = pack.trim_start_matches("archive/");
+            assert!(matches!(&inspection.read_errors[..], [error] if error.contains(name)));
+
+            machine.disk.remove(other).unwrap();
+            let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
+            assert!(rebuild(disk, archive, machine.settings).unwrap().has_losses(), "{other}");
+            let health = machine.open().health();
+            assert!(health.damaged_slots + health.lost_spilled > 0, "{other} is not listed");
+        }
+        aged.archive.set_down(true);
+        let (disk, archive) = (aged.disk.clone(), aged.archive.clone());
+        tidelog_store::fsck(disk, archive, aged.settings, |_, _| ()).unwrap_err();
     }
 }
 

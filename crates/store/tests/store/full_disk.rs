@@ -3,9 +3,10 @@
 use std::{os::unix::fs::MetadataExt, sync::Arc};
 
 use tidelog_core::Slot;
-use tidelog_store::{Archive, Disk, FolderDisk, Result, Settings, Store};
+use tidelog_store::{Archive, Disk, FolderDisk, Maintenance, Result, Settings, Store};
 
 use crate::{
+    cue::STEPS_TO_SCRUB,
     history::{History, record, settings},
     machine::{Machine, produce, tidy},
     whole_log::BUDGET,
@@ -282,4 +283,67 @@ fn a_real_reserve_takes_room_and_gives_it_back() {
     assert!(disk.room().unwrap() > 0);
     assert_eq!(taken(), disk.free_reserve().unwrap());
     assert_eq!(taken(), 0);
+}
+
+/// Each content that the manifest has had is put back, on a disk whose log was thinned in between.
+#[test]
+fn a_start_without_room_loses_nothing_to_an_old_manifest() {
+    let history = History::of(31, 100_000);
+    let budget = Settings { segment_bytes: 500_000, log_budget: Some(4_000_000), ..settings() };
+    let (aged, mut manifests) = (Machine::new(budget), Vec::new());
+    let store = aged.open();
+    for slot in 0..60 {
+        store.log().append(&[history.entry(slot)]).unwrap();
+        manifests.push(aged.disk.read("log/manifest", 0, 1000).unwrap());
+        tidy(&store).unwrap();
+        manifests.push(aged.disk.read("log/manifest", 0, 1000).unwrap());
+    }
+    manifests.dedup();
+    for (age, manifest) in manifests.iter().rev().enumerate() {
+        let (machine, bucket) = (aged.snapshot(), aged.snapshot().archive);
+        machine.disk.truncate("log/manifest", 0).unwrap();
+        machine.disk.write("log/manifest", 0, manifest).unwrap();
+        machine.disk.free_reserve().unwrap();
+        machine.disk.leave_room(0);
+        let has_started = start_with_a_budget(&machine, bucket.clone()).is_ok();
+        assert!(has_started || age > 0);
+        machine.disk.leave_room(100_000_000);
+        let store = start_with_a_budget(&machine, bucket).unwrap();
+        for (slot, batch) in (0..60).zip(&history.slots) {
+            let chunk = produce(&store, batch, slot);
+            assert!(chunk.as_ref() == Some(&batch.chunk), "slot {slot}, manifest {age} back");
+        }
+    }
+}
+
+/// A full disk without a reserve, and a bucket in which the pack of its oldest segment cannot be read.
+fn filled_beside_an_unreadable_pack() -> (Machine, History, Machine) {
+    let ((machine, history), bucket) = (without_a_reserve(filled()), Machine::new(settings()));
+    // As if a start had put its packs, and had then been cut short.
+    start_with_a_budget(&without_a_reserve(filled()).0, bucket.archive.clone()).unwrap();
+    bucket.archive.set_refusing(&bucket.files_in("archive/log/")[..1]);
+    (machine, history, bucket)
+}
+
+#[test]
+fn nor_to_a_pack_that_cannot_be_read() {
+    let (machine, history, bucket) = filled_beside_an_unreadable_pack();
+    (0..3).for_each(|_| drop(start_with_a_budget(&machine, bucket.archive.clone())));
+    machine.disk.leave_room(100_000_000);
+    let store = start_with_a_budget(&machine, bucket.archive.clone()).unwrap();
+    assert!(!store.log().needs_archive(Slot(0)), "its only readable copy is gone");
+    for kind in Maintenance::ALL.repeat(STEPS_TO_SCRUB) {
+        store.maintain(kind).unwrap();
+    }
+    assert_goes_on(&store, &history);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_start_without_room_gets_past_a_pack_that_cannot_be_read() {
+    let (machine, _, bucket) = filled_beside_an_unreadable_pack();
+    // It tries twice a second, so this is a minute.
+    let has_started =
+        (0..120).any(|_| start_with_a_budget(&machine, bucket.archive.clone()).is_ok());
+    assert!(has_started, "known issue: it waits for room");
 }

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// A machine that has thinned much of the history, and the first of its packs.
-fn thinned(history: &History, retention: Retention) -> (Machine, String) {
+pub fn thinned(history: &History, retention: Retention) -> (Machine, String) {
     let budgets = Settings { chunk_budget: 64_000, log_budget: Some(12_000), ..settings() };
     let machine = Machine::new(Settings { retention, ..budgets });
     let mut validator = Validator::start(&machine, history, Role::Thins, 0);
@@ -23,7 +23,11 @@ fn thinned(history: &History, retention: Retention) -> (Machine, String) {
 }
 
 /// A validator that has passed over the first of the `refused` packs, and has its slots on the disk again.
-fn repaired<'a>(machine: &'a Machine, history: &'a History, refused: &[String]) -> Validator<'a> {
+pub fn repaired<'a>(
+    machine: &'a Machine,
+    history: &'a History,
+    refused: &[String],
+) -> Validator<'a> {
     let mut validator = rested(machine, history, Role::Thins);
     machine.archive.set_refusing(refused);
     steps(&mut validator, STEPS_TO_SCRUB);
@@ -33,14 +37,14 @@ fn repaired<'a>(machine: &'a Machine, history: &'a History, refused: &[String]) 
 }
 
 /// Lets the log grow until the repairs have had their turn to be thinned.
-fn grow(validator: &mut Validator) {
+pub fn grow(validator: &mut Validator) {
     for _ in 0..BLOCKS / 4 {
         validator.take_part_in_a_block();
     }
     steps(validator, 2 * STEPS_TO_RETRY);
 }
 
-fn history() -> History {
+pub fn history() -> History {
     History::of(2 * BLOCKS + 1, 300)
 }
 
