@@ -79,11 +79,14 @@ pub enum Maintenance {
     Archive,
     /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
     StartFiles,
+    /// Tries again the packs that could not be read. Each try may hang for as long as the archive lets it.
+    UnreadablePacks,
 }
 
 impl Maintenance {
     /// A running validator needs them all.
-    pub const ALL: [Self; 3] = [Self::Chunks, Self::Archive, Self::StartFiles];
+    pub const ALL: [Self; 4] =
+        [Self::Chunks, Self::Archive, Self::StartFiles, Self::UnreadablePacks];
 }
 
 impl Store {
@@ -386,6 +389,7 @@ impl Store {
                 self.watch_start_files();
                 false
             }
+            Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();

@@ -83,7 +83,7 @@ impl World {
             stores.note_summary(&summary);
         }
         let Some(process) = &self.hosts[host].process else { return };
-        let [chunks, archive, _] =
+        let [chunks, archive, ..] =
             Maintenance::ALL.map(|job| process.store.maintain(job).unwrap_or(false));
         if chunks {
             self.check_holding(host);

@@ -1,5 +1,6 @@
 //! The archive: an object store for what no longer fits a budget, but must not be lost.
 
+mod bad_puts;
 mod bucket;
 mod doubles;
 mod folder;

@@ -20,11 +20,12 @@ use tidelog_core::Slot;
 
 use super::{
     Archive,
+    bad_puts::BadPuts,
     doubles::{self, Doubles},
     name::{FOLDER_SLOTS, PackName},
     ownership::Ownership,
     spills::Spills,
-    unreadable::Unreadable,
+    unreadable::{Kind, Unreadable},
 };
 use crate::{
     Error, Result,
@@ -82,6 +83,7 @@ pub struct ArchivePlace {
 
 /// Under how many names a second copy may come back wrong before its put fails. The next try uses the same names.
 const BAD_COPIES: u32 = 3;
+const COMES_BACK_WRONG: &str = "it does not give back what was put";
 
 type Listing = Vec<(PackName, String)>;
 
@@ -122,6 +124,7 @@ struct Seen {
     write_fault: Option<String>,
     unreadable: Unreadable,
     doubles: Doubles,
+    bad_puts: BadPuts,
 }
 
 impl Packs {
@@ -141,6 +144,7 @@ impl Packs {
             write_fault: None,
             unreadable: Unreadable::default(),
             doubles: Doubles::default(),
+            bad_puts: BadPuts::default(),
         };
         let spills = Spills::open(files, losses.clone())?;
         upgrade(files, &losses, &spills)?;
@@ -177,6 +181,17 @@ impl Packs {
         if let (Section::Log, Some(error)) = (section, self.failed_second_copy()) {
             return Err(error);
         }
+        // So it would here. Other spills need not wait, since nothing holds them to an order.
+        let is_in_the_way = |path: &str| match (section, Section::of(path)) {
+            (Section::Log, Section::Log) => true,
+            (Section::Spilled, Section::Spilled) => {
+                PackName::parse(path).is_some_and(|name| values.contains_key(&name.first))
+            }
+            _ => false,
+        };
+        if let Some(error) = self.paused_put(is_in_the_way) {
+            return Err(error);
+        }
         let (mut values, mut listed) = (values.iter().peekable(), (String::new(), Vec::new()));
         while let Some(first) = values.next() {
             let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
@@ -205,10 +220,15 @@ impl Packs {
             for copy in 1.. {
                 let path = if copy == 1 { plain.clone() } else { format!("{plain}-{copy}") };
                 let file = file_at(&path);
-                if listed.1.iter().any(|(_, taken)| *taken == path)
-                    && !self.may_overwrite(&path, file.len(), slots.len())?
-                {
-                    continue;
+                if listed.1.iter().any(|(_, taken)| *taken == path) {
+                    match self.may_overwrite(&path, file.len(), slots.len()) {
+                        Ok(true) => {}
+                        Ok(false) => continue,
+                        // Later names wait until they are passed over. Otherwise an archive that gives
+                        // back nothing would get one more copy at each start.
+                        Err(_) if copy == 1 && self.fails_alone(&path) => continue,
+                        Err(error) => return Err(error),
+                    }
                 }
                 self.write("store", &path, || self.archive.put(&path, file.clone()))?;
                 self.seen.lock().bytes_put += size;
@@ -224,8 +244,8 @@ impl Packs {
                 }
                 bad_copies += 1;
                 if bad_copies == BAD_COPIES {
-                    let cause = io::Error::other("it does not give back what was put");
-                    self.write("store", &path, || Err(cause))?;
+                    self.seen.lock().bad_puts.note(&path);
+                    self.write("store", &path, || Err(io::Error::other(COMES_BACK_WRONG)))?;
                 }
             }
             if let Section::Spilled = section {
@@ -256,12 +276,25 @@ impl Packs {
         Ok(!(is_larger && is_of_log && self.pack(path)?.frames.len() >= slots))
     }
 
+    /// Whether a read of `path` stands failed, though the archive answers.
+    fn fails_alone(&self, path: &str) -> bool {
+        let has_failed = self.seen.lock().unreadable.get(path).is_some();
+        has_failed && self.probe_reads()
+    }
+
     /// Why a second copy of slots of the log could not be read back, if it still cannot.
     fn failed_second_copy(&self) -> Option<Error> {
         let seen = self.seen.lock();
         let mut failing = seen.unreadable.failed_second_copies();
         let (path, failed) = failing.find(|(path, _)| matches!(Section::of(path), Section::Log))?;
         Some(failure(failed.action, path, io::Error::other(&*failed.cause)))
+    }
+
+    /// Why a pack that `matters` is not put again yet, if there is one.
+    fn paused_put(&self, matters: impl Fn(&str) -> bool) -> Option<Error> {
+        let seen = self.seen.lock();
+        let path = seen.bad_puts.paused().find(|path| matters(path))?;
+        Some(failure("store", path, io::Error::other(COMES_BACK_WRONG)))
     }
 
     fn is_passed_over(&self, path: &str) -> bool {
@@ -442,9 +475,9 @@ impl Packs {
     /// Tries an archive that has failed once more, and ends the alarm if it answers. While there
     /// is `work_waiting`, only that work's success shows that the archive has room.
     pub fn probe(&self, work_waiting: bool) {
-        if self.probe_reads() {
-            self.repeat_failed_reads();
-        }
+        self.seen.lock().bad_puts.step();
+        self.probe_reads();
+        self.repeat_failed_reads(Kind::Folder);
         if self.ownership.is_harmed() && self.is_readable() {
             // A failure raises the alarm.
             self.claim().ok();
@@ -469,13 +502,22 @@ impl Packs {
         self.is_readable()
     }
 
-    /// Repeats those that are due, until one fails.
-    fn repeat_failed_reads(&self) {
-        let due = self.seen.lock().unreadable.due();
+    /// Tries again the packs that could not be read, and says whether to call again at once.
+    pub fn retry_unreadable_packs(&self) -> bool {
+        self.repeat_failed_reads(Kind::Pack)
+    }
+
+    /// Repeats those that are due, until one fails. Says whether there were any, and all have worked.
+    fn repeat_failed_reads(&self, kind: Kind) -> bool {
+        if !self.is_readable() {
+            return false;
+        }
+        let due = self.seen.lock().unreadable.due(kind);
+        let has_any = !due.is_empty();
         for path in due {
-            let answer = match PackName::parse(&path) {
-                Some(_) => self.archive.get(&path).map(drop),
-                None => self.archive.list(&path).map(drop),
+            let answer = match kind {
+                Kind::Pack => self.archive.get(&path).map(drop),
+                Kind::Folder => self.archive.list(&path).map(drop),
             };
             if answer.is_ok() {
                 self.seen.lock().unreadable.note_read(&path);
@@ -493,8 +535,9 @@ impl Packs {
                 self.losses.add(Loss::Unknown);
                 self.seen.lock().unreadable.pass_over(&path);
             }
-            return;
+            return false;
         }
+        has_any
     }
 
     /// Whether a read stands failed, and what that costs is not on the list of losses.
@@ -543,8 +586,9 @@ impl Packs {
 
     /// What is wrong with the archive, if anything.
     pub fn alarm(&self) -> Option<String> {
-        // This one stops thinning, so it comes before other packs.
-        let of_second = self.failed_second_copy().map(|error| error.to_string());
+        // These stop thinning, so they come before other packs.
+        let of_second = self.failed_second_copy().or_else(|| self.paused_put(|_| true));
+        let of_second = of_second.map(|error| error.to_string());
         let seen = self.seen.lock();
         let of_one = seen.unreadable.worst().map(|(path, failed)| {
             failure(failed.action, path, io::Error::other(&*failed.cause)).to_string()

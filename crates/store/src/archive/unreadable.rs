@@ -16,6 +16,19 @@ const TRIES: u32 = 9;
 /// With so many on the list it is the archive that is broken. No more are listed, and the cue is withheld.
 const MOST: usize = 4096;
 
+/// What a path names. Packs are tried again on a thread of their own, since thinning can do without them.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Pack,
+    Folder,
+}
+
+impl Kind {
+    fn of(path: &str) -> Self {
+        if PackName::parse(path).is_some() { Self::Pack } else { Self::Folder }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Unreadable {
     paths: BTreeMap<String, Failed>,
@@ -81,13 +94,16 @@ impl Unreadable {
         self.unproven.remove(path);
     }
 
-    /// Counts a step, and gives the paths to try again. Those that have failed least come first.
-    pub fn due(&mut self) -> Vec<String> {
-        self.steps += 1;
-        if self.steps.is_multiple_of(LONGEST_GAP) {
-            self.wake_next_passed_over();
+    /// Counts a step for the paths of one kind, and gives those to try again. Those that have failed least come first.
+    pub fn due(&mut self, kind: Kind) -> Vec<String> {
+        if kind == Kind::Pack {
+            self.steps += 1;
+            if self.steps.is_multiple_of(LONGEST_GAP) {
+                self.wake_next_passed_over();
+            }
         }
-        let due = self.paths.iter_mut().filter_map(|(path, failed)| {
+        let of_kind = self.paths.iter_mut().filter(|(path, _)| Kind::of(path) == kind);
+        let due = of_kind.filter_map(|(path, failed)| {
             failed.retry.step().then(|| (failed.retry.failures, path.clone()))
         });
         BTreeSet::from_iter(due).into_iter().map(|(_, path)| path).collect()

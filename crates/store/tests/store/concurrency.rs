@@ -12,11 +12,13 @@ use std::{
 
 use parking_lot::Mutex;
 use tidelog_core::Slot;
-use tidelog_store::{Disk, Error, FolderArchive, Held, Maintenance, MemoryDisk, Settings, Store};
+use tidelog_store::{
+    Disk, Error, FolderArchive, Held, Maintenance, MemoryDisk, ReadFault, Settings, Store,
+};
 
 use crate::{
     history::{History, decide, settings, vote},
-    machine::{Machine, produce},
+    machine::{Machine, produce, tidy},
 };
 
 /// A disk on which the next read or sync of some folder hangs until it is let go.
@@ -135,6 +137,29 @@ fn a_vote_waits_for_no_read_no_sync_of_the_log_and_no_archive() {
             assert_eq!(store.log().read(Slot(21)).unwrap(), Some(Held::Whole(history.entry(21))));
         },
     );
+}
+
+#[test]
+fn thinning_goes_on_while_a_failed_read_is_repeated_and_hangs() {
+    let disk = Arc::new(StickyDisk { disk: MemoryDisk::new(0), trap: Mutex::default() });
+    let settings = Settings { log_budget: Some(2000), ..settings() };
+    let archive = Arc::new(FolderArchive::new(disk.clone()));
+    let (store, history) =
+        (Store::open(disk.clone(), archive, settings).unwrap().0, History::of(40, 200));
+    store.log().append(&history.entries(0..40)).unwrap();
+    tidy(&store).unwrap();
+    let pack = disk.disk.files().into_keys().find(|path| path.starts_with("archive/log/")).unwrap();
+    disk.disk.fail_reads(Some(ReadFault::BadSector(pack, 0..1)));
+    store.chunk(&history.slots[0].header, Slot(0)).unwrap_err();
+    store.maintain(Maintenance::Archive).unwrap();
+
+    let repeat = || assert!(!store.maintain(Maintenance::UnreadablePacks).unwrap());
+    disk.while_stuck_in("read archive/log/", repeat, || {
+        store.log().append(&history.entries(40..80)).unwrap();
+        assert!(!store.log().has_room());
+        while store.maintain(Maintenance::Archive).unwrap() {}
+        assert!(store.log().has_room() && store.health().has_failed_reads);
+    });
 }
 
 #[test]

@@ -3,10 +3,9 @@
 use std::{os::unix::fs::MetadataExt, sync::Arc};
 
 use tidelog_core::Slot;
-use tidelog_store::{Archive, Disk, FolderDisk, Maintenance, Result, Settings, Store};
+use tidelog_store::{Archive, Disk, FolderDisk, Result, Settings, Store};
 
 use crate::{
-    cue::STEPS_TO_SCRUB,
     history::{History, record, settings},
     machine::{Machine, produce, tidy},
     whole_log::BUDGET,
@@ -316,34 +315,31 @@ fn a_start_without_room_loses_nothing_to_an_old_manifest() {
     }
 }
 
-/// A full disk without a reserve, and a bucket in which the pack of its oldest segment cannot be read.
-fn filled_beside_an_unreadable_pack() -> (Machine, History, Machine) {
+/// A full disk without a reserve, and a bucket that has the pack of its oldest segment, as after a
+/// start that was cut short.
+fn filled_beside_its_first_pack() -> (Machine, History, Machine, String) {
     let ((machine, history), bucket) = (without_a_reserve(filled()), Machine::new(settings()));
-    // As if a start had put its packs, and had then been cut short.
     start_with_a_budget(&without_a_reserve(filled()).0, bucket.archive.clone()).unwrap();
-    bucket.archive.set_refusing(&bucket.files_in("archive/log/")[..1]);
-    (machine, history, bucket)
+    let pack = bucket.files_in("archive/log/").remove(0);
+    (machine, history, bucket, pack)
 }
 
 #[test]
-fn nor_to_a_pack_that_cannot_be_read() {
-    let (machine, history, bucket) = filled_beside_an_unreadable_pack();
-    (0..3).for_each(|_| drop(start_with_a_budget(&machine, bucket.archive.clone())));
-    machine.disk.leave_room(100_000_000);
+fn a_start_without_room_gets_past_a_pack_that_cannot_be_read() {
+    let (machine, history, bucket, pack) = filled_beside_its_first_pack();
+    bucket.archive.set_refusing(&[pack]);
     let store = start_with_a_budget(&machine, bucket.archive.clone()).unwrap();
-    assert!(!store.log().needs_archive(Slot(0)), "its only readable copy is gone");
-    for kind in Maintenance::ALL.repeat(STEPS_TO_SCRUB) {
-        store.maintain(kind).unwrap();
-    }
+    // The first reader meets the bad pack.
+    store.chunk(&history.slots[0].header, Slot(0)).ok();
     assert_goes_on(&store, &history);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_start_without_room_gets_past_a_pack_that_cannot_be_read() {
-    let (machine, _, bucket) = filled_beside_an_unreadable_pack();
-    // It tries twice a second, so this is a minute.
-    let has_started =
-        (0..120).any(|_| start_with_a_budget(&machine, bucket.archive.clone()).is_ok());
-    assert!(has_started, "known issue: it waits for room");
+fn but_it_deletes_nothing_and_piles_up_no_copies_if_no_pack_can_be_read() {
+    let (machine, _, bucket, pack) = filled_beside_its_first_pack();
+    bucket.archive.set_refusing_packs(true);
+    let before = machine.files_in("log/0");
+    (0..5).for_each(|_| assert!(start_with_a_budget(&machine, bucket.archive.clone()).is_err()));
+    assert_eq!(machine.files_in("log/0"), before);
+    assert_eq!(bucket.files_in(&pack), [pack.clone(), format!("{pack}-2")]);
 }

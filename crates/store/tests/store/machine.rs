@@ -99,9 +99,12 @@ impl Machine {
     }
 }
 
-/// Does both kinds of maintenance until they have nothing more to do.
+/// Does the maintenance of the chunks and of the archive until it has nothing more to do.
 pub fn tidy(store: &Store) -> Result<()> {
-    while store.maintain(Maintenance::Chunks)? | store.maintain(Maintenance::Archive)? {}
+    while store.maintain(Maintenance::Chunks)?
+        | store.maintain(Maintenance::Archive)?
+        | store.maintain(Maintenance::UnreadablePacks)?
+    {}
     Ok(())
 }
 

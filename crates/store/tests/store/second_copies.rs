@@ -130,7 +130,6 @@ fn nor_does_a_pack_count_as_read_if_other_bytes_come_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step() {
     let history = history();
     let (machine, pack) = thinned(&history, Retention::Thin);
@@ -142,7 +141,15 @@ fn a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step() {
     let before = validator.store.health().archived_bytes;
     steps(&mut validator, 100);
     let put = validator.store.health().archived_bytes - before;
-    assert!(put < 20 * machine.disk.size(&pack).unwrap(), "known issue: it has put {put} bytes");
+    assert!(put < 20 * machine.disk.size(&pack).unwrap(), "it has put {put} bytes");
+    for _ in 0..STEPS_TO_SCRUB {
+        validator.step();
+        assert!(names(&validator, &pack) && !validator.store.log().needs_archive(Slot(0)));
+    }
+    machine.archive.set_garbling(&[]);
+    steps(&mut validator, STEPS_TO_RETRY);
+    assert!(validator.store.log().needs_archive(Slot(0)));
+    assert_eq!(validator.store.health().archive_alarm, None);
 }
 
 #[test]

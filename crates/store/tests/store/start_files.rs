@@ -122,7 +122,8 @@ impl Running {
 
 fn maintain(store: &Store, steps: usize) {
     for _ in 0..steps {
-        drop([Maintenance::Archive, Maintenance::StartFiles].map(|kind| store.maintain(kind)));
+        let kinds = [Maintenance::Archive, Maintenance::StartFiles, Maintenance::UnreadablePacks];
+        drop(kinds.map(|kind| store.maintain(kind)));
     }
 }
 

@@ -66,7 +66,9 @@ pub fn is_sound(store: &Store) -> bool {
 }
 
 pub fn maintain(store: &Store, steps: usize) {
-    (0..steps).for_each(|_| _ = store.maintain(Maintenance::Archive).unwrap());
+    for kind in [Maintenance::Archive, Maintenance::UnreadablePacks].repeat(steps) {
+        store.maintain(kind).unwrap();
+    }
 }
 
 /// Gives the store what it asks for until it says that it is sound, and holds it to that.

@@ -220,7 +220,6 @@ fn a_spilled_pack_that_was_passed_over_is_not_called_damaged() {
 
 /// Each such read would take a bucket's 30 s if it hung. The store has no clock, so this counts them.
 #[test]
-#[should_panic(expected = "known issue")]
 fn thinning_waits_for_no_further_read_of_a_pack_that_has_failed() {
     let history = history();
     let (machine, _) = aged(Role::Thins, &history);
@@ -235,5 +234,5 @@ fn thinning_waits_for_no_further_read_of_a_pack_that_has_failed() {
     while validator.store.maintain(Maintenance::Archive).unwrap() && !log.has_room() {}
     assert!(log.has_room());
     let reads = machine.archive.refusals() - before;
-    assert_eq!(reads, 0, "known issue: the download had no room until those reads had ended");
+    assert_eq!(reads, 0, "the download had no room until those reads had ended");
 }

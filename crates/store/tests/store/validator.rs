@@ -160,6 +160,7 @@ impl<'a> Validator<'a> {
         self.store.maintain(Maintenance::Chunks).ok();
         self.store.maintain(Maintenance::Archive).ok();
         self.store.maintain(Maintenance::StartFiles).ok();
+        self.store.maintain(Maintenance::UnreadablePacks).ok();
     }
 
     /// What `status` makes of the stores.
