@@ -200,8 +200,12 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [Repairs were archived under the name that could not be read](bug-second-copy-under-an-unreadable-name.md)
-- [Packs stayed passed over long after an outage, and were called damaged (partly open)](bug-passed-over-for-too-long.md)
 - [Junk behind the log's index withheld the cue](bug-junk-behind-the-index.md)
+- [Packs stayed passed over long after an outage, and were called damaged](bug-passed-over-for-too-long.md)
+- [A pack whose reads hung held up thinning, and an unreadable one a start on a full disk](bug-thinning-behind-a-bad-pack.md)
+- [Repairs were not read back after the manifest was lost](bug-repairs-after-a-lost-manifest.md)
+- [A bad pack hid the loss of its second copy](bug-second-copy-lost-unseen.md)
+- [`fsck` stopped at a pack that it could not read](bug-fsck-stopped-at-a-pack.md)
 - [A forged pack of spilled chunks passed the scrub](bug-forged-spilled-chunks.md)
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)

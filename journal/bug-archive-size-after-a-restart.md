@@ -6,7 +6,7 @@ After a restart, `tidelog_archive_bytes` is 0, and `DISK` in `status` leaves the
 
 ## Cause
 
-The figure is the sum of what this process has put into the archive. Nothing on the disk keeps it.
+The figure is the sum of what this process has put into the archive, with every put that it has repeated. Nothing on the disk keeps it.
 
 ## Fix
 

@@ -16,8 +16,4 @@ One such pack is tried every 25 s, in turn, and the first that can be read wakes
 
 ## Cost
 See [the costs](../docs/results/fixes.md). No format changes.
-
-## What is left
-A tester found on real processes that one pack whose reads hang holds up thinning. Its tries run on the thread that thins, each takes the bucket's 30 s, and the gaps between them are counted in steps.
-With `whole_log_mb = 16` and 0.5 MB/s, the download lagged by nearly three minutes. Nothing is lost.
-`thinning_waits_for_no_further_read_of_a_pack_that_has_failed` is expected to fail. Its reads fail at once, and it counts those that are made while the log has no room.
+That a pack whose reads hang held up thinning has [a page of its own](bug-thinning-behind-a-bad-pack.md).

@@ -18,12 +18,13 @@ Another tester, on real processes, lost saved transactions in the same way with 
 If not, the next name is taken. After three the put fails, and the segment stays.
 That tester also deleted the unreadable pack and restarted, after which no listing showed the repair to be a second copy. Now every pack with a slot that was thinned before is read back.
 
+An independent test on real processes then found that a put which came back wrong under all three names was repeated nine times a second. Now the pause doubles from one step to about 25 s,
+as for a read that fails, and `status` names the pack meanwhile. Thinning waits as a whole, and of the spills only those that have that pack's first slot.
+Two later fixes concern [a first name that cannot be read](bug-thinning-behind-a-bad-pack.md) and [a lost manifest](bug-repairs-after-a-lost-manifest.md).
+
 ## Test
 The store's `second_copies.rs`: with and without a restart, with the second name unreadable too, after a change of `keep`, for stand-ins, after a deletion, and with other bytes under one name or three.
+`a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step` counts what is put.
 
 ## Cost
 See [the costs](../docs/results/fixes.md). The name of a pack may have a fourth part.
-
-## What is left
-A tester, on real processes, found that a put which comes back wrong under all three names is repeated with no pause, and a restart takes the same names. The cue stays, rightly, since the slots are on the disk.
-A bucket whose new keys give 404 for 2 s kept some 20 needless packs, and the download lagged by up to 27 s. `a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step` is expected to fail.

@@ -9,7 +9,7 @@
 //! | `retrieval` | run the state machine, and talk to peers |
 //! | `keeping` | rebuild and check batches, and write them |
 //! | `serving` | read the stores and the archive for peers, and for the own chunks |
-//! | `maintenance` | keep the stores within their budgets |
+//! | `maintenance` | keep the stores within their budgets, look for damage, and repeat failed reads |
 //!
 //! The client port sees only the [`Reader`].
 

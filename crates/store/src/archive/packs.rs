@@ -405,7 +405,8 @@ impl Packs {
                 PackName::parse(path).is_some_and(|name| name.last >= self.spills.released())
             }
         };
-        if doubles.iter().any(|path| !paths.contains(path) && is_owed(path)) {
+        if let Some(path) = doubles.iter().find(|path| !paths.contains(path) && is_owed(path)) {
+            tracing::warn!(path, "one of two copies is gone from the archive, so it is searched");
             self.losses.add(Loss::Unknown);
         }
         let mut seen = self.seen.lock();
