@@ -32,13 +32,17 @@ def exchange(
     most_bytes: int,
     tls: SSLContext | None,
     vet: Callable[[], None],
+    patience: float,
 ) -> tuple[HTTPResponse, bytearray]:
-    """The answer to `request`, whatever its status, and its body. `vet` follows the TLS handshake."""
+    """The answer to `request`, whatever its status, and its body. `vet` follows the TLS handshake.
+
+    The server has `seconds` in all, and may send nothing for `patience` seconds at a time.
+    """
     deadline, body = time.monotonic() + seconds, bytearray()
     try:
         with ExitStack() as stack:
             opener = _opener(stack, deadline, tls, vet)
-            answer = stack.enter_context(opener.open(request, timeout=seconds))
+            answer = stack.enter_context(opener.open(request, timeout=min(seconds, patience)))
             most = most_bytes if answer.status == 200 else MOST_PROBLEM_BYTES
             while part := answer.read1(1 << 16):
                 body += part

@@ -64,26 +64,34 @@ def scan(
     # Its moves from one validator to the next must not take the client's submissions along.
     servers = copy(servers)
     moved = changed = turned = time.monotonic()
+    is_idle = False
     while until is None or slot < until:
-        before = None
-        if time.monotonic() > turned + TURN_SECONDS:
-            before, turned = servers.choose({}), time.monotonic()
+        before = servers.choose({})
+        if is_turn := time.monotonic() > turned + TURN_SECONDS:
             servers.turn_to_any_other()
+            turned = time.monotonic()
+        elif is_idle:
+            servers.leave(before)
+            changed = time.monotonic()
+        asked = servers.choose({})
         query = {"from": slot, "proofs": "true"} | ({} if topic is None else {"topic": topic})
-        if page := servers.ask(f"/v1/log?{urlencode(query)}", partial(verified, slot), large=True):
+        path = f"/v1/log?{urlencode(query)}"
+        page = servers.ask(path, partial(verified, slot), large=True, fallback=before)
+        if is_turn and not page:
+            servers.turn_to(before)
+        if is_turn and servers.choose({}) != asked:
+            # The time that another has wasted is not taken from this one's turn.
+            turned = time.monotonic()
+        is_idle = not page and time.monotonic() > changed + IDLE_SECONDS
+        if page:
             yield page if until is None else page[: until - slot]
             slot += len(page)
             moved = changed = time.monotonic()
             continue
-        if before:
-            servers.turn_to(before)
         if until is None:
             yield []
         elif time.monotonic() > moved + servers.timeout:
             raise TimeoutError(f"no validator has served slot {slot} in {servers.timeout} s")
-        if time.monotonic() > changed + IDLE_SECONDS:
-            servers.leave(servers.choose({}))
-            changed = time.monotonic()
         time.sleep(PAUSE_SECONDS)
 
 

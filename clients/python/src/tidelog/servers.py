@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from http.client import HTTPResponse
 from socket import gaierror
 from ssl import SSLCertVerificationError, SSLContext
@@ -14,6 +15,7 @@ from urllib.request import Request
 
 from .errors import Refused, Unproven, harmless, in_doubt
 from .exchange import StillArriving, exchange
+from .silences import Silences
 from .untrusted import parse, untrusted
 
 PAUSE_SECONDS = 0.2
@@ -51,8 +53,9 @@ class Servers:
         self._parse, self._vet, self._f = parse, vet, f
         self._token = token
         self._tls, self.timeout = tls, timeout
-        self.addresses = [address.rstrip("/") for address in addresses]
+        self.addresses = list(dict.fromkeys(address.rstrip("/") for address in addresses))
         self._present = 0
+        self._silences = Silences()
 
     def credentials(self, address: str) -> dict[str, str]:
         """The headers for `address`. Whoever has seen a token can use it, so only the first gets it."""
@@ -102,6 +105,7 @@ class Servers:
         large: bool = False,
         most_bytes: int = MOST_ANSWER_BYTES,
         verdicts: Collection[int] = (),
+        fallback: str | None = None,
     ) -> T:
         """What `check` makes of the first answer that it accepts.
 
@@ -111,17 +115,30 @@ class Servers:
 
         Once a `body` may have arrived, a refusal of a later attempt leaves the outcome unknown,
         unless its status is one of the `verdicts`, which speak for all attempts.
+
+        A `fallback` is one that was left though it had not failed. Those that come before it are only
+        spares: they must be prompt, and their time does not count against the timeout.
         """
         allowed = self.attempt_seconds()
+        if body is None and len(self.addresses) > 1:
+            # Asking twice does no harm, so even a short timeout leaves time for a second one.
+            allowed = min(allowed, self.timeout / 2)
         deadline, trouble = time.monotonic() + self.timeout, ""
         excluded: dict[str, Exception] = {}
         busy_ones: set[str] = set()
         may_have_arrived = False
         while (left := deadline - time.monotonic()) > 0:
             address, pause = self.choose(excluded), PAUSE_SECONDS
+            began, seconds = time.monotonic(), min(left, allowed)
+            fallback = None if address == fallback else fallback
+            probe = partial(self._begins_to_answer, address, path)
+            patience = self._silences.patience(address, probe, seconds) if fallback else seconds
+            if patience is None:
+                self.leave(address)
+                continue
             try:
                 request = self._request(address, path, body, headers or {})
-                text = self._fetch(address, request, min(left, allowed), most_bytes)
+                text = self._fetch(address, request, seconds, most_bytes, patience)
                 with untrusted():
                     return check(self._parse(text))
             except _Busy as busy:
@@ -150,6 +167,10 @@ class Servers:
                 if is_arriving and self._deserves_time(address, busy_ones, excluded):
                     allowed += self.attempt_seconds()
                     deadline += allowed
+                if fallback and not is_arriving and time.monotonic() - began >= patience:
+                    self._silences.note(address, probe)
+            if fallback:
+                deadline += time.monotonic() - began + pause
             self.leave(address)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")
@@ -178,9 +199,20 @@ class Servers:
         }
         return len({*busy_ones, *excluded} - excused - {address}) <= self._f
 
-    def _fetch(self, address: str, request: Request, seconds: float, most_bytes: int) -> bytearray:
-        tls = self.tls(address)
-        answer, body = exchange(request, seconds, most_bytes, tls, lambda: self.vet(address))
+    def _begins_to_answer(self, address: str, path: str) -> bool:
+        """Whether `address` serves `path`. No byte of the answer is allowed, so it is not downloaded."""
+        seconds = self.attempt_seconds()
+        try:
+            self._fetch(address, self._request(address, path, None, {}), seconds, 0, seconds)
+        except Exception as error:
+            return isinstance(error, Unproven)
+        return True
+
+    def _fetch(
+        self, address: str, request: Request, seconds: float, most_bytes: int, patience: float
+    ) -> bytearray:
+        tls, vet = self.tls(address), partial(self.vet, address)
+        answer, body = exchange(request, seconds, most_bytes, tls, vet, patience)
         if answer.status == 200:
             return body
         detail = answer.reason

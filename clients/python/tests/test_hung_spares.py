@@ -1,0 +1,85 @@
+"""A validator that hangs costs a reader little, and one that is only slow still gets its turn."""
+
+import json
+import threading
+import time
+from collections import Counter
+from contextlib import contextmanager
+from itertools import islice
+
+import pytest
+from test_hostile_ports import OK, port, slowly
+from test_vectors import CLUSTER
+
+from tidelog import log, servers, silences
+
+# Only a reader that waits for a hung validator takes this long.
+LONG_SECONDS = 60
+
+
+@pytest.fixture(autouse=True)
+def short_turns(monkeypatch):
+    monkeypatch.setattr(log, "TURN_SECONDS", 0.05)
+    monkeypatch.setattr(log, "IDLE_SECONDS", 0.02)
+    monkeypatch.setattr(log, "PAUSE_SECONDS", 0.01)
+    monkeypatch.setattr(log, "topic_page", lambda *_: [[]])
+    monkeypatch.setattr(silences, "PROMPT_SECONDS", 0.3)
+    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", LONG_SECONDS)
+
+
+def slots(number: int):
+    return [OK + json.dumps({"topic_pages": [{}] * number}).encode()]
+
+
+def follow(*addresses: str, timeout: float = 10 * LONG_SECONDS):
+    return log.scan(CLUSTER, servers.Servers(addresses, None, None, timeout), b"a", 0, None)
+
+
+@contextmanager
+def hung(asked: Counter, wakes: threading.Event):
+    """A port that takes requests, and answers none until it `wakes`."""
+
+    def answer(_):
+        asked[address] += 1
+        wakes.wait()
+        return slots(1000)
+
+    with port(answer) as address:
+        try:
+            yield address
+        finally:
+            wakes.set()
+
+
+def until_a_long_page(pages):
+    deadline = time.monotonic() + LONG_SECONDS
+    while len(next(pages)) <= 1:
+        assert time.monotonic() < deadline
+
+
+@pytest.mark.parametrize("page", [1, 0], ids=["a busy log", "an idle log"])
+def test_hung_spares_are_not_waited_for_until_they_are_back(page):
+    asked, wakes, began = Counter(), threading.Event(), time.monotonic()
+    with (
+        port(lambda _: slowly(slots(page), 0.02)) as own,
+        hung(asked, wakes) as one,
+        hung(asked, wakes) as other,
+    ):
+        pages = follow(own, one, other)
+        for _ in islice(pages, 50):
+            assert time.monotonic() < began + LONG_SECONDS
+        # Once at its turn, and once in the background.
+        assert max(asked.values()) <= 2
+        wakes.set()
+        until_a_long_page(pages)
+
+
+@pytest.mark.parametrize("page", [1, 0], ids=["it trickles", "it withholds"])
+def test_a_liar_does_not_keep_a_reader_from_a_spare_that_is_slow_to_begin(page):
+    with port(lambda _: slots(page)) as liar, port(lambda _: slowly(slots(1000), 1)) as honest:
+        until_a_long_page(follow(liar, honest))
+
+
+def test_a_short_timeout_leaves_time_for_a_second_validator():
+    with hung(Counter(), threading.Event()) as own, port(lambda _: slots(1)) as other:
+        assert next(follow(own, other, timeout=10))
