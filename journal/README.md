@@ -248,6 +248,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A stalled upload was refused for good, though its key was paid](bug-stalled-upload-called-malformed.md)
 - [Python took an answer that broke off in its headers for a lie](bug-answer-cut-in-its-headers.md)
 - [Python took a proxy's error for the server's refusal](bug-proxy-taken-for-the-server.md)
+- [One hung spare made a Python follower fall behind without end](bug-a-hung-spare-and-python.md)
 - [A saved payment was reported as denied](bug-denied-though-saved.md)
 - [A line that was retried by itself was paid again](bug-line-retried-by-itself.md)
 - [An export of an empty topic looked complete](bug-export-of-an-empty-topic.md)
@@ -257,6 +258,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [One new key in a full outbox failed the requests before it](bug-a-group-failed-as-a-whole.md)
 - [A gateway's page was too large for gRPC's libraries](bug-pages-too-large-for-grpc.md)
 - [Readers that looked back at once blocked all reads of a gateway](bug-look-backs-that-blocked-their-connection.md)
+- [A client's slow reads held up its receipts](bug-receipts-behind-slow-reads.md)
 - [A read ended where the log had ended at an earlier request](bug-old-prefix-in-a-page.md)
 - [Each page of a payee waited for a hung home](bug-each-page-waited-for-a-hung-home.md)
 - [A gateway whose first start reached no validator searches the whole log (open)](bug-first-start-without-a-validator.md)

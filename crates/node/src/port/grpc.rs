@@ -12,7 +12,9 @@ use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
 use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
-use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES, respond, respond_with};
+use tidelog_listener::grpc::{
+    self, SMALL_REQUEST_BYTES, encode, respond, respond_encoded, respond_with,
+};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::service::Routes;
@@ -97,7 +99,10 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
         }
     });
     let answers = stream::poll_fn(move |context| receiver.poll_recv(context));
-    Ok(respond(answers.map_ok(|(answer, _charge)| answer)))
+    Ok(respond_encoded(answers.map_ok(|(answer, room)| match room {
+        Some(room) => room.hand_over(encode(&answer)),
+        None => encode(&answer),
+    })))
 }
 
 async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {

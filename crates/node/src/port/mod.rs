@@ -26,6 +26,7 @@ mod order_proofs;
 mod permit;
 mod position_receipt;
 mod read_stream;
+mod receipt_room;
 mod receipts;
 mod rejection;
 mod server;

@@ -15,6 +15,7 @@ use tidelog_net::RateLimiter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::config::{ClientEntry, Right};
+use super::receipt_room::{RESERVE_BYTES, ReceiptRoom};
 use super::rejection::Rejection;
 use crate::reading::{Payer, Share};
 
@@ -29,6 +30,7 @@ pub struct Client {
     id: u64,
     entry: Mutex<Arc<ClientEntry>>,
     unanswered: Arc<Semaphore>,
+    receipt_reserve: Arc<Budget>,
     submit_rate: RateLimiter,
     read_rate: RateLimiter,
     turn: tokio::sync::Mutex<()>,
@@ -46,6 +48,7 @@ impl Client {
             id: NEXT.fetch_add(1, Ordering::Relaxed),
             entry: Mutex::new(Arc::new(entry)),
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
+            receipt_reserve: Budget::new(shares * RESERVE_BYTES),
             submit_rate: RateLimiter::new(BURST),
             read_rate: RateLimiter::new(BURST),
             turn: Default::default(),
@@ -110,6 +113,11 @@ impl Permit {
     /// that as it hands the answer over, which is then charged by its real size.
     pub fn answers(&self) -> &Arc<Budget> {
         self.0.answers()
+    }
+
+    /// Waits for room to build a receipt of a submission, which the client's reads cannot use up.
+    pub async fn receipt_room(&self, bytes: usize) -> ReceiptRoom {
+        ReceiptRoom::take(self.answers(), &self.0.role().receipt_reserve, bytes).await
     }
 
     /// Room for `count` transactions of `bytes` in all, until they are answered.

@@ -66,7 +66,7 @@ impl Receipts {
         if kind == ReceiptKind::Pages {
             return Ok(ready(Ok(ReadyReceipts::Pages(settled))).boxed());
         }
-        let _charge = permit.answers().charge(settled.order.header.length as usize).await;
+        let _charge = permit.receipt_room(settled.order.header.length as usize).await;
         let cached = self.batch_cache.get(&settled.order, permit.payer(Right::Submit)).await?;
         let ranges: Vec<_> = settled.places.iter().map(Place::indices).collect();
         let path = move |range| cached.tree().range_path(range);

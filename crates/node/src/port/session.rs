@@ -16,11 +16,12 @@ use tidelog_api::{
     SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::{Digest, Quota, Slot};
-use tidelog_listener::{Charge, Messages, grpc};
+use tidelog_listener::{Messages, grpc};
 use tokio::sync::mpsc;
 
 use super::Right;
 use super::permit::Permit;
+use super::receipt_room::ReceiptRoom;
 use super::receipts::ReadyReceipts;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
@@ -38,7 +39,7 @@ pub struct Session {
     pub shared: Arc<Shared>,
     pub services: Arc<Services>,
     pub permit: Permit,
-    pub answers: mpsc::Sender<Result<(SubmitResponse, Option<Charge>), Rejection>>,
+    pub answers: mpsc::Sender<Result<(SubmitResponse, Option<ReceiptRoom>), Rejection>>,
 }
 
 impl Session {
@@ -144,7 +145,7 @@ impl Session {
     async fn deliver(&self, due: ReadyReceipts) -> Result<(), Rejection> {
         let metrics = &self.shared.metrics;
         // For the batch or the paths, and what of them goes into the answer.
-        let mut charge = self.permit.answers().charge(2 * due.weight()).await;
+        let mut charge = self.permit.receipt_room(2 * due.weight()).await;
         match due {
             ReadyReceipts::Pages(settled) => {
                 let pages =
@@ -176,12 +177,12 @@ impl Session {
         self.send_charged(outcome, None).await;
     }
 
-    async fn send_proof(&self, outcome: Outcome, charge: Charge) {
+    async fn send_proof(&self, outcome: Outcome, charge: ReceiptRoom) {
         self.permit.charge_proof(Right::Submit, outcome.encoded_len());
         self.send_charged(outcome, Some(charge)).await;
     }
 
-    async fn send_charged(&self, outcome: Outcome, charge: Option<Charge>) {
+    async fn send_charged(&self, outcome: Outcome, charge: Option<ReceiptRoom>) {
         let mut response = SubmitResponse { outcome: Some(outcome) };
         if let Some(tamper) = &self.shared.tamper {
             tamper.answer(&mut response);

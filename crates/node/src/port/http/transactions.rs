@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::header;
 use axum::http::request::Parts;
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_api::ReceiptKind;
@@ -18,6 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::failure::Failure;
 use crate::port::Right;
 use crate::port::permit::Permit;
+use crate::port::receipt_room::ReceiptRoom;
 use crate::port::receipts::ReadyReceipts;
 use crate::port::rejection::Rejection;
 use crate::port::shared::{Services, Shared};
@@ -77,7 +79,7 @@ pub async fn submit(
     wish: Result<Query<Wish>, QueryRejection>,
     request: Parts,
     body: Body,
-) -> Result<Json<Saved>, Rejection> {
+) -> Result<impl IntoResponse, Rejection> {
     let permit = Permit::of(&request.extensions)?.require(Right::Submit)?;
     let kind = match wish.map_err(|error| Rejection::Invalid(error.body_text()))?.receipt {
         Some(Kind::Compact) => ReceiptKind::Compact,
@@ -87,8 +89,10 @@ pub async fn submit(
     Rejection::check_size(&transaction)?;
     let id = Digest::of(&transaction);
     let receipt = timeout(RECEIPT_TIMEOUT, save(&shared, &permit, transaction, kind)).await;
-    let receipt = receipt.map_err(|_| Rejection::Timeout)??;
-    Ok(Json(Saved { id, slot: receipt.slot.0, index: receipt.index, receipt }))
+    let (receipt, room) = receipt.map_err(|_| Rejection::Timeout)??;
+    let saved = Saved { id, slot: receipt.slot.0, index: receipt.index, receipt };
+    let json = serde_json::to_vec(&saved).expect("a receipt has no map, and so can be JSON");
+    Ok(([(header::CONTENT_TYPE, "application/json")], room.hand_over(json.into())))
 }
 
 async fn save(
@@ -96,15 +100,15 @@ async fn save(
     permit: &Permit,
     transaction: Bytes,
     kind: ReceiptKind,
-) -> Result<Receipt, Rejection> {
+) -> Result<(Receipt, ReceiptRoom), Rejection> {
     let services = shared.services()?;
     let settled = settle(shared, &services, permit, transaction.clone()).await?;
     let (slot, index) = (settled.order.slot, settled.places[0].index);
     let prove = async {
         let due = services.receipts.prepare(settled, kind, permit).await?.await?;
         // Base64, and then the JSON around it, are two more copies.
-        let _charge = permit.answers().charge(4 * (due.weight() + transaction.len())).await;
-        Ok(match due {
+        let room = permit.receipt_room(4 * (due.weight() + transaction.len())).await;
+        let proof = match due {
             ReadyReceipts::Pages(settled) => {
                 let pages = services.receipts.pages(&settled, permit).await?;
                 shared.metrics.page_receipts.inc();
@@ -116,12 +120,13 @@ async fn save(
                 shared.metrics.time_stages(&places);
                 Proof::Compact { log: *log, path: paths.concat() }
             }
-        })
+        };
+        Ok((proof, room))
     };
     // The transaction is in the log by now, so no failure may say that nothing was done.
-    let proof = prove.await.map_err(|_: Rejection| Rejection::Timeout)?;
+    let (proof, room) = prove.await.map_err(|_: Rejection| Rejection::Timeout)?;
     permit.charge_proof(Right::Submit, codec::encode(&proof).len());
-    Ok(Receipt { slot, index, transaction, proof })
+    Ok((Receipt { slot, index, transaction, proof }, room))
 }
 
 async fn settle(

@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join_all, select_all};
+use futures::stream::FuturesUnordered;
 use prost::Message;
 use tidelog_api::SubmitRequest;
 use tidelog_client::{Credentials, Options, Read};
@@ -101,6 +103,60 @@ async fn a_stalled_reader_has_only_its_budget_of_answers_built_and_holds_up_nobo
 
     stalled.until_closed().await;
     assert_eq!(Caller::new(address, "auditor").await.get("/v1/log").await, 200);
+}
+
+/// A connection whose unread pages fill the budget of "gateway" for answers, with more in the queue.
+async fn stall_reads(address: SocketAddr) -> (Caller, impl Sized) {
+    let stalled = Caller::stalled(address, "gateway").await;
+    let mut waiting = FuturesUnordered::new();
+    for _ in 0..100 {
+        waiting.push(stalled.begin("GET", "/v1/log").await.0);
+    }
+    let (mut built, mut unread) = (0, Vec::new());
+    while built < 64 << 20 {
+        let page = soon(waiting.next()).await.unwrap().unwrap();
+        built += page.headers()["content-length"].to_str().unwrap().parse::<usize>().unwrap();
+        unread.push(page);
+    }
+    (stalled, (waiting, unread))
+}
+
+#[tokio::test]
+async fn a_client_s_unread_pages_do_not_hold_up_its_receipts() {
+    let (cluster, address) = start(client("gateway"), 4).await;
+    let (mut stalled, _pages) = stall_reads(address).await;
+    let payments = async {
+        library(&cluster, "gateway").submit("pay alice".into()).await.unwrap();
+        let caller = Caller::new(address, "gateway").await;
+        for kind in ["pages", "compact"] {
+            let path = format!("/v1/transactions?receipt={kind}");
+            let (answer, mut body) = caller.begin("POST", &path).await;
+            body.send_data(kind.into(), true).unwrap();
+            assert_eq!(answer.await.unwrap().status(), 200);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = stalled.until_closed() => panic!("the receipts waited until the reader was cut off"),
+        () = payments => {}
+    }
+}
+
+#[tokio::test]
+async fn unread_receipts_do_not_pile_up_beside_unread_pages() {
+    let gateway = ClientEntry { submit_bytes_per_s: Some(u64::MAX), ..client("gateway") };
+    let (_cluster, address) = start(gateway, 4).await;
+    let _pages = stall_reads(address).await;
+    let stalled = Caller::stalled(address, "gateway").await;
+    let mut answers = Vec::new();
+    for _ in 0..10 {
+        let (answer, mut body) = stalled.begin("POST", "/v1/transactions").await;
+        body.send_data(vec![b'x'; MB].into(), true).unwrap();
+        answers.push(answer);
+    }
+    let answers = soon(join_all(answers)).await;
+    let built = answers.iter().flatten().filter(|answer| answer.status() == 200).count();
+    assert!((1..=2).contains(&built), "{built} receipts of over 1 MB were built");
 }
 
 #[tokio::test]
