@@ -19,6 +19,8 @@ class Bucket(ThreadingHTTPServer):
         self.objects: dict[str, bytes] = {}
         # One of AILMENTS, or None.
         self.ailment = None
+        # Reads of these objects fail, whatever is put there.
+        self.unreadable: set[str] = set()
         # What a validator's configuration needs to archive here.
         self.settings = (
             f'[archive]\nbucket = "s3://{NAME}/zero"\n'
@@ -73,6 +75,8 @@ class _Handler(BaseHTTPRequestHandler):
             status, answer = bucket.delete(re.findall("<Key>(.*?)</Key>", body.decode()) or [key])
         elif "list-type" in query:
             status, answer = bucket.listing(query.get("prefix", [""])[0])
+        elif key in bucket.unreadable:
+            status, answer = 403, b""
         else:
             status, answer = (200, bucket.objects[key]) if key in bucket.objects else (404, b"")
         self.close_connection |= ailment in ("mute", "short")

@@ -24,6 +24,7 @@ from promises.scenarios import (
     operators,
     outboxes,
     strangers,
+    turns,
 )
 from promises.verdict import Verdict
 
@@ -50,6 +51,12 @@ _STAGES = [
         [files.harm_in_turn, keys.python_restarts],
         [liars.unclean, outboxes.lost_outbox, moments.clock_steps],
         [archives.ailing_bucket, moments.pause_all],
+    ],
+    [
+        [turns.wipe_in_turn],
+        [files.harm_running],
+        [archives.harmed_packs],
+        [moments.stalls],
     ],
 ]
 

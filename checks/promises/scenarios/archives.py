@@ -8,10 +8,11 @@ from promises.harness import clients
 from promises.harness.bucket import AILMENTS, Bucket
 from promises.harness.disks import copy, empty, slots_of_pack
 from promises.harness.processes import until
-from promises.harness.world import HEALS_WITHIN, NODES, PORT, SMALL
+from promises.harness.world import HEALS_WITHIN, NODES, PORT, SMALL, is_cue
 from promises.scenarios.chunks import chunks_of, expect_pairs_to_serve
 
 BUCKET_PORT = PORT + 40
+PACK_HARMS = ["unreadable", "deleted", "halved", "zeroed"]
 
 
 def lost_archive(world):
@@ -117,6 +118,54 @@ def ailing_bucket(world):
     clients.finish(world)
     world.kill(0)
     world.expect_fsck("N7", 0, "disk and bucket", 0)
+
+
+def harmed_packs(world):
+    """Packs in validator 0's bucket are harmed or unreadable, also those that hold its repairs."""
+    bucket = Bucket(BUCKET_PORT)
+    world.found(SMALL, before_start=lambda: _give(world, bucket))
+    clients.pour(world, 1, "old", 110)
+    for node in NODES:
+        world.go(clients.submitter, node, "h", size=5000)
+        world.go(clients.reader, [node])
+    untouched = set(bucket.objects)
+    for turn, how in enumerate([] if world.calm else world.random.sample(PACK_HARMS, 4)):
+        packs = sorted(it for it in list(bucket.objects) if "/log/" in it and it.count("-") >= 2)
+        newer = [it for it in packs if it not in untouched]
+        victims = {*world.random.sample(packs, 2), *world.random.sample(newer, min(1, len(newer)))}
+        world.fault(f"{sorted(victims)} are {how}")
+        world.spoil(0)
+        for key in victims:
+            _harm_pack(bucket, key, how)
+        # Its first pass reads them all.
+        world.restart(0)
+        clients.pour(world, 1, f"t{turn}", 8)
+        if world.random.random() < 0.5:
+            world.restart(0)
+        # G10 leaves out files that stay unreadable. Each may make the cue a minute later.
+        if how == "unreadable":
+            until(lambda: (it := world.status(0)) and is_cue(it), 60 * len(victims), 1)
+        if not world.settle(f"packs that are {how}", "G10 N7"):
+            break
+        # An operator deletes those once the cue is back.
+        bucket.delete(list(bucket.unreadable))
+        bucket.unreadable.clear()
+    world.join()
+    expect_pairs_to_serve(world, "N1 N7")
+    clients.finish(world)
+
+
+def _harm_pack(bucket, key: str, how: str):
+    sound = bucket.objects.get(key, b"")
+    half = len(sound) // 2
+    if how == "unreadable":
+        bucket.unreadable.add(key)
+    elif how == "deleted":
+        bucket.objects.pop(key, None)
+    elif how == "halved":
+        bucket.objects[key] = sound[:half]
+    else:
+        bucket.objects[key] = sound[:half] + bytes(100) + sound[half + 100 :]
 
 
 def _give(world, bucket):

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from promises.harness import clients
-from promises.harness.disks import copy, flip
+from promises.harness.disks import copy, fill, flip, free
 from promises.harness.world import NODES, SMALL
 from promises.scenarios.chunks import expect_pairs_to_serve
 from promises.scenarios.faults import bystanders
@@ -47,17 +47,63 @@ def harm_in_turn(world):
         others.join()
         if not world.settle(story):
             break
-        world.kill(node, how=signal.SIGTERM)
-        found = json.loads(world.command("fsck", "--json", "--config", world.config(node)).stdout)
-        # A file that has once been sound or forgotten has no excuse at a later cue.
-        harmed[node].intersection_update(found["damaged_files"])
-        losses = _losses(found, harmed[node])
-        world.expect("N1", f"at the cue after {story}, {node} lacks", losses, [])
-        world.start(node)
-        world.settle("a restart")
+        _expect_no_loss(world, node, harmed[node], story)
     world.join()
     expect_pairs_to_serve(world, "N1 N7")
     clients.finish(world)
+
+
+def harm_running(world):
+    """The same while it runs, and then a failed write makes it open its files again."""
+    world.found(SMALL)
+    clients.pour(world, 0, "old", 110)
+    for node in NODES:
+        world.go(clients.submitter, node, "h", size=10_000)
+        world.go(clients.reader, [node])
+    first, backup = world.random.choice(NODES), world.root / "backup"
+    harmed = {node: set() for node in NODES}
+    for turn in range(0 if world.calm else TURNS):
+        node = (first + turn) % 4
+        data = world.data(node)
+        with world.paused(node):
+            time.sleep(0.2)
+            copy(data, backup)
+        clients.pour(world, world.random.choice(NODES), f"t{turn}", 6)
+        with world.paused(node):
+            time.sleep(0.2)
+            world.spoil(node)
+            harms = _harm_some(world, data, backup)
+            # An old manifest has valid checksums, so only its series can give it away.
+            manifest = f"{world.random.choice(['blocks', 'chunks', 'log', 'own'])}/manifest"
+            (data / manifest).write_bytes((backup / manifest).read_bytes())
+            harms[manifest] = "old"
+            fill(data)
+        harmed[node].update(harms)
+        story = ", ".join(f"{name} {how}" for name, how in harms.items()) + " while it ran"
+        world.fault(f"at {node}: {story}")
+        time.sleep(world.random.uniform(1, 4))
+        free(data)
+        clients.pour(world, (node + 1) % 4, f"u{turn}", 4)
+        if not world.settle(story):
+            break
+        # Damage that nobody has read still counts, and only a start is sure to read it all.
+        world.restart(node)
+        if not world.settle(f"{story}, and a restart"):
+            break
+        _expect_no_loss(world, node, harmed[node], story)
+    world.join()
+    expect_pairs_to_serve(world, "N1 N7")
+    clients.finish(world)
+
+
+def _expect_no_loss(world, node, harmed: set[str], story: str):
+    world.kill(node, how=signal.SIGTERM)
+    found = json.loads(world.command("fsck", "--json", "--config", world.config(node)).stdout)
+    # A file that has once been sound or forgotten has no excuse at a later cue.
+    harmed.intersection_update(found["damaged_files"])
+    world.expect("N1", f"at the cue after {story}, {node} lacks", _losses(found, harmed), [])
+    world.start(node)
+    world.settle("a restart")
 
 
 def _losses(found: dict, harmed: set[str]) -> list:

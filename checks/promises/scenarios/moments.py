@@ -1,4 +1,4 @@
-"""Something happens to the whole cluster amid traffic: a pause, or a new date."""
+"""Something happens to the whole cluster amid traffic: a pause, a stall, or a new date."""
 
 import os
 import signal
@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from promises.harness import clients, payers
+from promises.harness.disks import fill, free
 from promises.harness.processes import run
 from promises.harness.world import NODES, SMALL
 
@@ -36,6 +37,31 @@ def pause_all(world):
             world.processes[name].send_signal(signal.SIGCONT)
             time.sleep(world.random.choice([0, 0, 1.5]))
         if not world.settle(f"a pause of all for {seconds} s"):
+            break
+    clients.finish(world)
+
+
+def stalls(world):
+    """The log stalls again and again, and each time it goes on without the gateway's validator."""
+    world.found(SMALL, vote_only=[3])
+    _start_gateways(world, new=True)
+    _start_clients(world, readers=range(3))
+    for seconds in world.random.sample([2, 6, 12, 20, 35], 5):
+        time.sleep(3)
+        if world.calm:
+            continue
+        lost, how = world.random.sample([1, 2, 3], 2), world.random.choice(["dead", "full"])
+        world.fault(f"{lost} are {how} for {seconds} s, and then 0 is dead")
+        for node in lost:
+            world.kill(node) if how == "dead" else fill(world.data(node))
+        time.sleep(seconds)
+        world.kill(0)
+        for node in lost:
+            world.start(node) if how == "dead" else free(world.data(node))
+        outcome, _ = payers.pay_up(world, "g0", f"after-{seconds}", may_fail=True)
+        world.expect("N23 P2", "a payment after a stall, with its home dead", outcome, "saved")
+        world.start(0)
+        if not world.settle(f"a stall of {seconds} s", "G10 N9"):
             break
     clients.finish(world)
 
@@ -88,7 +114,7 @@ def _start_gateways(world, new=False):
             world.expect("N24", f"a start of {name}", refusal, None)
 
 
-def _start_clients(world):
+def _start_clients(world, readers=NODES):
     for name in GATEWAYS:
         world.go(payers.payer, name, f"p{name}")
         world.go(payers.quitter, name, f"q{name}")
@@ -96,5 +122,6 @@ def _start_clients(world):
     for node in NODES:
         world.go(clients.submitter, node, "h")
         world.go(clients.streamer, node, f"s{node}")
+    for node in readers:
         world.go(clients.reader, [node])
     world.go(clients.reader, list(GATEWAYS), ["a", "b", None])
