@@ -7,14 +7,12 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
 use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
 use tidelog_core::{Position, Slot};
-use tidelog_listener::grpc::{
-    self, SMALL_REQUEST_BYTES, encode, respond, respond_encoded, respond_with,
-};
+use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES, encode, respond_encoded, respond_with};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::service::Routes;
@@ -119,16 +117,18 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
     if let Some(tamper) = &tamper {
         tamper.read(&mut served);
     }
-    let read_stream = ReadStream::open(&shared, permit, &served).await?;
+    let read_stream = ReadStream::open(&shared, permit.clone(), &served).await?;
     let pages = stream::try_unfold(read_stream, async |mut read_stream| {
-        Ok::<_, Rejection>(read_stream.next().await?.map(|page| (page, read_stream)))
+        let page = read_stream.next().await?;
+        Ok::<_, Rejection>(page.map(|page| ((page, read_stream.take_bill()), read_stream)))
     });
-    Ok(respond(pages.map_ok(move |(mut page, _charge)| {
+    let paced = pages.map_ok(move |((mut page, _charge), bill)| {
         if let Some(tamper) = &tamper {
             tamper.page(&asked, &mut page);
         }
-        page
-    })))
+        bill.pace(encode(&page), permit.answers()).map(Ok::<_, Rejection>)
+    });
+    Ok(respond_encoded(paced.try_flatten()))
 }
 
 async fn get_receipt(

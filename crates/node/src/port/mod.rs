@@ -25,6 +25,7 @@ mod order_acks;
 mod order_proofs;
 mod permit;
 mod position_receipt;
+mod read_rate;
 mod read_stream;
 mod receipt_room;
 mod receipts;

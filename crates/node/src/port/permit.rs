@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Extensions;
@@ -15,6 +14,7 @@ use tidelog_net::RateLimiter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::config::{ClientEntry, Right};
+use super::read_rate::{BURST, Bill, ReadRate, time_for};
 use super::receipt_room::{RESERVE_BYTES, ReceiptRoom};
 use super::rejection::Rejection;
 use crate::reading::{Payer, Share};
@@ -22,8 +22,6 @@ use crate::reading::{Payer, Share};
 /// Transactions that one client may have waiting for their receipts. A few more are counted
 /// for each run of them.
 const UNANSWERED: usize = 2_000_000;
-/// How far ahead of its rate a client may run.
-const BURST: Duration = Duration::from_secs(1);
 
 /// What the port keeps for each client.
 pub struct Client {
@@ -32,7 +30,7 @@ pub struct Client {
     unanswered: Arc<Semaphore>,
     receipt_reserve: Arc<Budget>,
     submit_rate: RateLimiter,
-    read_rate: RateLimiter,
+    read_rate: Arc<ReadRate>,
     turn: tokio::sync::Mutex<()>,
     archive_turn: tokio::sync::Mutex<()>,
     /// Apart from `read_share`, so that the receipt of a retry does not wait for the client's reads.
@@ -50,7 +48,7 @@ impl Client {
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             receipt_reserve: Budget::new(shares * RESERVE_BYTES),
             submit_rate: RateLimiter::new(BURST),
-            read_rate: RateLimiter::new(BURST),
+            read_rate: Arc::default(),
             turn: Default::default(),
             archive_turn: Default::default(),
             submit_share: Share::default(),
@@ -141,7 +139,7 @@ impl Permit {
         let (client, entry) = (self.0.role(), self.0.role().entry());
         let (limiter, rate) = match right {
             Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
-            Right::Read => (&client.read_rate, entry.read_bytes_per_s),
+            Right::Read => (&client.read_rate.sent, entry.read_bytes_per_s),
         };
         if let Some(rate) = rate {
             limiter.overdraw(time_for(bytes, rate));
@@ -180,13 +178,8 @@ impl Permit {
         Payer { share, bytes_per_s }
     }
 
-    /// Waits until the client's rate allows it to be sent `bytes` of the log.
-    pub async fn pace_read(&self, bytes: usize) {
-        let Some(rate) = self.0.role().entry().read_bytes_per_s else { return };
-        self.0.role().read_rate.spend(time_for(bytes, rate)).await;
+    /// An empty bill for an answer that counts against the client's rate of reading.
+    pub fn bill(&self) -> Bill {
+        Bill::new(self.0.role().read_rate.clone(), self.0.role().entry().read_bytes_per_s)
     }
-}
-
-fn time_for(amount: usize, per_s: u64) -> Duration {
-    Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64)
 }

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::Right;
 use super::permit::Permit;
+use super::read_stream::PAGE_BYTES;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{entry, off_runtime, wait_until_retrieved};
@@ -63,11 +64,15 @@ async fn prove(
     permit: &Permit,
     Position { slot, index }: Position,
 ) -> Result<Receipt, Rejection> {
+    let mut bill = permit.bill();
+    bill.admit().await;
     let mut charge = permit.answers().charge(WORKING_COPIES * MAX_BATCH_BYTES).await;
+    bill.begin(PAGE_BYTES);
     let Entry { header, batch, .. } = entry(&services.log, slot, permit.payer(Right::Read)).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
     // It is the disk and the coding that such a request costs, however little of the batch it gets.
-    permit.pace_read(header.length as usize).await;
+    bill.add(header.length as usize);
+    bill.pay().await;
     let batch = batch.unwrap_or_default();
     let transaction = transaction_at(&batch, slot, index)?;
 

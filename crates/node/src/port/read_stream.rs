@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::order_proofs::{Span, Wanted};
 use super::permit::Permit;
+use super::read_rate::Bill;
 use super::rejection::Rejection;
 use super::shared::{Services, Shared};
 use super::storage::{require_log, retrieved, wait_until_retrieved};
@@ -31,7 +32,7 @@ use super::topic_read::Found;
 use super::{Right, head};
 
 /// A page ends with the batch that takes it past this size, or with this many slots.
-const PAGE_BYTES: usize = 512 << 10;
+pub const PAGE_BYTES: usize = 512 << 10;
 const PAGE_SLOTS: usize = 256;
 /// The most that the batches of a page can weigh, which is not known before they are read.
 const FETCH_BYTES: usize = PAGE_BYTES + MAX_BATCH_BYTES;
@@ -51,6 +52,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ReadStream {
     services: Arc<Services>,
     permit: Permit,
+    bill: Bill,
     proofs: bool,
     current: bool,
     next: Slot,
@@ -108,6 +110,7 @@ impl ReadStream {
             chained: Slot(0),
             unsent: None,
             impatient: None,
+            bill: permit.bill(),
             services,
             permit,
         })
@@ -124,10 +127,15 @@ impl ReadStream {
         self.page(true).await
     }
 
-    /// The same, but the read ends if the budget has no room. This is for a caller that still holds
+    /// The same, but the read ends if the budget has no room, or the bill is full. This is for a caller that still holds
     /// the charges of earlier pages, and might otherwise wait for itself.
     pub async fn next_if_room(&mut self) -> Result<Option<(Page, Charge)>, Rejection> {
-        self.page(false).await
+        if self.bill.is_full() { Ok(None) } else { self.page(false).await }
+    }
+
+    /// The bill for the pages since the last call. Whoever sends them must have it pace them.
+    pub fn take_bill(&mut self) -> Bill {
+        std::mem::replace(&mut self.bill, self.permit.bill())
     }
 
     async fn page(&mut self, wait: bool) -> Result<Option<(Page, Charge)>, Rejection> {
@@ -175,6 +183,7 @@ impl ReadStream {
         sleep_until(self.due).await;
         let range = self.next..self.retrieved_until().await?;
         let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
+        self.bill.begin(PAGE_BYTES);
         let (services, permit) = (&self.services, &self.permit);
         let gather = Found::gather(services, permit, topic, range.clone(), self.remaining);
         let found = self.unless_deserted(gather).await??;
@@ -189,12 +198,13 @@ impl ReadStream {
         } else {
             Page { matches: found.matches(), ..Page::default() }
         };
-        self.permit.pace_read(page.encoded_len()).await;
+        self.bill.add(page.encoded_len());
         (self.next, self.remaining) = (end, self.remaining.saturating_sub(payments));
         Ok(Some((page, charge)))
     }
 
     async fn charge(&self, bytes: usize, wait: bool) -> Option<Charge> {
+        self.bill.admit().await;
         let budget = self.permit.answers();
         if wait { Some(budget.charge(bytes).await) } else { budget.try_charge(bytes) }
     }
@@ -206,11 +216,13 @@ impl ReadStream {
         let mut allowed = FETCH_BYTES;
         loop {
             let Some(mut charge) = self.charge(allowed, wait).await else { return Ok(None) };
+            self.bill.begin(PAGE_BYTES);
             let read =
                 self.services.log.read(self.next, PAGE_BYTES, self.permit.payer(Right::Read));
             let mut entries = self.unless_deserted(read).await??;
             entries.truncate(PAGE_SLOTS);
             entries.retain(|entry| entry.slot() < until);
+            self.bill.begin(entries.iter().map(|it| it.header.length as usize).sum());
             let needed = entries.iter().map(weight).sum::<usize>() + LISTED_BYTES * listed as usize;
             if charge.try_resize(needed) {
                 return Ok(Some((entries, charge)));
@@ -235,9 +247,7 @@ impl ReadStream {
             self.remaining = self.remaining.saturating_sub(transactions as u64);
             slots.push(content);
         }
-        if !slots.is_empty() {
-            self.permit.pace_read(bytes).await;
-        }
+        self.bill.add(bytes);
         Ok(slots)
     }
 

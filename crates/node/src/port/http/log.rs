@@ -1,15 +1,20 @@
 //! `GET /v1/log`, `GET /v1/head` and `GET /v1/receipts`.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
+use axum::body::{Body, to_bytes};
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use futures::StreamExt;
 use percent_encoding::percent_decode_str;
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -106,7 +111,7 @@ pub async fn read(
     State(shared): State<Arc<Shared>>,
     range: Result<Query<Range>, QueryRejection>,
     request: Parts,
-) -> Result<Json<Entries>, Rejection> {
+) -> Result<Response, Rejection> {
     let permit = Permit::of(&request.extensions)?.require(Right::Read)?;
     let range = range.map_err(|error| Rejection::Invalid(error.body_text()))?;
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
@@ -114,6 +119,7 @@ pub async fn read(
     let proofs = range.proofs.unwrap_or(false);
     let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
     let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
+    let budget = permit.answers().clone();
     let mut read_stream = ReadStream::open(&shared, permit, &request).await?.impatient(shared);
 
     let mut answer = Entries {
@@ -155,7 +161,11 @@ pub async fn read(
         let full = searched || bytes >= MOST_BYTES || answer.next - from >= MOST_SLOTS;
         next = if full { None } else { read_stream.next_if_room().await? };
     }
-    Ok(Json(answer))
+    let (mut head, json) = Json(answer).into_response().into_parts();
+    let json = to_bytes(json, usize::MAX).await.map_err(|_| Rejection::away())?;
+    head.headers.insert(CONTENT_LENGTH, json.len().into());
+    let paced = read_stream.take_bill().pace(json, &budget);
+    Ok(Response::from_parts(head, Body::from_stream(paced.map(Ok::<_, Infallible>))))
 }
 
 #[derive(Deserialize, IntoParams)]

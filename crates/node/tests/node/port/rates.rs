@@ -1,10 +1,12 @@
 //! A client's rates count the proofs that it is sent, which can far outweigh what they prove.
+//! A reader that waits for its rate is not left in silence, and one that hangs up delays no other.
 
 use std::time::{Duration, Instant};
 
 use tidelog_client::{Client, Credentials, Options, Read};
-use tidelog_core::{Position, codec};
+use tidelog_core::{Position, Slot, codec};
 use tidelog_node::port::ClientEntry;
+use tokio::time::timeout;
 
 use super::raw::{Caller, client, listing, soon};
 use crate::cluster::{Cluster, eventually, own_address, pinned, read};
@@ -17,10 +19,7 @@ async fn limited() -> (Cluster, Client, Position) {
     let teller =
         ClientEntry { submit_bytes_per_s: rate, read_bytes_per_s: rate, ..client("teller") };
     let cluster = Cluster::start_at(own_address(), listing([teller, client("free")]), None);
-    let [free, teller] = ["free", "teller"].map(|name| {
-        let credentials = Credentials { token: Some(name.into()), ..Credentials::default() };
-        cluster.client(Options { credentials, ..pinned(0) })
-    });
+    let [free, teller] = ["free", "teller"].map(|name| cluster.client(known_as(name)));
     let position = free.submit("x".into()).await.unwrap().position;
     eventually(async || free.receipt(position).await.ok()).await;
     (cluster, teller, position)
@@ -64,4 +63,90 @@ async fn a_verified_read_is_charged_for_its_proofs() {
     let one = Read { from, limit: Some(1), ..Read::default() };
     // A header and a block have four digests each.
     assert_paced(8 * 32, async || _ = read(&teller, one).await.unwrap()).await;
+}
+
+const BATCH_BYTES: usize = 1_000_000;
+
+/// A cluster with one large batch, whose validator 0 lets the auditor read at `bytes_per_s`.
+async fn with_large_batch(bytes_per_s: u64) -> (Cluster, Position) {
+    let auditor = ClientEntry { read_bytes_per_s: Some(bytes_per_s), ..client("auditor") };
+    let cluster = Cluster::start_at(own_address(), listing([auditor, client("free")]), None);
+    let free = cluster.client(known_as("free"));
+    let position = free.submit(vec![7; BATCH_BYTES].into()).await.unwrap().position;
+    eventually(async || free.receipt(position).await.ok()).await;
+    (cluster, position)
+}
+
+fn known_as(name: &str) -> Options {
+    let credentials = Credentials { token: Some(name.into()), ..Credentials::default() };
+    Options { credentials, ..pinned(0) }
+}
+
+/// Returns as soon as the answer begins.
+async fn ask(cluster: &Cluster, name: &str, from: Slot) -> reqwest::Response {
+    let url = format!("http://{}/v1/log?limit=1&from={from}", cluster.addresses[0]);
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.get(url).bearer_auth(name).send().await.unwrap().error_for_status().unwrap()
+}
+
+#[tokio::test]
+async fn a_reader_that_waits_for_its_rate_does_not_time_out() {
+    let (cluster, from) = with_large_batch(50_000).await;
+    let auditor =
+        cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
+    let (one, start) = (Read { from, limit: Some(1), ..Read::default() }, Instant::now());
+    for _ in 0..2 {
+        assert_eq!(read(&auditor, one).await.unwrap()[0].1, vec![7; BATCH_BYTES]);
+    }
+    assert!(start.elapsed() >= Duration::from_secs(19), "the first batch takes 20 s of its rate");
+}
+
+#[tokio::test]
+async fn readers_that_hang_up_or_take_nothing_hold_up_no_other_reader_of_their_client() {
+    let (cluster, Position { slot, .. }) = with_large_batch(100_000).await;
+    let first = entries(ask(&cluster, "auditor", slot).await).await;
+    let stalled = Caller::stalled(cluster.addresses[0].parse().unwrap(), "auditor").await;
+    let _unread = stalled.open(&format!("/v1/log?limit=1&from={slot}")).await;
+    // If these were charged as sent, they would take 400 s of the rate.
+    let last = async {
+        for _ in 0..40 {
+            _ = timeout(Duration::from_millis(200), ask(&cluster, "auditor", slot)).await;
+        }
+        entries(ask(&cluster, "auditor", slot).await).await
+    };
+    assert_eq!(timeout(Duration::from_secs(100), last).await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn hanging_up_again_and_again_does_not_get_more_read_than_the_rate_allows() {
+    const BYTES_PER_S: u64 = 10_000;
+    let (cluster, Position { slot, .. }) = with_large_batch(BYTES_PER_S).await;
+    let (start, mut read_bytes) = (Instant::now(), 0);
+    // An answer begins once its batch is read. Waste may be 64 MiB ahead of four times the rate.
+    while timeout(Duration::from_secs(10), ask(&cluster, "auditor", slot)).await.is_ok() {
+        read_bytes += BATCH_BYTES as u64;
+        let allowed = (64 << 20) + 5 * BYTES_PER_S * start.elapsed().as_secs();
+        assert!(read_bytes < allowed + 10 * BATCH_BYTES as u64, "{read_bytes} bytes were read");
+    }
+    assert!(read_bytes > 60 * BATCH_BYTES as u64, "it was held up after {read_bytes} bytes");
+    entries(ask(&cluster, "free", slot).await).await;
+}
+
+#[tokio::test]
+async fn many_answers_that_wait_are_together_held_to_the_rate() {
+    const BYTES_PER_S: u64 = 20_000;
+    let (cluster, Position { slot, .. }) = with_large_batch(BYTES_PER_S).await;
+    let start = Instant::now();
+    entries(ask(&cluster, "auditor", slot).await).await;
+    let take_a_piece = async |_| ask(&cluster, "auditor", slot).await.chunk().await.unwrap();
+    let pieces = futures::future::join_all((0..20).map(take_a_piece)).await;
+    let bytes: usize = pieces.iter().flatten().map(|piece| piece.len()).sum();
+    let allowed = BYTES_PER_S as f64 * (start.elapsed().as_secs_f64() + 1.0);
+    assert!((bytes as f64) < allowed, "{bytes} bytes in {:?}", start.elapsed());
+}
+
+async fn entries(answer: reqwest::Response) -> serde_json::Value {
+    let answer: serde_json::Value = serde_json::from_slice(&answer.bytes().await.unwrap()).unwrap();
+    assert!(answer["entries"][0].is_object());
+    answer["entries"].clone()
 }

@@ -1,0 +1,179 @@
+//! Holds a client's reads to its `read_bytes_per_s`.
+//!
+//! Its answers take turns. Each is sent whole once the rate has paid for those before it, and is
+//! charged only then. So a reader that hangs up and asks again does not lengthen anybody's wait.
+//!
+//! Readers take silence for a failure, and one batch can take minutes of a rate. So an answer that
+//! waits for its turn trickles out meanwhile. Those bytes are charged as they go.
+//!
+//! What was read for an answer and never sent is *waste*, and has a rate of its own. A client that is
+//! beyond that waits before anything more is read for it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{Either, ready};
+use futures::{Stream, stream};
+use tidelog_listener::Budget;
+use tidelog_net::RateLimiter;
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::sleep;
+
+/// How far ahead of its rate a client may run.
+pub const BURST: Duration = Duration::from_secs(1);
+/// A trickle is twice the 4,000 bytes a second that the client libraries take for silence.
+const PIECE_BYTES: usize = 4000;
+const PIECE_EVERY: Duration = Duration::from_millis(500);
+/// All trickles together get one part in this many of the rate, so that the turns always go on.
+const TRICKLE_PARTS: u32 = 2;
+/// Waste may be this many times the rate. An honest reader can leave a few pages for each that it takes:
+/// it tries other validators while one is slow, and it hangs up on the page after its last.
+const WASTE_FACTOR: u32 = 4;
+/// How far waste may run ahead. All of a client's readers may hang up at once, and this is what its
+/// budget for answers holds.
+const WASTE_BURST_BYTES: usize = 64 << 20;
+
+/// One client's accounts.
+pub struct ReadRate {
+    /// Held by the answer whose turn is next.
+    queue: Mutex<()>,
+    pub sent: RateLimiter,
+    trickled: RateLimiter,
+    wasted: RateLimiter,
+}
+
+impl Default for ReadRate {
+    fn default() -> Self {
+        let [sent, trickled, wasted] = [BURST, BURST, Duration::ZERO].map(RateLimiter::new);
+        Self { queue: Mutex::new(()), sent, trickled, wasted }
+    }
+}
+
+impl ReadRate {
+    /// Waits until all earlier answers are paid for. The caller charges its own before it drops the guard.
+    async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let first = self.queue.lock().await;
+        wait_until_within(&self.sent, BURST).await;
+        first
+    }
+}
+
+/// What one answer costs. Whatever is unpaid when this is dropped counts as waste.
+pub struct Bill {
+    accounts: Arc<ReadRate>,
+    /// `None` for a client without a rate, which never waits.
+    bytes_per_s: Option<u64>,
+    unpaid: usize,
+    /// The cost of a part that is still being made, as far as that is known.
+    begun: usize,
+}
+
+impl Bill {
+    pub fn new(accounts: Arc<ReadRate>, bytes_per_s: Option<u64>) -> Self {
+        Self { accounts, bytes_per_s, unpaid: 0, begun: 0 }
+    }
+
+    /// Waits until the client's waste allows more to be read for it.
+    pub async fn admit(&self) {
+        if self.bytes_per_s.is_some() {
+            let burst = self.time_for(WASTE_BURST_BYTES) / WASTE_FACTOR;
+            wait_until_within(&self.accounts.wasted, burst).await;
+        }
+    }
+
+    /// Notes that work on about `bytes` is under way, in case the client hangs up before [`Self::add`].
+    pub fn begin(&mut self, bytes: usize) {
+        self.begun = bytes;
+    }
+
+    /// Adds the real cost of the part that was begun.
+    pub fn add(&mut self, bytes: usize) {
+        (self.unpaid, self.begun) = (self.unpaid + bytes, 0);
+    }
+
+    /// Whether the answer has as much as the rate allows at once.
+    pub fn is_full(&self) -> bool {
+        self.time_for(self.unpaid) >= BURST
+    }
+
+    /// Waits for its turn, and pays.
+    pub async fn pay(mut self) {
+        if self.bytes_per_s.is_some() {
+            let accounts = self.accounts.clone();
+            let _turn = accounts.turn().await;
+            self.pay_for(self.unpaid);
+        }
+    }
+
+    /// The bytes of `answer`, as the rate allows them. It counts against `budget` while it waits.
+    pub fn pace(self, answer: Bytes, budget: &Arc<Budget>) -> impl Stream<Item = Bytes> + use<> {
+        if self.bytes_per_s.is_none() || self.unpaid == 0 {
+            return Either::Left(stream::once(ready(answer)));
+        }
+        let (pieces, mut receiver) = mpsc::channel(1);
+        // A stream is not polled while its reader takes nothing, and would then hold up the queue.
+        tokio::spawn(self.send(budget.overdraw(answer.len()).attach(answer), pieces));
+        Either::Right(stream::poll_fn(move |context| receiver.poll_recv(context)))
+    }
+
+    async fn send(mut self, mut rest: Bytes, pieces: mpsc::Sender<Bytes>) {
+        let accounts = self.accounts.clone();
+        {
+            let mut turn = pin!(accounts.turn());
+            while self.unpaid > 0 && !rest.is_empty() {
+                tokio::select! {
+                    biased;
+                    () = pieces.closed() => return,
+                    _turn = &mut turn => self.pay_for(self.unpaid),
+                    () = sleep(PIECE_EVERY) => self.trickle(&mut rest, &pieces),
+                }
+            }
+        }
+        if !rest.is_empty() {
+            _ = pieces.send(rest).await;
+        }
+    }
+
+    fn trickle(&mut self, rest: &mut Bytes, pieces: &mpsc::Sender<Bytes>) {
+        let bytes = rest.len().min(PIECE_BYTES);
+        if let Ok(place) = pieces.try_reserve()
+            && self.accounts.trickled.try_spend(self.time_for(bytes) * TRICKLE_PARTS)
+        {
+            self.pay_for(bytes.min(self.unpaid));
+            place.send(rest.split_to(bytes));
+        }
+    }
+
+    fn pay_for(&mut self, bytes: usize) {
+        self.accounts.sent.overdraw(self.time_for(bytes));
+        self.unpaid -= bytes;
+    }
+
+    fn time_for(&self, bytes: usize) -> Duration {
+        self.bytes_per_s.map_or(Duration::ZERO, |rate| time_for(bytes, rate))
+    }
+}
+
+impl Drop for Bill {
+    fn drop(&mut self) {
+        let waste = self.time_for(self.unpaid + self.begun) / WASTE_FACTOR;
+        if !waste.is_zero() {
+            self.accounts.wasted.overdraw(waste);
+        }
+    }
+}
+
+/// Spends nothing, so it may be cancelled. Others may spend meanwhile, so it looks again after each sleep.
+async fn wait_until_within(limiter: &RateLimiter, burst: Duration) {
+    while let ahead = limiter.overdraw(Duration::ZERO)
+        && ahead > burst
+    {
+        sleep(ahead - burst).await;
+    }
+}
+
+pub fn time_for(amount: usize, per_s: u64) -> Duration {
+    Duration::from_secs_f64(amount as f64 / per_s.max(1) as f64)
+}
