@@ -154,6 +154,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
 - [One reader of thinned slots held up the others (partly open)](bug-recalls-without-turns.md)
 - [A reader with a rate got tiny thinned slots at a few percent of it](bug-recalls-charged-for-their-room.md)
+- [Readers timed out while they waited for their rate, and each retry was charged again](bug-readers-that-timed-out-on-their-rate.md)
 
 **Disks and archives**
 
