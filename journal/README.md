@@ -263,6 +263,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A read ended where the log had ended at an earlier request](bug-old-prefix-in-a-page.md)
 - [Each page of a payee waited for a hung home](bug-each-page-waited-for-a-hung-home.md)
 - [A gateway whose first start reached no validator searches the whole log (open)](bug-first-start-without-a-validator.md)
+- [Python paid only the tail of an iterator](bug-python-paid-the-tail-of-an-iterator.md)
 - [A stranger could delay a gateway's payments, or fill its memory](bug-strangers-at-a-gateway.md)
 - [A gateway that started before its validator exited, or took the wrong home](bug-gateway-before-its-validator.md)
 

@@ -14,4 +14,4 @@ The client library closes a reader's stream whenever it has to look back. The ga
 `readers_that_look_back_at_once_do_not_block_their_connection`, in the client's `floods.rs`.
 
 ## Cost
-What had come on that stream, up to 4 MiB, is downloaded again after each look back.
+What had come on that stream, up to 4 MiB, is downloaded again after each look back. A current read also waits for a new barrier then. A tester showed that it fails if the log has stopped meanwhile, where it used to finish.

@@ -10,8 +10,10 @@ The gateway answered from the entries that it had read ahead, with the `retrieve
 ## Fix
 If that figure is over a second old, the gateway first asks a validator for it again. To drop those entries instead would make a slow application look back for each page.
 
+At first the page failed if that question did. Another tester found that a validator which is starting or halted refuses it, so that a read stuck at slots which it would serve. Now the entries are dropped then, and read again.
+
 ## Test
-`a_page_that_was_read_ahead_long_ago_names_the_present_prefix`, in the commands' `gateway/current.rs`.
+`a_page_that_was_read_ahead_long_ago_names_the_present_prefix`, and `such_a_page_comes_also_while_there_is_no_quorum`, in the commands' `gateway/current.rs`.
 
 ## Cost
-Such a page waits for one round trip, and gets 503 if no validator answers. The entries stay kept for a retry.
+Such a page waits for one round trip. While no validator that the gateway uses has caught up, it is read again, with its look back.

@@ -11,4 +11,4 @@ A recovery fetches the newest blocks on the control channel, whose largest messa
 The runbook has 40 small blocks ordered first. The limit is unchanged, since each liar can make a validator hold a message of that size.
 
 ## Test
-None is new. The tester's script is the only thing that has shown it.
+None is new. Another tester followed the new step on real processes, after blocks of about 800 slots, and the cue came in under 3 s in both runs. The transactions must differ, or they are retries.

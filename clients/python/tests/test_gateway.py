@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from io import BytesIO
 from itertools import islice
 from pathlib import Path
 
@@ -87,3 +88,9 @@ def test_a_read_ends_though_its_first_page_overstates_the_log(monkeypatch):
     gateway, pages = Gateway(), [(["first"], 5, 10**9), (["second"], 8, 8)]
     monkeypatch.setattr(gateway, "_page", lambda *args, **named: pages.pop(0))
     assert [*gateway.read()] == ["first", "second"]
+
+
+@pytest.mark.parametrize("data", [iter([b"do not ", b"pay"]), BytesIO(b"pay"), "pay", None, 3])
+def test_data_that_a_retry_could_not_send_again_is_refused_before_anything_is_sent(data):
+    with pytest.raises(TypeError):
+        Gateway("http://127.0.0.1:1", timeout=0.5).pay("key", data)

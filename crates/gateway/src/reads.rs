@@ -81,19 +81,22 @@ impl Reads {
 
     /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
     /// application may end its read there. The cursor stays kept meanwhile, since it may be crowded.
-    pub async fn update_prefix(&self, select: &Select, limit: u64) -> Result<(), Refusal> {
+    ///
+    /// A validator that has not caught up refuses that, and yet serves its slots. So then the cursor is dropped.
+    pub async fn update_prefix(&self, select: &Select, limit: u64) {
         let is_meant = |cursor: &Cursor| cursor.is_at(select) && cursor.overflows(limit);
         let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
         if select.current || !self.kept.lock().iter().any(is_old) {
-            return Ok(());
+            return;
         }
         let mut reader = self.client.read(Read { from: BEYOND_THE_LOG, ..Read::default() });
-        let Some(page) = reader.next().await.transpose()? else { return Ok(()) };
+        let Some(Ok(page)) = reader.next().await else {
+            return self.kept.lock().retain(|it| !is_old(it));
+        };
         for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
             cursor.ahead.retrieved = cursor.ahead.retrieved.max(page.retrieved);
             cursor.told_at = Instant::now();
         }
-        Ok(())
     }
 
     /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Cursor::new) one.

@@ -62,6 +62,8 @@ class Gateway:
         was used for other data or topics. A key has 1 to 255 bytes in UTF-8, no ASCII control
         character, and no space at either end. Any other is refused with the status 400.
         """
+        # Of a file or an iterator, a retry would send only what the last attempt has left.
+        data = bytes(memoryview(data))
         if key != key.strip(" \t") or not {"\r", "\n", "\0"}.isdisjoint(key):
             raise Refused(400, CHANGED_BY_HTTP)
         self._refuse_if_paid_in_latin_1(key, data)

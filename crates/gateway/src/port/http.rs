@@ -165,7 +165,7 @@ async fn read(
     };
     wait_for_room(&permit).await?;
     let _place = shared.reads.permit()?;
-    shared.reads.update_prefix(&select, limit).await?;
+    shared.reads.update_prefix(&select, limit).await;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
     let cursor = shared.reads.resume(select, limit)?;
     let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));

@@ -8,6 +8,7 @@ use tidelog_node::port::Tamper;
 use tokio::task::block_in_place;
 
 use super::harness::*;
+use crate::harness::Cluster;
 
 /// Does something to each page of a read.
 struct Pages(fn(&mut Page));
@@ -90,4 +91,21 @@ async fn a_page_that_was_read_ahead_long_ago_names_the_present_prefix() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     let (_, second) = insist(app.get(&format!("/v1/log?from={}&limit=1", first["next"]))).await;
     assert!(second["retrieved"].as_u64().unwrap() > later.0, "{second}");
+}
+
+/// A validator that has not caught up names no prefix beyond its log, but serves the slots that it has.
+#[tokio::test(flavor = "multi_thread")]
+async fn such_a_page_comes_also_while_there_is_no_quorum() {
+    let mut cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--via", "0"]);
+    for key in 0..8 {
+        app.pay(&key.to_string(), "", "alice pays bob 10").await;
+    }
+    let (_, first) = insist(app.get("/v1/log?from=0&limit=1")).await;
+    (0..4).for_each(|node| cluster.kill(node));
+    (0..2).for_each(|node| cluster.start(node));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let second = insist(app.get(&format!("/v1/log?from={}&limit=1", first["next"])));
+    let (_, second) = tokio::time::timeout(Duration::from_secs(60), second).await.unwrap();
+    assert_eq!(second["entries"].as_array().unwrap().len(), 1, "{second}");
 }
