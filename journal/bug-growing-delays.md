@@ -14,9 +14,11 @@ The answer still has to name that request and its question (R10), and is checked
 ## Test
 `sim/tests/stories/growing_delays.rs`. The batches now come within 142 s, and the gap and its batches within 182 s. Both stories failed without the fix.
 
+An answer for blocks could still be timed to come in the pause between two rounds, where it was dropped. Since [the next peer is asked while one has stalled](bug-search-that-waited-for-a-dead-peer.md), long rounds have no such pause.
+`it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows that. Its scheduler delivered only in those pauses, so it now also delivers once the time has grown eightfold. It still fails on the earlier code.
+
 ## What is left
-A scheduler that also picks the moment of each late answer can still make it useless. One for blocks is dropped in the pause between two rounds, as
-`it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows, which is expected to fail. By reasoning, the one open request can also be spent, each time, on what that peer does not have.
+By reasoning, a scheduler that picks the moment of each late answer can still have the one open request spent, each time, on what that peer does not have.
 To close that, each peer needs a fair queue of all late questions, in bounded memory, which was not built. A fast-forward also drops the answers to an earlier attempt with another target,
 which matters only if no peer still has the decisions. And real connections end after a long silence, with all that was under way.
 

@@ -13,4 +13,4 @@ A peer that has been silent for 20 s keeps its request and its time, but the nex
 `a_peer_that_stays_down_after_a_long_outage_holds_no_search_up`, in the protocol's `fetches.rs`. Without the fix its longest wait is 1,030 s.
 
 ## Cost
-Where peers take over 20 s to answer, several may read and send the same blocks. Each peer that stays down can still cost 20 s in a round.
+Where peers take over 20 s to answer, several may read and send the same blocks. Each peer that stays down can still cost 20 s in a round. A liar that sends a byte now and then has not stalled, and can use up its turn as before.
