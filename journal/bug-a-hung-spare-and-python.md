@@ -13,21 +13,43 @@ By then the turn was over, and nothing remembered who had been silent. With a ti
 ## Fix
 
 - A validator that is asked only for a change, at a turn or on an idle log, may send nothing for 2 s. The limit is on silence, so a page on a thin link has as long as before.
-- One that was silent is passed over, and a thread asks it in the background, one request at a time. Once it answers, its next turn has the full 20 s.
+- One that was silent is passed over, and a thread asks it in the background, one request at a time. Once it answers, its turns have the full 20 s, until it is silent for all of one.
   So a liar cannot keep a reader from an honest validator that is slow to begin, or that is back.
 - Time that is lost on spares counts neither against the timeout, nor against the turn of the one that answers.
-- With several validators, the first attempts of a call that submits nothing take at most half of the timeout.
+- A read of slots that are known to exist does not hurry the next validator once the present one has had none of them for 5 s. It could time out before the background request ends.
+- With several validators, one attempt of a read counts for at most half of the timeout, once in a call. So a second validator is asked even if the timeout is short.
+- After an attempt that ran out while its answer was still arriving, the time of f failed attempts at others does not count, three times in a call. A hung spare used to get the longer attempt that the sound
+  validator had earned, and used up the timeout with it. So a page that took 45 s on a thin link never arrived.
 
 Leaving a silent validator out for a fixed time was rejected. A short time costs a stall again and again, and a long one leaves the reader with a validator that withholds.
 
 In the same test all followers now keep within 100 transactions, at each look over 150 s.
 
+## A first version that was worse
+
+It cut every attempt of a read to half of the timeout, to leave time for a second. Another independent test found what that broke with timeouts under 40 s.
+An answer that needed more than half, to begin or to arrive, timed out beside a spare that hung or refused. And a follower stayed for ever with a validator that withheld the log,
+since the honest one was slow to begin. Now no attempt is cut short: `grace.py` only decides which time is not counted.
+
 ## Test
 
-`clients/python/tests/test_hung_spares.py`.
+`clients/python/tests/test_hung_spares.py` and `test_slow_answers.py`.
 
 ## Cost
 
-While a spare hangs, a reading client has one more thread and connection for it. A spare that takes over 2 s to begin an answer gets only some of its turns.
-With several validators and a timeout under 40 s, a read gives each less time to begin than it did.
+While a spare hangs, a reading client has one more thread and connection for it. A spare that takes over 2 s to begin an answer misses its first turn, and those that come before the background request has ended.
+With several validators and a timeout under 40 s, a read that gets nowhere fails up to half of the timeout later, and 10 s at most.
+A liar that floods looks like a thin link. If the only other validator in the list hangs, a read now fails after about 11 minutes instead of 3, with the default timeout.
 `submit` still gives one validator 20 s, since asking a second can save plain bytes twice.
+
+## What is left
+
+A call asks one validator at a time, so several that hang in a row can use up its timeout before it reaches a sound one. Shorter attempts broke slow answers, as told above,
+and not counting f attempts would make a short timeout meaningless. Asking several at once would mend it for reads, and has not been built.
+`test_a_call_gets_past_f_validators_that_hang` shows it.
+
+An answer that needs more than the fourth attempt, which has 80 s, still times out beside a hung spare. Without that limit it arrives, but then a liar that floods
+can hold the call for days where it used to fail. `test_an_answer_that_takes_minutes_arrives_beside_a_hung_spare` shows it.
+
+Two things cost only time. A spare that sends a byte now and then is not silent, and holds a reader for 20 s at each of its turns.
+On a thin link, a hung spare is waited for between the attempts of the sound validator, so a page that takes 45 s arrives after 205 s.

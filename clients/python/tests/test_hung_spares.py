@@ -83,3 +83,24 @@ def test_a_liar_does_not_keep_a_reader_from_a_spare_that_is_slow_to_begin(page):
 def test_a_short_timeout_leaves_time_for_a_second_validator():
     with hung(Counter(), threading.Event()) as own, port(lambda _: slots(1)) as other:
         assert next(follow(own, other, timeout=10))
+
+
+def test_a_short_timeout_does_not_shorten_the_turn_that_a_slow_spare_has_earned():
+    with port(lambda _: slots(0)) as liar, port(lambda _: slowly(slots(1000), 6)) as honest:
+        until_a_long_page(follow(liar, honest, timeout=10))
+
+
+def test_a_read_of_slots_that_exist_waits_for_a_slow_spare_if_the_first_has_none(monkeypatch):
+    monkeypatch.setattr(log, "TURN_SECONDS", LONG_SECONDS)
+    with port(lambda _: slots(0)) as liar, port(lambda _: slowly(slots(1), 1)) as honest:
+        both = servers.Servers([liar, honest], None, None, LONG_SECONDS)
+        monkeypatch.setattr(silences.Silences, "note", lambda *_: pytest.fail("it was passed over"))
+        assert next(log.scan(CLUSTER, both, b"a", 0, 1))
+
+
+def test_a_spare_that_has_proved_to_be_only_slow_keeps_its_turns():
+    spares, deadline = silences.Silences(), time.monotonic() + LONG_SECONDS
+    spares.note("slow", lambda: True)
+    while spares.patience("slow", lambda: True, 20) is None:
+        assert time.monotonic() < deadline
+    assert spares.patience("slow", lambda: True, 20) == 20

@@ -76,7 +76,9 @@ def scan(
         asked = servers.choose({})
         query = {"from": slot, "proofs": "true"} | ({} if topic is None else {"topic": topic})
         path = f"/v1/log?{urlencode(query)}"
-        page = servers.ask(path, partial(verified, slot), large=True, fallback=before)
+        # The slots before `until` exist, so one that has had none of them for a while has failed.
+        fallback = None if is_idle and until is not None else before
+        page = servers.ask(path, partial(verified, slot), large=True, fallback=fallback)
         if is_turn and not page:
             servers.turn_to(before)
         if is_turn and servers.choose({}) != asked:

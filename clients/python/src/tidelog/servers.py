@@ -15,6 +15,7 @@ from urllib.request import Request
 
 from .errors import Refused, Unproven, harmless, in_doubt
 from .exchange import StillArriving, exchange
+from .grace import Grace
 from .silences import Silences
 from .untrusted import parse, untrusted
 
@@ -112,6 +113,7 @@ class Servers:
         A `large` answer may need longer than one attempt on a thin link. So each attempt that runs out
         while it is still arriving makes the later ones longer, and does not count against the timeout.
         That ends while more than f others refuse, or one liar could hold the call for days.
+        The first few times, nor does it count if f others then waste an attempt each.
 
         Once a `body` may have arrived, a refusal of a later attempt leaves the outcome unknown,
         unless its status is one of the `verdicts`, which speak for all attempts.
@@ -120,9 +122,9 @@ class Servers:
         spares: they must be prompt, and their time does not count against the timeout.
         """
         allowed = self.attempt_seconds()
-        if body is None and len(self.addresses) > 1:
-            # Asking twice does no harm, so even a short timeout leaves time for a second one.
-            allowed = min(allowed, self.timeout / 2)
+        # Reading twice does no harm, so one attempt leaves half of even a short timeout for a second.
+        half, may_ask_twice = self.timeout / 2, body is None and len(self.addresses) > 1
+        grace = Grace(half, max(0, allowed - half) if may_ask_twice else 0)
         deadline, trouble = time.monotonic() + self.timeout, ""
         excluded: dict[str, Exception] = {}
         busy_ones: set[str] = set()
@@ -167,10 +169,11 @@ class Servers:
                 if is_arriving and self._deserves_time(address, busy_ones, excluded):
                     allowed += self.attempt_seconds()
                     deadline += allowed
+                    grace.wait_for(address, self._f * (allowed + pause))
                 if fallback and not is_arriving and time.monotonic() - began >= patience:
                     self._silences.note(address, probe)
-            if fallback:
-                deadline += time.monotonic() - began + pause
+            spent = time.monotonic() - began + pause
+            deadline += spent if fallback else grace.take(address, spent)
             self.leave(address)
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         raise TimeoutError(f"no answer in {self.timeout} s; the last trouble was {trouble}")

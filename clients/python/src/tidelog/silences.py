@@ -1,7 +1,8 @@
 """Which spare validators a reader need not wait for.
 
 One that is given a turn must answer promptly. If it does not, it is passed over, and asked again in the
-background. Once it has answered there, its next turn has no such limit, since it may only be slow.
+background. Once it has answered there, its turns have no such limit, since it may only be slow.
+That lasts until it is silent for a whole attempt.
 """
 
 from collections.abc import Callable
@@ -13,7 +14,7 @@ PROMPT_SECONDS = 2
 
 
 class Silences:
-    """The validators that were silent at their last turn, with one request in the background for each."""
+    """The validators that have been silent at a turn, with the last request in the background for each."""
 
     def __init__(self) -> None:
         self._probes: dict[str, Future[bool]] = {}
@@ -29,7 +30,6 @@ class Silences:
             return min(PROMPT_SECONDS, most)
         if probe.done():
             if probe.result():
-                self._probes.pop(address, None)
                 return most
             self.note(address, answers)
         return None
