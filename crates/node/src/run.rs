@@ -158,6 +158,7 @@ async fn serve(
     tokio::spawn(observer::run(board.clone()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
+    tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
     if let Some(requests) = reloads {
         let (started, port, mesh) = (config.clone(), port.clone(), mesh.clone());
         let reloader = Reloader { started, port, mesh, board: board.clone() };

@@ -12,7 +12,7 @@ use crate::status::StatusBoard;
 
 const OBJECT: &str = "probe";
 const RETRY: Duration = Duration::from_secs(10);
-const CHECK_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
+const CHECK_PORT_EVERY: Duration = Duration::from_secs(1);
 
 /// Warns until `bucket` is this validator's and has taken an object. Its first real use may be days
 /// away, and a wrong name, prefix or credential should show while the operator is still looking.
@@ -48,6 +48,14 @@ pub(crate) async fn watch_certificate(port: Arc<Port>, board: Arc<StatusBoard>) 
             }
             reported = warning;
         }
-        tokio::time::sleep(CHECK_CERTIFICATE_EVERY).await;
+        tokio::time::sleep(CHECK_PORT_EVERY).await;
+    }
+}
+
+/// Has the status say when `port` takes no submission, though the validator may well vote.
+pub(crate) async fn watch_submissions(port: Arc<Port>, board: Arc<StatusBoard>) {
+    loop {
+        board.set_warning("submissions", port.why_submissions_wait().map(String::from));
+        tokio::time::sleep(CHECK_PORT_EVERY).await;
     }
 }

@@ -291,7 +291,7 @@ impl ReadStream {
             if let Ok(slots) = timeout(TIMEOUT, &mut read).await {
                 return Ok(slots);
             }
-            if shared.readiness().is_err() {
+            if shared.progress().is_err() {
                 let why = "is not at hand, and too few validators may be left to rebuild it";
                 return Err(Rejection::Unavailable(format!("slot {} {why}", self.next)));
             }

@@ -95,6 +95,11 @@ impl Port {
         problem.map_or(Ok(()), |problem| Err(PortError::Certificate(problem)))
     }
 
+    /// Why submissions have been waiting for some seconds, if they have.
+    pub fn why_submissions_wait(&self) -> Option<&'static str> {
+        self.shared.why_submissions_wait()
+    }
+
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address

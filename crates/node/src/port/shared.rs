@@ -53,8 +53,18 @@ impl Shared {
         }
     }
 
-    /// Whether the validator is voting and making progress, or why not.
+    pub fn why_submissions_wait(&self) -> Option<&'static str> {
+        self.services.read().as_ref()?.submissions.why_held_up()
+    }
+
+    /// Whether clients should be sent here, or why not.
     pub fn readiness(&self) -> Result<(), Rejection> {
+        self.progress()?;
+        self.why_submissions_wait().map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
+    }
+
+    /// Whether the validator is voting and making progress, or why not.
+    pub fn progress(&self) -> Result<(), Rejection> {
         let status = (self.status)();
         let why = match status.state() {
             State::Voting if !status.is_stalled() => return Ok(()),

@@ -196,6 +196,16 @@ impl DownloadBuffer {
         new
     }
 
+    /// The entry of a new `slot` that is judged and not yet durable. It may stay so for long, as while the
+    /// whole log has no room, and a recall cannot take the slot in meanwhile.
+    pub fn judged_entry(&self, slot: Slot) -> Option<&Entry> {
+        match &self.slots.get(&slot)?.stage {
+            Stage::Judged(entry) => Some(entry),
+            Stage::Appending => self.appending.as_ref()?.1.iter().find(|it| it.slot() == slot),
+            _ => None,
+        }
+    }
+
     /// Drops `slot` if it is still being gathered, and only for readers. Says whether it did.
     pub fn forget(&mut self, slot: Slot) -> bool {
         let may_go = self.slots.get(&slot).is_some_and(|it| {

@@ -242,6 +242,20 @@ fn only_one_that_only_votes_recalls_beyond_its_log_and_a_download_then_takes_the
 }
 
 #[test]
+fn a_new_slot_can_be_had_from_its_verdict_until_it_is_durable() {
+    let (storage, mut buffer) = (OneBlock::new(), buffer(Slot(0)));
+    let has = |buffer: &DownloadBuffer| [0, 1].map(|it| buffer.judged_entry(Slot(it)).is_some());
+    buffer.admit(Slot(2), usize::MAX, &storage);
+    assert_eq!(has(&buffer), [false, false]);
+    call_invalid(&mut buffer, Slot(0));
+    assert_eq!(has(&buffer), [true, false]);
+    let (ticket, _) = only(poll(&mut buffer));
+    assert_eq!(has(&buffer), [true, false]);
+    buffer.appended(Duration::ZERO, &ticket, Slot(1), &mut Step::default());
+    assert_eq!(has(&buffer), [false, false]);
+}
+
+#[test]
 fn readers_that_fill_their_budget_leave_room_for_a_repair() {
     let (storage, mut buffer) = (OneBlock::of(5000), buffer(Slot(5000)));
     let mut next = Slot(1);

@@ -11,6 +11,8 @@ use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
 use bytes::Bytes;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 use tidelog_api::Window;
 use tidelog_core::Digest;
 use tidelog_protocol::{Event, Input, Refusal, Ticket};
@@ -20,6 +22,11 @@ use tokio::time::MissedTickBehavior;
 
 /// Requests that may wait for the task. Beyond that, sessions stop reading from their clients.
 const INBOX: usize = 64;
+/// How long the retry cache may take to load before that is reported.
+const LOAD_PATIENCE: Duration = Duration::from_secs(5);
+/// It has none of the words by which a status says that the validator is restoring, since the cue does not depend on it.
+const HELD_UP: &str =
+    "submissions and current reads wait until it has its recent batches, from own/ or from peers";
 
 enum Request {
     Submit(Group),
@@ -30,6 +37,8 @@ enum Request {
 pub struct Submissions {
     requests: mpsc::Sender<Request>,
     windows: watch::Receiver<Window>,
+    started: Instant,
+    is_loading: Arc<AtomicBool>,
 }
 
 impl Submissions {
@@ -45,10 +54,17 @@ impl Submissions {
     ) -> Self {
         let (submissions, requests) = mpsc::channel(INBOX);
         let (window, windows) = watch::channel(Window::default());
+        let is_loading = Arc::new(AtomicBool::new(true));
+        let handle = Self {
+            requests: submissions,
+            windows,
+            started: Instant::now(),
+            is_loading: is_loading.clone(),
+        };
         tokio::spawn(async move {
-            let retry_cache =
-                RetryCache::load(&store, receipts.log(), || events.is_closed()).await?;
-            let (tracker, barriers) = (Tracker::new(retry_cache, metrics), Barriers::default());
+            let retry_cache = RetryCache::load(&store, receipts.log(), || events.is_closed()).await;
+            is_loading.store(false, SeqCst);
+            let (tracker, barriers) = (Tracker::new(retry_cache?, metrics), Barriers::default());
             let task = Task {
                 tracker,
                 barriers,
@@ -62,7 +78,12 @@ impl Submissions {
             };
             task.run(requests, events).await
         });
-        Self { requests: submissions, windows }
+        handle
+    }
+
+    /// Why no request has been taken up yet, once that has lasted for some seconds.
+    pub fn why_held_up(&self) -> Option<&'static str> {
+        (self.is_loading.load(SeqCst) && self.started.elapsed() >= LOAD_PATIENCE).then_some(HELD_UP)
     }
 
     /// Yields the present window at once, and then each new one.

@@ -4,13 +4,16 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
+use reqwest::StatusCode;
+use tidelog_api::Status;
 use tidelog_client::RETRY_ADVICE;
 use tidelog_core::{Batch, Position, ValidatorId};
 
+use super::http::{get, json};
 use crate::cluster::{Cluster, eventually, payments, positions, save};
 use crate::slow_disk::{Access, unless_refused};
 
@@ -179,4 +182,104 @@ async fn nor_after_a_failed_write_at_a_validator_that_only_votes() {
     assert!(!must_fail.load(SeqCst));
 
     assert_eq!(positions(&save(&cluster.pinned(0), &sent).await), saved);
+}
+
+/// Restarts validator 0 with garbage in place of the payment, without what `lost` held, and unable to
+/// add to its log until the flag is cleared.
+async fn restart_with_a_stuck_download(
+    cluster: &mut Cluster,
+    lost: &str,
+) -> (Position, Arc<AtomicBool>) {
+    let first = submit(cluster, PAYMENT).await;
+    submit(cluster, "last").await;
+    cluster.stop(0);
+    damage(cluster, &[PAYMENT.into()]);
+    std::fs::remove_dir_all(cluster.data_folder(0).join(lost)).unwrap();
+    let is_stuck = Arc::new(AtomicBool::new(true));
+    let (fails, has_failed) = (is_stuck.clone(), Once::new());
+    let hooks = unless_refused(move |access, path| {
+        match (std::thread::current().name(), access) {
+            (Some("keeping"), Access::Sync) if path.starts_with("log/") && fails.load(SeqCst) => {
+                has_failed.call_once(|| ());
+                return Err(io::Error::other("worn out"));
+            }
+            // So the download has the slot before the port asks for it.
+            (Some("port"), Access::Read) if path.starts_with("own/") => has_failed.wait(),
+            _ => {}
+        }
+        Ok(())
+    });
+    cluster.run_with(0, hooks);
+    cluster.wait_until_ready().await;
+    (first, is_stuck)
+}
+
+/// Waits until the status of validator 0 says that submissions wait, or no longer does.
+async fn until_status_says(cluster: &Cluster, they_wait: bool) {
+    let client = cluster.pinned(0);
+    let says_so =
+        |it: &Status| it.detail.contains("submissions and current reads wait") == they_wait;
+    eventually(async || client.status(ValidatorId(0)).await.ok().filter(says_so)).await;
+}
+
+#[tokio::test]
+async fn a_validator_whose_submissions_wait_for_a_batch_says_so_and_is_not_ready() {
+    let mut cluster = Cluster::start();
+    let (first, is_stuck) = restart_with_a_stuck_download(&mut cluster, "log").await;
+    until_status_says(&cluster, true).await;
+    let answer = get(&cluster, "/readyz").await;
+    assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert!(json(answer).await["detail"].as_str().unwrap().contains("submissions"));
+
+    is_stuck.store(false, SeqCst);
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
+    until_status_says(&cluster, false).await;
+    eventually(async || get(&cluster, "/readyz").await.error_for_status().ok()).await;
+}
+
+#[tokio::test]
+async fn one_that_only_votes_takes_the_batch_from_a_download_that_cannot_be_stored() {
+    let mut cluster = Cluster::start();
+    cluster.restart_as(0, true);
+    let (first, _) = restart_with_a_stuck_download(&mut cluster, "chunks").await;
+    assert_eq!(submit(&cluster, PAYMENT).await, first);
+    let status = cluster.pinned(0).status(ValidatorId(0)).await.unwrap();
+    assert!(status.retrieved <= first.slot.0, "slot {} is in its log: {status:?}", first.slot);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_damaged_own_batch_holds_up_no_submission_while_the_archives_of_the_peers_are_down() {
+    let mut cluster = Cluster::start();
+    cluster.restart_as(0, true);
+    (1..4).for_each(|id| cluster.restart_with_log_budget(id, 16));
+    submit(&cluster, PAYMENT).await;
+    submit(&cluster, "last").await;
+    let end = positions(&save(&cluster.pinned(1), &filler(0..60, 1_000_000)).await)[59].slot;
+    let client = cluster.roaming();
+    for id in (1..4).map(ValidatorId) {
+        let is_thinned = |it: &Status| it.released > end.0 && it.whole_log_bytes < 12_000_000;
+        eventually(async || client.status(id).await.ok().filter(is_thinned)).await;
+    }
+    (0..4).for_each(|id| cluster.stop(id));
+    damage(&cluster, &[PAYMENT.into()]);
+    cluster.run(0);
+    for id in 1..4 {
+        let hooks = unless_refused(|_, path| {
+            // In a longer log, the segment with the released chunk would be gone by now.
+            let is_gone = path.starts_with("chunks/")
+                && std::thread::current().name().is_some_and(|it| it.starts_with("serving"));
+            if is_gone || path.starts_with("archive/log/") {
+                Err(io::Error::other("down"))
+            } else {
+                Ok(())
+            }
+        });
+        cluster.run_with(id, hooks);
+    }
+    cluster.wait_until_ready().await;
+    tokio::select! {
+        _ = submit(&cluster, "new") => {}
+        () = until_status_says(&cluster, true) => panic!("known issue: it waits for the archives"),
+    }
 }
