@@ -213,6 +213,28 @@ fn junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue() {
     assert!(has_cue_while_idle, "it waits for slots that were never ordered");
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn nor_does_it_beside_a_lost_journal() {
+    let (history, role) = (clean(), Role::Downloads);
+    let has_cue_while_idle = |junk: usize| {
+        let (machine, _) = aged(role, &history);
+        let end = machine.disk.size("log/index").unwrap();
+        machine.disk.write("log/index", end, &vec![0xa5; junk]).unwrap();
+        inflict(&machine, "safety/journal", &Harm::Deleted);
+        let mut validator = Validator::start(&machine, &history, role, BLOCKS);
+        (0..STEPS_TO_SCRUB).for_each(|_| validator.step());
+        let has_cue = validator.gives_the_cue();
+        assert_eq!(validator.first_unserved(), None);
+
+        (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
+        await_the_cue(validator).unwrap();
+        has_cue
+    };
+    assert!(has_cue_while_idle(0));
+    assert!(has_cue_while_idle(5000), "known issue: it waits for slots that were never ordered");
+}
+
 /// Lets the log grow by a block, and then puts back the files that `is_old`, but for the index. Its new
 /// rows are garbled, and junk follows them if asked for. Returns the machine and how long the log was.
 fn with_garbled_rows(history: &History, junk: usize, is_old: fn(&str) -> bool) -> (Machine, Slot) {

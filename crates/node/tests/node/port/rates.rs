@@ -102,6 +102,17 @@ async fn a_reader_that_waits_for_its_rate_does_not_time_out() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_does_one_that_waits_for_the_receipt_of_a_position() {
+    let (cluster, position) = with_large_batch(20_000).await;
+    let auditor =
+        cluster.client(Options { timeout: Duration::from_secs(5), ..known_as("auditor") });
+    // This takes 50 s of the rate.
+    entries(ask(&cluster, "auditor", position.slot).await).await;
+    auditor.receipt(position).await.expect("known issue: it waits for its turn in silence");
+}
+
+#[tokio::test]
 async fn readers_that_hang_up_or_take_nothing_hold_up_no_other_reader_of_their_client() {
     let (cluster, Position { slot, .. }) = with_large_batch(100_000).await;
     let first = entries(ask(&cluster, "auditor", slot).await).await;
