@@ -115,6 +115,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Garbage in a reopening still cut the blocks, the log and the chunks](bug-garbage-in-the-other-series.md)
 - [After an old manifest and a failed write, a validator erased its own log](bug-old-manifest-in-a-reopening.md)
 - [A saved batch that was read as garbage was saved again by a retry](bug-garbage-in-the-retry-cache.md)
+- [Submissions waited in silence for the retry cache (partly open)](bug-silent-wait-for-the-retry-cache.md)
 - [One unreadable batch that was long ordered stopped all submissions](bug-unreadable-ordered-batch.md)
 - [A backup went unnoticed after a short run on an empty disk](bug-backup-after-an-empty-disk.md)
 - [One liar kept a new disk recovering while the cluster was idle](bug-recovery-in-an-idle-cluster.md)
@@ -154,7 +155,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [Readers of a bucket that hung held up every other client](bug-readers-of-a-hung-bucket.md)
 - [One reader of thinned slots held up the others (partly open)](bug-recalls-without-turns.md)
 - [A reader with a rate got tiny thinned slots at a few percent of it](bug-recalls-charged-for-their-room.md)
-- [Readers timed out while they waited for their rate, and each retry was charged again](bug-readers-that-timed-out-on-their-rate.md)
+- [Readers timed out while they waited for their rate, and each retry was charged again (partly open)](bug-readers-that-timed-out-on-their-rate.md)
 
 **Disks and archives**
 
@@ -201,7 +202,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [The cue came while the tree still had holes](bug-holes-in-the-tree.md)
 - [The cue came though a pack or a segment of chunks stayed unreadable](bug-cue-despite-unreadable-files.md)
 - [Repairs were archived under the name that could not be read](bug-second-copy-under-an-unreadable-name.md)
-- [Junk behind the log's index withheld the cue](bug-junk-behind-the-index.md)
+- [Junk behind the log's index withheld the cue (partly open)](bug-junk-behind-the-index.md)
 - [Packs stayed passed over long after an outage, and were called damaged](bug-passed-over-for-too-long.md)
 - [A pack whose reads hung held up thinning, and an unreadable one a start on a full disk](bug-thinning-behind-a-bad-pack.md)
 - [Repairs were not read back after the manifest was lost](bug-repairs-after-a-lost-manifest.md)

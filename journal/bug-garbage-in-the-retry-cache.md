@@ -24,6 +24,6 @@ That works even if nobody keeps the log, since the voters then keep their chunks
 Two other ways were not taken. To keep the cache in memory over a reopening would not help at a start. To give up after a time would save the retry twice just when the network is slow too.
 
 The cost is that submissions wait until the batches are there, after each start or reopening, until the damaged segment expires. It fetches 16 at a time, so a full segment of 2,048 takes at least 128 round trips.
-If more than f validators have lost a slot for good, they wait for good, as at a validator that keeps the log. No format or message changes.
+They also [wait while the peers cannot give the slot](bug-silent-wait-for-the-retry-cache.md), as when their buckets are down. If more than f validators have lost a slot for good, they wait for good, as at a validator that keeps the log. No format or message changes.
 
 The tests are `nor_is_one_at_a_validator_that_only_votes`, `nor_are_many_though_nobody_has_the_log_and_the_peers_come_late` and `nor_after_a_failed_write_at_a_validator_that_only_votes`.

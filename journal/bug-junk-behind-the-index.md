@@ -25,3 +25,13 @@ A damaged row is mistaken for junk only if the journal, the blocks, the list of 
 ## Test
 
 `junk_behind_the_index_of_an_idle_log_does_not_withhold_the_cue`, in the store's `cue.rs`. The two tests after it show that damaged rows still count.
+
+## What is left
+
+An independent test added the same junk and deleted `safety/journal`, as the runbook says for a backup. An old copy of `blocks/` does the same. Nothing then bounds the slots that may have been ordered,
+so each 133 bytes count as a lost slot, as before. That loss is saved, so another restart does not help. `fsck` calls those slots and the sound `log/tree` damaged.
+
+It errs on the safe side, and the cue comes once the log has grown past the junk. The fix was not widened, since a real row that is mistaken for junk could give a false cue.
+`nor_does_it_beside_a_lost_journal` is expected to fail.
+
+With junk alone, `fsck` also names `log/tree` until the next start. At a validator that only votes, junk counts as lost slots as far as the newest block, so it downloads those.

@@ -36,3 +36,5 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 - Half of the rate feeds one trickle for each 16,000 bytes a second. With more readers waiting than that, the trickles get thinner, and some stop.
 - A read waits while the client's 64 MiB for answers are full, or while its slot is fetched from peers at the rate.
 - The receipt of a position waits for its turn, and is too small to trickle for long.
+
+`nor_does_one_that_waits_for_the_receipt_of_a_position` shows the last of these, and is expected to fail.
