@@ -23,9 +23,13 @@ a reader with failover cuts off a page that is still arriving after 5 s, and los
 
 In the same test, the gateways with 1, 2, 6 and 16 applications now each get 235 to 239 MB of the 240, and no request fails.
 
+Another independent test found two faults in that. Requests that were already queued for memory were read whatever the waste was by then, so it is now checked again. And debts are times, so a reload that raised
+the rate left a client waiting for minutes. A new rate now begins with no debt.
+
 ## Tests
 In the node's `port/rates.rs`: `a_reader_that_waits_for_its_rate_does_not_time_out`, `readers_that_hang_up_or_take_nothing_hold_up_no_other_reader_of_their_client`,
-`hanging_up_again_and_again_does_not_get_more_read_than_the_rate_allows` and `many_answers_that_wait_are_together_held_to_the_rate`.
+`hanging_up_again_and_again_does_not_get_more_read_than_the_rate_allows`, `nor_does_asking_many_times_at_once` and `many_answers_that_wait_are_together_held_to_the_rate`.
+In `permit.rs`: `a_higher_rate_does_not_turn_earlier_waste_into_a_long_wait`.
 
 ## Cost
 A client with a rate gets shorter answers over HTTP. No format or message changes, and a client without a rate is served as before.
@@ -35,6 +39,10 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 
 - Half of the rate feeds one trickle for each 16,000 bytes a second. With more readers waiting than that, the trickles get thinner, and some stop.
 - A read waits while the client's 64 MiB for answers are full, or while its slot is fetched from peers at the rate.
-- The receipt of a position waits for its turn, and is too small to trickle for long.
+- A gateway answers over HTTP only once it has a whole page. At 100,000 bytes a second and with batches of 4 MB, three applications had 7 timeouts in 200 s, and one got nothing.
+- The receipt of a position waits for its turn, and is too small to trickle for long. Beside one reader of such a backlog, none of 124 came in time.
 
 `nor_does_one_that_waits_for_the_receipt_of_a_position` shows the last of these, and is expected to fail.
+
+What a page has read and its `limit` leaves out is not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would slow honest readers with small limits, and was not built.
+`nor_does_a_limit_that_leaves_out_a_large_batch` is expected to fail.

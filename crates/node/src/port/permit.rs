@@ -30,7 +30,7 @@ pub struct Client {
     unanswered: Arc<Semaphore>,
     receipt_reserve: Arc<Budget>,
     submit_rate: RateLimiter,
-    read_rate: Arc<ReadRate>,
+    read_rate: Mutex<Arc<ReadRate>>,
     turn: tokio::sync::Mutex<()>,
     archive_turn: tokio::sync::Mutex<()>,
     /// Apart from `read_share`, so that the receipt of a retry does not wait for the client's reads.
@@ -48,7 +48,7 @@ impl Client {
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             receipt_reserve: Budget::new(shares * RESERVE_BYTES),
             submit_rate: RateLimiter::new(BURST),
-            read_rate: Arc::default(),
+            read_rate: Mutex::default(),
             turn: Default::default(),
             archive_turn: Default::default(),
             submit_share: Share::default(),
@@ -59,6 +59,10 @@ impl Client {
     fn entry(&self) -> Arc<ClientEntry> {
         self.entry.lock().clone()
     }
+
+    fn bill(&self) -> Bill {
+        Bill::new(self.read_rate.lock().clone(), self.entry().read_bytes_per_s)
+    }
 }
 
 impl Role for Client {
@@ -66,6 +70,10 @@ impl Role for Client {
         let new = new.entry();
         let keeps_rights = self.entry().rights.iter().all(|right| new.rights.contains(right));
         if keeps_rights {
+            if new.read_bytes_per_s != self.entry().read_bytes_per_s {
+                // Its debts are times at the old rate.
+                *self.read_rate.lock() = Arc::default();
+            }
             *self.entry.lock() = new;
         }
         keeps_rights
@@ -137,9 +145,10 @@ impl Permit {
     /// is not held back, since that would leave a client in doubt of what is saved. Its next request is.
     pub fn charge_proof(&self, right: Right, bytes: usize) {
         let (client, entry) = (self.0.role(), self.0.role().entry());
+        let read_rate = client.read_rate.lock().clone();
         let (limiter, rate) = match right {
             Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
-            Right::Read => (&client.read_rate.sent, entry.read_bytes_per_s),
+            Right::Read => (&read_rate.sent, entry.read_bytes_per_s),
         };
         if let Some(rate) = rate {
             limiter.overdraw(time_for(bytes, rate));
@@ -180,6 +189,27 @@ impl Permit {
 
     /// An empty bill for an answer that counts against the client's rate of reading.
     pub fn bill(&self) -> Bill {
-        Bill::new(self.0.role().read_rate.clone(), self.0.role().entry().read_bytes_per_s)
+        self.0.role().bill()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn reading_at(bytes_per_s: u64) -> Client {
+        let entry = format!("name = 'a'\nrights = ['read']\nread_bytes_per_s = {bytes_per_s}");
+        Client::new(toml::from_str(&entry).unwrap(), 1)
+    }
+
+    #[tokio::test]
+    async fn a_higher_rate_does_not_turn_earlier_waste_into_a_long_wait() {
+        let client = reading_at(20_000);
+        client.bill().add(44_000_000);
+        assert!(client.update(&reading_at(20_000_000)));
+        let (bill, budget) = (client.bill(), Budget::new(1));
+        assert!(tokio::time::timeout(Duration::from_secs(60), bill.room(&budget, 1)).await.is_ok());
     }
 }

@@ -65,8 +65,7 @@ async fn prove(
     Position { slot, index }: Position,
 ) -> Result<Receipt, Rejection> {
     let mut bill = permit.bill();
-    bill.admit().await;
-    let mut charge = permit.answers().charge(WORKING_COPIES * MAX_BATCH_BYTES).await;
+    let mut charge = bill.room(permit.answers(), WORKING_COPIES * MAX_BATCH_BYTES).await;
     bill.begin(PAGE_BYTES);
     let Entry { header, batch, .. } = entry(&services.log, slot, permit.payer(Right::Read)).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);

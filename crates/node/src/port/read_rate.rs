@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, ready};
 use futures::{Stream, stream};
-use tidelog_listener::Budget;
+use tidelog_listener::{Budget, Charge};
 use tidelog_net::RateLimiter;
 use tokio::sync::{Mutex, mpsc};
 use tokio::time::sleep;
@@ -78,9 +78,24 @@ impl Bill {
     /// Waits until the client's waste allows more to be read for it.
     pub async fn admit(&self) {
         if self.bytes_per_s.is_some() {
-            let burst = self.time_for(WASTE_BURST_BYTES) / WASTE_FACTOR;
-            wait_until_within(&self.accounts.wasted, burst).await;
+            wait_until_within(&self.accounts.wasted, self.waste_burst()).await;
         }
+    }
+
+    /// The same, and for room for `bytes` in `budget`. The waste may grow while it waits for that.
+    pub async fn room(&self, budget: &Arc<Budget>, bytes: usize) -> Charge {
+        loop {
+            self.admit().await;
+            let charge = budget.charge(bytes).await;
+            let waste = || self.accounts.wasted.overdraw(Duration::ZERO);
+            if self.bytes_per_s.is_none() || waste() <= self.waste_burst() {
+                return charge;
+            }
+        }
+    }
+
+    fn waste_burst(&self) -> Duration {
+        self.time_for(WASTE_BURST_BYTES) / WASTE_FACTOR
     }
 
     /// Notes that work on about `bytes` is under way, in case the client hangs up before [`Self::add`].

@@ -204,9 +204,12 @@ impl ReadStream {
     }
 
     async fn charge(&self, bytes: usize, wait: bool) -> Option<Charge> {
-        self.bill.admit().await;
         let budget = self.permit.answers();
-        if wait { Some(budget.charge(bytes).await) } else { budget.try_charge(bytes) }
+        if wait {
+            return Some(self.bill.room(budget, bytes).await);
+        }
+        self.bill.admit().await;
+        budget.try_charge(bytes)
     }
 
     /// The entries of the next page. There are none if the log was cut back meanwhile.

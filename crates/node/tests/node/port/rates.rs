@@ -144,6 +144,40 @@ async fn hanging_up_again_and_again_does_not_get_more_read_than_the_rate_allows(
 }
 
 #[tokio::test]
+async fn nor_does_asking_many_times_at_once() {
+    let (cluster, Position { slot, .. }) = with_large_batch(10_000).await;
+    let begins = async |_| {
+        timeout(Duration::from_secs(10), ask(&cluster, "auditor", slot)).await.map(drop).is_ok()
+    };
+    let begun = futures::future::join_all((0..240).map(begins)).await;
+    // That is the 64 MiB of waste, the 64 MiB that its answers may hold, and some slack.
+    let batches = begun.into_iter().filter(|it| *it).count();
+    assert!(batches < 160, "{batches} batches were read");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_does_a_limit_that_leaves_out_a_large_batch() {
+    let auditor = ClientEntry { read_bytes_per_s: Some(100_000), ..client("auditor") };
+    let cluster = Cluster::start_at(own_address(), listing([auditor, client("free")]), None);
+    let free = cluster.client(known_as("free"));
+    let tiny = free.submit("x".into()).await.unwrap().position;
+    let large = free.submit(vec![7; BATCH_BYTES].into()).await.unwrap().position;
+    eventually(async || free.receipt(large).await.ok()).await;
+    let read_by_process = || {
+        let counts = std::fs::read_to_string("/proc/self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    // The newest batches come from memory at first.
+    let (before, start) = (read_by_process(), Instant::now());
+    while start.elapsed() < Duration::from_secs(120) {
+        entries(ask(&cluster, "auditor", tiny.slot).await).await;
+        let read = read_by_process() - before;
+        assert!(read < 200 * BATCH_BYTES as u64, "known issue: {read} bytes were read");
+    }
+}
+
+#[tokio::test]
 async fn many_answers_that_wait_are_together_held_to_the_rate() {
     const BYTES_PER_S: u64 = 20_000;
     let (cluster, Position { slot, .. }) = with_large_batch(BYTES_PER_S).await;
