@@ -46,9 +46,14 @@ A tester found this on real processes, by pausing the only validator that lets a
 made do with another home, and ended when that and f others had denied it. Nothing was saved, but it should have waited.
 
 Now a short command sends nothing while all that answer deny it and some validator is silent. It says so once, and asks again every 2 s until its timeout. Then it names a silent one.
-If nobody answers twice in a row it ends, since a home that was guessed could deny it in the same way. A port whose certificate is not trusted has answered.
+It waits in the same way while nobody answers, since a home that was guessed could deny it too. A port whose certificate is not trusted has answered.
 Tokens play no part in this: with a token there is no search, since `--via` or `--node` must name its validator.
 
 `a_submission_waits_for_its_own_validator_though_that_is_silent_through_the_search` and `so_do_a_pinned_payment_and_a_read_while_that_is_down_but_not_beyond_their_timeout` fail without the fix.
 
-The cost: while a validator is down, a certificate that nobody admits fails only after the timeout. The last search may end up to 5 s after that, and a command that finds its home late still has its whole timeout.
+An independent test then found two faults in this. The first version ended after 2 s if nobody answered, whatever `--timeout` said, where a payment used to outlast a restart of all validators.
+And it stopped waiting once its own validator answered that it was starting, so a read again ended with the others' denial. Now it waits for that one too. When its time is up it tries that one all the same,
+since a validator that is restoring its log may have the part that is wanted. If another has denied it, it then keeps to that one, whose failure is the one to report.
+`so_they_do_while_no_validator_answers` and `a_read_waits_for_its_own_validator_to_serve_and_else_ends_with_that_one_s_failure` fail without these.
+
+The cost: while a validator is down, a certificate that nobody admits fails only after the timeout, and so does any command while all are. A read whose only validator is restoring its log begins only after the timeout. The last search may end up to 5 s after that, and a command that finds its home late still has its whole timeout.

@@ -159,7 +159,8 @@ impl Access {
     }
 
     /// Its home is the first validator that gives it all it `needs`. If none does yet, a short command waits for
-    /// those that are silent, makes do, or says why. One that `stays` starts at once, and the search goes on.
+    /// those that are silent or cannot serve yet, makes do, or says why. One that `stays` starts at once, and the
+    /// search goes on.
     async fn client_of_whoever_admits(
         &self,
         cluster: &Cluster,
@@ -176,7 +177,10 @@ impl Access {
         };
         let best = found.best.filter(|(welcome, _)| *welcome != Welcome::Stranger);
         let home = best.map_or(options.home, |(_, home)| home);
-        let client = self.client_of_all(cluster, Options { home, ..options })?;
+        // If home still cannot serve, that is the answer, and the others' denial is not.
+        let keeps_to_home = !stays && found.has_denial && found.reason_to_wait().is_some();
+        let failover = options.failover && !keeps_to_home;
+        let client = self.client_of_all(cluster, Options { home, failover, ..options })?;
         if matches!(best, Some((Welcome::Full, _))) {
             return Ok(client);
         }
@@ -238,24 +242,24 @@ enum Welcome {
     Stranger,
 }
 
-/// Fails if `validator` does not answer.
+/// Fails if `validator` does not answer. A welcome that is unproven comes with the reason.
 async fn welcome(
     client: &Client,
     validator: ValidatorId,
     needs: &[Right],
-) -> Result<Welcome, Error> {
+) -> Result<(Welcome, Option<Error>), Error> {
     if let Err(error) = client.status(validator).await {
         let is_silent =
             matches!(&error, Error::Unavailable { reason, .. } if !reason.contains(UNTRUSTED));
-        return if is_silent { Err(error) } else { Ok(Welcome::Stranger) };
+        return if is_silent { Err(error) } else { Ok((Welcome::Stranger, None)) };
     }
-    let mut welcome = Welcome::Full;
+    let mut welcome = (Welcome::Full, None);
     for (rank, right) in needs.iter().enumerate() {
         match client.try_right(validator, *right).await {
             Ok(()) | Err(Error::VoteOnly { .. }) => {}
-            Err(Error::Denied { .. }) if rank == 0 => return Ok(Welcome::NotTheFirst),
-            Err(Error::Denied { .. }) => return Ok(Welcome::FirstOnly),
-            Err(_) => welcome = Welcome::Unproven,
+            Err(Error::Denied { .. }) if rank == 0 => return Ok((Welcome::NotTheFirst, None)),
+            Err(Error::Denied { .. }) => return Ok((Welcome::FirstOnly, None)),
+            Err(error) => welcome = (Welcome::Unproven, Some(error)),
         }
     }
     Ok(welcome)
@@ -268,6 +272,10 @@ struct Welcomes {
     best: Option<(Welcome, ValidatorId)>,
     /// The failure of one that does not answer.
     silence: Option<Error>,
+    /// The failure of one whose welcome is unproven, if that may pass.
+    delay: Option<Error>,
+    /// Whether any has denied the right that is needed most.
+    has_denial: bool,
 }
 
 impl Welcomes {
@@ -277,7 +285,12 @@ impl Welcomes {
         let mut found = Self::default();
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(answer) => found.best = found.best.into_iter().chain([answer]).min(),
+                Ok(((welcome, failure), id)) => {
+                    found.best = found.best.into_iter().chain([(welcome, id)]).min();
+                    found.has_denial |= welcome >= Welcome::NotTheFirst;
+                    let passing = failure.filter(|it| matches!(it, Error::Unavailable { .. }));
+                    found.delay = found.delay.or(passing);
+                }
                 Err(error) => found.silence = Some(error),
             }
             if matches!(found.best, Some((Welcome::Full, _))) {
@@ -287,10 +300,13 @@ impl Welcomes {
         found
     }
 
-    /// The failure of a silent validator, if none that answers is of any use. That one may be the client's own.
+    /// The failure of a validator that may be the client's own, if none of the others is of any use.
     fn reason_to_wait(&self) -> Option<&Error> {
-        let is_useless = self.best.is_none_or(|(welcome, _)| welcome >= Welcome::NotTheFirst);
-        self.silence.as_ref().filter(|_| is_useless)
+        match self.best {
+            Some((Welcome::Full | Welcome::FirstOnly, _)) => None,
+            Some((Welcome::Unproven, _)) => self.delay.as_ref(),
+            Some((Welcome::NotTheFirst | Welcome::Stranger, _)) | None => self.silence.as_ref(),
+        }
     }
 
     /// Asks until there is no reason to wait, or for as long as `patience`. A command that went on sooner would
@@ -304,24 +320,27 @@ impl Welcomes {
         let (began, mut is_first) = (Instant::now(), true);
         loop {
             let found = Self::ask(client, validators, needs).await;
-            let Some(silence) = found.reason_to_wait() else { return Ok(found) };
-            let is_late = began.elapsed() + ASK_AGAIN >= patience;
-            // That nobody can be reached is not worth a whole timeout.
-            if found.best.is_none() && (is_late || !is_first) {
-                let why = "no validator answers, and nothing was sent";
-                return Err(with_remedy(silence.clone()).context(why));
+            let Some(reason) = found.reason_to_wait() else { return Ok(found) };
+            let left = patience.saturating_sub(began.elapsed());
+            match found.best {
+                _ if !left.is_zero() => {}
+                // One that is restoring its log fails the try, and may still serve the part that is wanted.
+                Some((Welcome::Unproven, _)) => return Ok(found),
+                Some(_) => bail!(
+                    "no validator that answers gives this certificate the right that it needs, and nothing was \
+                     sent: {reason}\n\
+                     remedy: make sure that its own validator runs and lists it; --node names that one"
+                ),
+                None => {
+                    let why = "no validator answers, and nothing was sent";
+                    return Err(with_remedy(reason.clone()).context(why));
+                }
             }
-            ensure!(
-                !is_late,
-                "no validator that answers gives this certificate the right that it needs, and nothing was \
-                 sent: {silence}\n\
-                 remedy: make sure that its own validator runs and lists it; --node names that one"
-            );
             if std::mem::take(&mut is_first) {
                 let what = "a validator that admits this certificate";
-                let _ = writeln!(io::stderr(), "waiting for {what}: {silence}");
+                let _ = writeln!(io::stderr(), "waiting for {what}: {reason}");
             }
-            sleep(ASK_AGAIN).await;
+            sleep(ASK_AGAIN.min(left)).await;
         }
     }
 }

@@ -154,20 +154,63 @@ fn so_do_a_pinned_payment_and_a_read_while_that_is_down_but_not_beyond_their_tim
         refusal.contains("no validator that answers") && refusal.contains("validator 2")
     });
 
-    let pay = ["submit", "--timeout", "600", "--no-failover", "--key", "invoice", "pay alice 10"];
-    let commands = [("paid", &pay[..]), ("read", &["read"])].map(|(name, args)| {
-        let said = File::create(cluster.path(name)).unwrap();
-        let command = Process(cluster.command(&with_identity(args)).stderr(said).spawn().unwrap());
-        let said = || fs::read_to_string(cluster.path(name)).unwrap();
-        until("it waits", || said().contains("waiting for a validator"));
-        command
-    });
+    let commands = waiting_payment_and_read(&cluster);
     cluster.start(2);
-    let [mut payment, mut read] = commands;
-    assert!(payment.0.wait().unwrap().success());
-    // A validator that has just started may not serve reads yet.
-    read.0.wait().unwrap();
-    assert!(!fs::read_to_string(cluster.path("read")).unwrap().contains("no validator"));
+    all_succeed(&cluster, commands);
+}
+
+#[test]
+fn so_they_do_while_no_validator_answers() {
+    let mut cluster = locked([None, None, Some(BOTH), None]);
+    let began = Instant::now();
+    let refusal =
+        cluster.refusal(&[&["submit", "--timeout", "6", "never"][..], &IDENTITY].concat());
+    assert!(refusal.contains("no validator answers, and nothing was sent"), "{refusal}");
+    assert!(began.elapsed().as_secs() >= 6, "it has given up early");
+
+    let commands = waiting_payment_and_read(&cluster);
+    (0..4).for_each(|node| cluster.start(node));
+    all_succeed(&cluster, commands);
+}
+
+#[test]
+fn a_read_waits_for_its_own_validator_to_serve_and_else_ends_with_that_one_s_failure() {
+    let mut cluster = locked([None, None, Some(BOTH), None]);
+    // Two are too few to get a new cluster going.
+    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    let read = [&["read"][..], &IDENTITY].concat();
+    for (via, answer) in [("0", "denies access"), ("2", "this validator is")] {
+        let pinned = [&read[..], &["--via", via]].concat();
+        until("it answers", || cluster.refusal(&pinned).contains(answer));
+    }
+    let refusal = cluster.refusal(&read);
+    assert!(refusal.contains("error: validator 2") && !refusal.contains("denies"), "{refusal}");
+
+    let waiting = waiting(&cluster, "read", &["read"]);
+    [1, 3].into_iter().for_each(|node| cluster.start(node));
+    all_succeed(&cluster, [waiting]);
+}
+
+/// Starts a command that writes to the file `name`, and returns once it has said that it waits.
+fn waiting(cluster: &Cluster, name: &'static str, args: &[&str]) -> (&'static str, Process) {
+    let said = File::create(cluster.path(name)).unwrap();
+    let command =
+        Process(cluster.command(&[args, &IDENTITY].concat()).stderr(said).spawn().unwrap());
+    let said = || fs::read_to_string(cluster.path(name)).unwrap();
+    until("it waits", || said().contains("waiting for a validator"));
+    (name, command)
+}
+
+fn waiting_payment_and_read(cluster: &Cluster) -> [(&'static str, Process); 2] {
+    let pay = ["submit", "--timeout", "600", "--no-failover", "--key", "invoice", "pay alice 10"];
+    [waiting(cluster, "paid", &pay), waiting(cluster, "read", &["read"])]
+}
+
+fn all_succeed<const N: usize>(cluster: &Cluster, commands: [(&str, Process); N]) {
+    for (name, mut command) in commands {
+        let status = command.0.wait().unwrap();
+        assert!(status.success(), "{}", fs::read_to_string(cluster.path(name)).unwrap());
+    }
 }
 
 #[test]
