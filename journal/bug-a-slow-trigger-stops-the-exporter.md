@@ -45,3 +45,11 @@ Only its own refusal keeps the call waiting. TLS still verifies the name. This c
 `a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read`, `so_is_one_whose_host_name_leads_to_a_server_that_refuses` and, on real processes,
 `nor_does_a_password_that_cannot_be_read` fail without the fix.
 The case of one name for two machines was run again by hand, once, in network namespaces. The exporter left the vanished primary after 41 s, and without the fix was still waiting after 120 s.
+
+## Another address's silence
+
+An independent test found the reverse on real processes. A name had two addresses, with nothing at the second. The primary at the first was in a trigger, and refused a second connection. The exporter gave the write up after 31 s,
+since the name's last failure was silence, and it asked its session's machine only after a refusal. No row was lost or doubled.
+
+Now it asks that machine after any failure, and only that machine's failure counts. If the search for the primary takes over 5 s, the two tries run side by side, so a frozen server is left 5 s later than before, and not 30 s.
+`a_write_goes_on_while_its_own_machine_refuses_though_its_host_name_leads_to_silence` fails without the fix.

@@ -50,26 +50,12 @@ pub struct Database {
 impl Database {
     /// Reads the files anew each time, so that a password or a certificate can change in between.
     pub async fn connect(&self) -> Result<Session> {
-        self.connect_or(sum_up).await
-    }
-
-    /// The same, but if all fail it tells only of `host`. What the others say shows nothing of a session there.
-    pub async fn connect_beside(&self, host: usize) -> Result<Session> {
-        self.connect_or(|mut failures| failures.swap_remove(host)).await
-    }
-
-    async fn connect_or(
-        &self,
-        explain: impl FnOnce(Vec<anyhow::Error>) -> anyhow::Error,
-    ) -> Result<Session> {
         let config = self.config()?;
         let tls = self.tls(config.get_ssl_mode())?;
         let open = async |host| {
             timeout(SILENCE, Session::open_any(host, &tls)).await.map_err(io::Error::from)?
         };
-        let (host, mut session) = first_to_connect(&config, open).await.map_err(explain)?;
-        session.server.host = host;
-        Ok(session)
+        first_to_connect(&config, open).await.map_err(sum_up)
     }
 
     fn config(&self) -> Result<Config> {
@@ -130,8 +116,6 @@ impl Database {
 /// The machine that a session is connected to, and the password and certificates with which it got in.
 #[derive(Clone)]
 pub struct Server {
-    /// The index of its host among those of the address.
-    pub host: usize,
     config: Config,
     tls: MakeRustlsConnect,
 }
@@ -144,7 +128,7 @@ impl Server {
     }
 
     #[cfg(test)]
-    pub fn at(host: usize, address: &str) -> Self {
+    pub fn at(address: &str) -> Self {
         let config = format!("postgresql://exporter@{address}?sslmode=disable").parse().unwrap();
         let database = Database {
             database: String::new(),
@@ -152,7 +136,7 @@ impl Server {
             database_ca: None,
             database_identity: None,
         };
-        Self { host, config, tls: database.tls(SslMode::Disable).unwrap() }
+        Self { config, tls: database.tls(SslMode::Disable).unwrap() }
     }
 }
 
@@ -200,7 +184,7 @@ impl Session {
         client.batch_execute(&settings).await?;
         let own_name = format!("SELECT {SESSION_NAME} FROM pg_backend_pid() AS pid");
         let name = client.query_one(&own_name, &[]).await?.try_get(0)?;
-        Ok(Self { client, name, server: Server { host: 0, config: host, tls }, _driver })
+        Ok(Self { client, name, server: Server { config: host, tls }, _driver })
     }
 }
 

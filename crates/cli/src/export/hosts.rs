@@ -14,13 +14,13 @@ use tokio_postgres::Config;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode};
 
 /// Far longer than a sound server takes, so that the order of the hosts still counts.
-const HEAD_START: Duration = Duration::from_secs(5);
+pub const HEAD_START: Duration = Duration::from_secs(5);
 
-/// The first connection that `connect` makes, with the index of its host, or else the failure of each in their order.
+/// The first connection that `connect` makes, or else the failure of each in their order.
 pub async fn first_to_connect<T>(
     config: &Config,
     connect: impl AsyncFn(Config) -> Result<T>,
-) -> Result<(usize, T), Vec<Error>> {
+) -> Result<T, Vec<Error>> {
     let hosts = split(config);
     let are_several = hosts.len() > 1;
     let attempt = async |(index, host): (usize, Config)| {
@@ -34,7 +34,7 @@ pub async fn first_to_connect<T>(
     loop {
         trying.extend(untried.next());
         match tokio::time::timeout(HEAD_START, trying.next()).await {
-            Ok(Some((index, Ok(connection)))) => return Ok((index, connection)),
+            Ok(Some((_, Ok(connection)))) => return Ok(connection),
             Ok(Some((index, Err(failure)))) => drop(failures.insert(index, failure)),
             Ok(None) => return Err(failures.into_values().collect()),
             Err(_still_trying) => {}

@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::database::{Database, SESSION_NAME, SILENCE, Server, Session, is_passing, state_of};
 use super::frozen::Copiers;
+use super::hosts::HEAD_START;
 
 /// A table that gets no rows never resets its [`Patience`], and a frozen server must still be left.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
@@ -134,13 +136,21 @@ impl Watch<'_> {
         }
     }
 
-    /// A second connection to the primary, or else what has become of the session's own server.
+    /// A second connection to the primary, or else what has become of the session's own server. The failure of
+    /// another machine, even of one with the same name, shows nothing of that. Nor does a file that cannot be read.
     async fn connect_again(&self) -> Result<Session> {
-        match self.database.connect_beside(self.server.host).await {
-            // That may be the refusal of another machine with the same name, or a file that cannot be read.
-            Err(error) if !is_silence(&error) => self.server.connect().await,
-            outcome => outcome,
-        }
+        let (mut primary, mut own) = (pin!(self.database.connect()), pin!(self.server.connect()));
+        let outcome = match timeout(HEAD_START, &mut primary).await {
+            Ok(outcome) => outcome,
+            // Side by side, so that a frozen server is not waited for twice.
+            Err(_still_trying) => tokio::select! {
+                outcome = &mut primary => outcome,
+                own = &mut own => {
+                    return if own.is_ok() { own } else { primary.await.or(own) };
+                }
+            },
+        };
+        if outcome.is_ok() { outcome } else { own.await }
     }
 
     /// Whether the primary has no such session, or has long been waiting for it to say something.
@@ -177,7 +187,7 @@ mod tests {
 
     fn behind(pooler: &TcpListener) -> (Database, Server) {
         let address = pooler.local_addr().unwrap().to_string();
-        (at(&address), Server::at(0, &address))
+        (at(&address), Server::at(&address))
     }
 
     fn at(hosts: &str) -> Database {
@@ -249,7 +259,7 @@ mod tests {
         for (host, is_given_up) in [(0, true), (1, false)] {
             let patience = &Patience::new();
             patience.length.set(Duration::from_millis(1));
-            let server = &Server::at(host, &hosts[host]);
+            let server = &Server::at(&hosts[host]);
             let watch = Watch { database, session: "", server, table: "", patience };
             let call = async {
                 for _ in 0..5 {
@@ -264,7 +274,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_write_to_a_vanished_machine_is_given_up_though_the_password_cannot_be_read() {
         let database = &with(GONE, &["--database-password-file=/nowhere/password"]);
-        let server = &Server::at(0, GONE);
+        let server = &Server::at(GONE);
         let watch = Watch { database, session: "", server, table: "", patience: &Patience::new() };
         let write = watch.over(std::future::pending::<Result<()>>());
         timeout(20 * SILENCE, write).await.expect("it waits on").unwrap_err();
@@ -280,7 +290,7 @@ mod tests {
             _ => ("127.0.0.1", TcpListener::bind("127.0.0.1:0").unwrap()),
         };
         let database = &at(&format!("{name}:{}", refuser.local_addr().unwrap().port()));
-        let server = &Server::at(0, GONE);
+        let server = &Server::at(GONE);
         let (mut refusals, patience) = (refuse_all(refuser), &Patience::new());
         patience.length.set(Duration::from_millis(1));
         let watch = Watch { database, session: "", server, table: "", patience };
@@ -291,6 +301,26 @@ mod tests {
             Ok(())
         };
         assert!(watch.over(write).await.is_err(), "it waits on");
+    }
+
+    /// The name has moved, or the address that is tried last is another machine's.
+    #[tokio::test]
+    async fn a_write_goes_on_while_its_own_machine_refuses_though_its_host_name_leads_to_silence() {
+        let [refuser, frozen] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let server = &Server::at(&refuser.local_addr().unwrap().to_string());
+        let mut refusals = refuse_all(refuser);
+        for (other, times) in [(GONE.into(), 5), (frozen.local_addr().unwrap().to_string(), 1)] {
+            let (database, patience) = (&at(&other), &Patience::new());
+            patience.length.set(Duration::from_millis(1));
+            let watch = Watch { database, session: "", server, table: "", patience };
+            let write = async {
+                for _ in 0..times {
+                    refusals.recv().await;
+                }
+                Ok(())
+            };
+            watch.over(write).await.unwrap();
+        }
     }
 
     #[test]
