@@ -233,7 +233,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [A nearly full disk ended the compaction of a gateway's index for good](bug-index-compaction-died.md)
 - [A gateway's index outgrew the quarter that was left for it](bug-index-outgrew-its-quarter.md)
 - [A burst of large payments filled a small gateway's disk](bug-burst-filled-a-gateways-disk.md)
-- [The proofs of single payments filled it too (a wait for those that a liar scatters is open)](bug-proofs-filled-a-gateways-disk.md)
+- [The proofs of single payments filled it too (two waits on a small disk are open)](bug-proofs-filled-a-gateways-disk.md)
 - [A gateway counted its index twice, and said 429 too early](bug-index-counted-twice.md)
 - [An earlier release's index with over 255 runs could stop every start](bug-index-with-over-255-runs.md)
 - [A gateway took a failed read for a damaged record](bug-failed-read-taken-for-damage.md)

@@ -52,12 +52,24 @@ The position stays the same. The proof is changed before anything is written or 
 
 Neighbours share a compact proof as they do a page proof, or a request of a hundred payments would again outgrow its reserve. An earlier release would cut false receipts from such a record, so the outbox has format 5.
 
-The cost, only on a disk that is that full: the gateway downloads those batches, and their payments and the settlements behind them wait until f + 1 validators have.
+The cost, only on a disk that is that full: the gateway downloads those batches, and their payments wait until f + 1 validators have.
 
 On real processes and a disk of 80 MB, `payments_whose_page_proofs_would_fill_the_disk_are_saved_with_compact_ones` verifies every receipt, also after a restart, and fails without the fix.
 `single_payments_beside_a_bulk_load_need_not_wait` and `no_proof_is_so_large_that_its_payment_must_wait` try the outbox's rule, and `it_keeps_its_keys_and_its_home_and_only_its_format_is_raised` the upgrade.
 
+## One such wait held up all
+
+An independent test found this on real processes, with one validator that downloads. Of 293 payments that stayed `pending`, only 50 needed a compact proof. The courier asked for the first of those again and again, and never went past it.
+
+Now it sets such a settlement aside (`large_proofs.rs`), and goes on with the next. What is aside stays pending and keeps its reserve, so the others cannot take the room for its compact proof.
+One task asks for the compact proofs, a slot at a time. Another offers the rest again every second with their page proofs, since those that went ahead may have left room. Nothing of this is on the disk: after a crash those payments are sent again.
+
+The cost is up to 64 MiB of memory. When that is used up, all settlements wait as before. `payments_whose_proofs_fit_do_not_wait_for_a_compact_proof_of_another` fails without the fix.
+
 ## What is left
+
+A payment whose page proof has no room still waits while fewer than f + 1 validators download the log, although one is promised to be enough. Fewer cannot sign a checkpoint, and to write the page proof all the same
+would take the room of others, who would then wait for a larger disk however many download. `one_validator_s_download_is_enough_for_those_whose_proofs_do_not_fit` is expected to fail, after it has shown that growing the disk ends the wait.
 
 One proof is reserved for each request, since an honest validator keeps its payments side by side. A liar can scatter them, and then each needs a compact proof of its own, of 1 to 4 KB where 256 bytes are reserved.
 Thousands of those can still use up a small disk. They then wait until old keys can be forgotten or the disk is grown (`nor_need_those_of_a_large_request_that_a_liar_has_scattered`, which is expected to fail).

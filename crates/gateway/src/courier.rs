@@ -17,13 +17,14 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tidelog_client::{Client, Saved, Saves};
-use tidelog_core::{Payment, Slot, ValidatorId, Validity};
+use tidelog_core::{Payment, Slot, Validity};
 use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 
 use crate::Refusal;
 use crate::copies::{Copies, Timing};
 use crate::dispatch::Dispatch;
+use crate::large_proofs::LargeProofs;
 use crate::metrics::Metrics;
 use crate::outbox::{Handle, NEVER_VALID, Outbox, Outcome, Settlement, Standing};
 use crate::pauses::Pauses;
@@ -32,6 +33,8 @@ use crate::pauses::Pauses;
 const PAUSE: Duration = Duration::from_millis(250);
 /// How often it asks how far the lookout has got, while it waits for that.
 const ASK_AGAIN: Duration = Duration::from_millis(20);
+/// How often settlements that wait for a compact proof are offered as they are.
+const OFFER_AGAIN: Duration = Duration::from_secs(1);
 /// Settlements that are handed to the outbox at once.
 const GROUP: usize = 256;
 
@@ -47,6 +50,7 @@ pub struct Courier {
     /// With connections of its own, so that a search never holds up receipts.
     pub searcher: Client,
     pub outbox: Handle,
+    pub large_proofs: LargeProofs,
     pub pauses: Pauses,
     pub settings: Settings,
     pub metrics: Metrics,
@@ -93,6 +97,8 @@ impl Courier {
     }
 
     async fn deliver(&self) -> Result<Infallible, Refusal> {
+        // Their payments are still pending, and so are sent again.
+        self.large_proofs.clear();
         let (earlier, sealer) = self.outbox.call(|it, _| Ok((it.unsettled(), it.sealer()))).await?;
         let sent_before = earlier.len() as u64;
         let (sender, saves) = self.client.pipeline();
@@ -106,6 +112,8 @@ impl Courier {
             failure = self.receive(saves, sent_before, &dispatch, &queues) => failure,
             failure = self.resend(to_resend, &queues) => failure,
             failure = self.search(to_search) => failure,
+            failure = self.settle_large() => failure,
+            failure = self.offer_large_again() => failure,
         }
     }
 
@@ -205,79 +213,124 @@ impl Courier {
     }
 
     /// While the disk has no room it waits, and so no further receipts pile up in memory.
+    /// What needs a compact proof is only set aside, for [`settle_large`](Self::settle_large).
     pub async fn settle(&self, settlements: Vec<Settlement>) -> Result<(), Refusal> {
         let (mut rest, mut has_waited) = (settlements, false);
-        let (mut witness, mut has_failed) = (self.searcher.home(), false);
         loop {
-            let metrics = self.metrics.clone();
-            let call =
-                move |outbox: &mut Outbox, now| settle_what_fits(outbox, rest, now, &metrics);
-            let Some((obstacle, left)) = self.outbox.call(call).await? else { return Ok(()) };
+            let Left { large, no_room } = self.offer(rest).await?;
+            for (slot, settlement) in large {
+                self.large_proofs.add(slot, settlement).await;
+            }
+            let Some((refusal, left)) = no_room else { return Ok(()) };
             rest = left;
-            let refusal = match obstacle {
-                Obstacle::NoRoom(refusal) => refusal,
-                // After a failure it is offered again as it is, since room may have come meanwhile.
-                Obstacle::LargeProof(slot) => {
-                    if let Err(error) = self.compact_proofs(&mut rest, slot, witness).await {
-                        pause("get a compact proof", &error, &mut has_failed).await;
-                        witness = self.searcher.another(witness);
-                    }
-                    continue;
-                }
-            };
-            if !std::mem::replace(&mut has_waited, true) {
-                tracing::warn!(
-                    "payments stay pending until their proofs have room; grow the disk, or wait for --keep-hours"
-                );
-            }
-            // No key can be forgotten before a stamping, and `send` may be held up by this very wait.
-            // What is stamped here is sent when the courier starts again.
-            if refusal == Refusal::Busy && self.stamp().await?.is_some_and(|it| !it.is_empty()) {
-                return Err(refusal);
-            }
-            sleep(PAUSE).await;
+            self.wait_for_room(refusal, &mut has_waited).await?;
         }
     }
 
-    /// Gives compact proofs to all of `settlements` that are in `slot`, by one download of it.
-    async fn compact_proofs(
-        &self,
-        settlements: &mut [Settlement],
-        slot: Slot,
-        witness: ValidatorId,
-    ) -> Result<(), tidelog_client::Error> {
-        let whole = self.searcher.compact_slot(witness, slot).await?;
-        settlements.iter_mut().for_each(|settlement| settlement.prove_by(&whole));
+    /// Settles what is set aside, a slot at a time. Each is first offered as it is, since room may have come.
+    async fn settle_large(&self) -> Result<Infallible, Refusal> {
+        let (mut witness, mut has_failed, mut has_waited) = (self.searcher.home(), false, false);
+        loop {
+            let mut group = self.large_proofs.take().await;
+            let mut left = self.offer(std::mem::take(&mut group.settlements)).await?;
+            if !left.large.is_empty() {
+                match self.searcher.compact_slot(witness, group.slot).await {
+                    Ok(whole) => {
+                        let mut all = left.into_settlements();
+                        all.iter_mut().for_each(|settlement| settlement.prove_by(&whole));
+                        drop(whole);
+                        left = self.offer(all).await?;
+                        has_failed = false;
+                    }
+                    Err(error) => {
+                        let what = "get a compact proof, for which f + 1 validators must download the log; \
+                                    a larger disk needs none";
+                        pause(what, &error, &mut has_failed).await;
+                        witness = self.searcher.another(witness);
+                    }
+                }
+            }
+            if let Some((refusal, _)) = &left.no_room {
+                self.wait_for_room(refusal.clone(), &mut has_waited).await?;
+            }
+            group.settlements = left.into_settlements();
+            self.large_proofs.put_back(group);
+        }
+    }
+
+    /// Those that went ahead may have left room for page proofs. A slot's turn in `settle_large` would come too
+    /// late for that, since each try there can take many seconds to fail.
+    async fn offer_large_again(&self) -> Result<Infallible, Refusal> {
+        loop {
+            sleep(OFFER_AGAIN).await;
+            for _ in 0..self.large_proofs.slots() {
+                let Some(mut group) = self.large_proofs.try_take() else { break };
+                let left = self.offer(std::mem::take(&mut group.settlements)).await?;
+                group.settlements = left.into_settlements();
+                self.large_proofs.put_back(group);
+            }
+        }
+    }
+
+    async fn offer(&self, settlements: Vec<Settlement>) -> Result<Left, Refusal> {
+        let metrics = self.metrics.clone();
+        self.outbox
+            .call(move |outbox, now| settle_what_fits(outbox, settlements, now, &metrics))
+            .await
+    }
+
+    async fn wait_for_room(&self, refusal: Refusal, has_waited: &mut bool) -> Result<(), Refusal> {
+        if !std::mem::replace(has_waited, true) {
+            tracing::warn!(
+                "payments stay pending until their proofs have room; grow the disk, or wait for --keep-hours"
+            );
+        }
+        // No key can be forgotten before a stamping, and `send` may be held up by this very wait.
+        // What is stamped here is sent when the courier starts again.
+        if refusal == Refusal::Busy && self.stamp().await?.is_some_and(|it| !it.is_empty()) {
+            return Err(refusal);
+        }
+        sleep(PAUSE).await;
         Ok(())
     }
 }
 
-/// Why a settlement was not written.
-#[derive(Debug, PartialEq)]
-enum Obstacle {
-    NoRoom(Refusal),
-    /// It needs a compact proof, of this slot.
-    LargeProof(Slot),
+/// The settlements that were not written.
+#[derive(Default)]
+struct Left {
+    /// Each needs a compact proof, of this slot.
+    large: Vec<(Slot, Settlement)>,
+    /// All from the first that finds no room, and why that is.
+    no_room: Option<(Refusal, Vec<Settlement>)>,
 }
 
-/// Returns the settlements from the first that finds no room, and why that is.
-/// The others are counted here, so that the metric has them before their answers go out.
+impl Left {
+    fn into_settlements(self) -> Vec<Settlement> {
+        let large = self.large.into_iter().map(|(_, settlement)| settlement);
+        large.chain(self.no_room.into_iter().flat_map(|(_, rest)| rest)).collect()
+    }
+}
+
+/// Those that are written are counted here, so that the metric has them before their answers go out.
 fn settle_what_fits(
     outbox: &mut Outbox,
     mut settlements: Vec<Settlement>,
     now: u64,
     metrics: &Metrics,
-) -> Result<Option<(Obstacle, Vec<Settlement>)>, Refusal> {
+) -> Result<Left, Refusal> {
     outbox.advance(now)?;
+    let mut left = Left::default();
     for (at, settlement) in settlements.iter().enumerate() {
         if let Some(slot) = settlement.slot_of_pages()
             && outbox.needs_compact_proof(settlement)?
         {
-            return Ok(Some((Obstacle::LargeProof(slot), settlements.split_off(at))));
+            left.large.push((slot, settlement.clone()));
+            continue;
         }
         match outbox.settle(settlement.clone(), now) {
             Err(refusal @ (Refusal::Full | Refusal::Busy)) => {
-                return Ok(Some((Obstacle::NoRoom(refusal), settlements.split_off(at))));
+                left.no_room = Some((refusal, settlements.split_off(at)));
+                break;
             }
             settled => settled?,
         }
@@ -290,7 +343,7 @@ fn settle_what_fits(
             counter.inc_by(settlement.count() as u64);
         }
     }
-    Ok(None)
+    Ok(left)
 }
 
 async fn find_head<F>(ask: impl Fn() -> F) -> Slot
@@ -344,9 +397,9 @@ mod tests {
 
         let both = [small, vec![0; 2_000_000].into()].map(|it| Settlement::expired(vec![it]));
         let metrics = Metrics::new(limits);
-        let (obstacle, left) =
-            settle_what_fits(&mut outbox, both.into(), 0, &metrics).unwrap().unwrap();
-        assert_eq!(obstacle, Obstacle::NoRoom(Refusal::Full));
+        let (refusal, left) =
+            settle_what_fits(&mut outbox, both.into(), 0, &metrics).unwrap().no_room.unwrap();
+        assert_eq!(refusal, Refusal::Full);
         assert_eq!((left.len(), metrics.expired.get()), (1, 1));
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::Error;
 use crate::courier::{Courier, Settings};
+use crate::large_proofs::LargeProofs;
 use crate::lookout::Lookout;
 use crate::metrics::Metrics;
 use crate::outbox::{Assurance, Handle, Limits, Outbox};
@@ -100,7 +101,8 @@ impl Gateway {
             metrics: metrics.clone(),
         };
         let (searcher, pauses) = (client.separate(), Pauses::new());
-        let courier = Courier { searcher, client, outbox, pauses, settings, metrics };
+        let large_proofs = LargeProofs::new();
+        let courier = Courier { searcher, client, outbox, large_proofs, pauses, settings, metrics };
         Ok(Self { listener, shared, courier, lookout })
     }
 

@@ -18,6 +18,7 @@ mod dispatch;
 mod error;
 mod gateway;
 mod hold;
+mod large_proofs;
 mod lookout;
 mod metrics;
 pub mod outbox;

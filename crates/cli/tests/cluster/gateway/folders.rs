@@ -37,16 +37,6 @@ async fn copied_in(cluster: Cluster) -> Cluster {
     cluster
 }
 
-fn with_one_that_downloads() -> Cluster {
-    let mut cluster = Cluster::created(4);
-    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
-        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
-        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
-    }
-    cluster.start_all();
-    cluster
-}
-
 async fn is_turned_away(app: &App, key: &str) {
     is_refused(app, key, OUTDATED).await;
     app.pay("before", "", "10").await;

@@ -54,6 +54,17 @@ pub fn tampered(tamper: impl Tamper + 'static) -> (Cluster, oneshot::Sender<()>)
     (cluster, stop)
 }
 
+/// A running cluster in which all but validator 0 only vote.
+pub fn with_one_that_downloads() -> Cluster {
+    let mut cluster = Cluster::created(4);
+    for config in (1..4).map(|node| format!(".tidelog/node-{node}/node.toml")) {
+        cluster.edit(&config, "\ndata = ", "\nvote_only = true\ndata = ");
+        cluster.edit(&config, "[limits]", "[limits]\nwhole_log_mb = 1024");
+    }
+    cluster.start_all();
+    cluster
+}
+
 /// Opens or makes "outbox".
 pub fn opened(cluster: &Cluster) -> Outbox {
     let (folder, id) = (cluster.path("outbox"), committee(cluster).id());
