@@ -31,6 +31,8 @@ It cut every attempt of a read to half of the timeout, to leave time for a secon
 An answer that needed more than half, to begin or to arrive, timed out beside a spare that hung or refused. And a follower stayed for ever with a validator that withheld the log,
 since the honest one was slow to begin. Now no attempt is cut short: `grace.py` only decides which time is not counted.
 
+A further independent test found that after a turn that two liars had wasted, the log seemed idle, and the sound validator was left without being asked. A look back then timed out. It is now asked first.
+
 ## Test
 
 `clients/python/tests/test_hung_spares.py` and `test_slow_answers.py`.
@@ -50,6 +52,9 @@ and not counting f attempts would make a short timeout meaningless. Asking sever
 
 An answer that needs more than the fourth attempt, which has 80 s, still times out beside a hung spare. Without that limit it arrives, but then a liar that floods
 can hold the call for days where it used to fail. `test_an_answer_that_takes_minutes_arrives_beside_a_hung_spare` shows it.
+
+That test also found a follower that never got a page of 30 s, beside a validator that was cut off. The other's empty page ends the call, and the next call begins with 20 s again. To keep the earned time across calls
+would let a liar that floods earn long attempts while the log is idle, so it was not built. `test_a_page_that_needs_two_attempts_arrives_beside_a_validator_that_is_behind` shows it.
 
 Two things cost only time. A spare that sends a byte now and then is not silent, and holds a reader for 20 s at each of its turns.
 On a thin link, a hung spare is waited for between the attempts of the sound validator, so a page that takes 45 s arrives after 205 s.

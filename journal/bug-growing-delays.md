@@ -15,7 +15,7 @@ The answer still has to name that request and its question (R10), and is checked
 `sim/tests/stories/growing_delays.rs`. The batches now come within 142 s, and the gap and its batches within 182 s. Both stories failed without the fix.
 
 An answer for blocks could still be timed to come in the pause between two rounds, where it was dropped. Since [the next peer is asked while one has stalled](bug-search-that-waited-for-a-dead-peer.md), long rounds have no such pause.
-`it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows that. Its scheduler delivered only in those pauses, so it now also delivers once the time has grown eightfold. It still fails on the earlier code.
+`it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows that. Its scheduler delivered only in those pauses, so it now also delivers once the time has grown eightfold. It still fails on the earlier code. An independent review found it as strict against that bug, but on the present code its last delivery comes at no chosen moment.
 
 ## What is left
 By reasoning, a scheduler that picks the moment of each late answer can still have the one open request spent, each time, on what that peer does not have.

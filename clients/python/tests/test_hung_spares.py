@@ -104,3 +104,39 @@ def test_a_spare_that_has_proved_to_be_only_slow_keeps_its_turns():
     while spares.patience("slow", lambda: True, 20) is None:
         assert time.monotonic() < deadline
     assert spares.patience("slow", lambda: True, 20) == 20
+
+
+def test_after_a_turn_that_brought_nothing_the_first_validator_is_asked_again(monkeypatch):
+    asked = []
+
+    def answer(name: str, page: int, next_turn: float):
+        asked.append(name)
+        monkeypatch.setattr(log, "TURN_SECONDS", next_turn)
+        return slowly(slots(page), 0.1)
+
+    monkeypatch.setattr(log, "TURN_SECONDS", LONG_SECONDS)
+    with (
+        port(lambda _: answer("own", 1, -1)) as own,
+        port(lambda _: answer("liar", 0, LONG_SECONDS)) as liar,
+    ):
+        monkeypatch.setattr(silences, "PROMPT_SECONDS", LONG_SECONDS)
+        assert len([*islice(follow(own, liar), 3)]) == 3
+    assert asked == ["own", "liar", "own"]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: an empty page takes the earned time away")
+def test_a_page_that_needs_two_attempts_arrives_beside_a_validator_that_is_behind(monkeypatch):
+    monkeypatch.setattr(log, "TURN_SECONDS", LONG_SECONDS)
+    monkeypatch.setattr(servers, "ATTEMPT_SECONDS", 1)
+
+    def thin(_):
+        yield OK
+        for _ in range(15):
+            yield b" " * 10_000
+            time.sleep(0.1)
+        yield json.dumps({"topic_pages": [{}]}).encode()
+
+    with port(thin) as own, port(lambda _: slots(0)) as behind:
+        pages, deadline = follow(own, behind), time.monotonic() + 15
+        while not next(pages):
+            assert time.monotonic() < deadline

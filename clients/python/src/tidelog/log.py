@@ -84,7 +84,8 @@ def scan(
         if is_turn and servers.choose({}) != asked:
             # The time that another has wasted is not taken from this one's turn.
             turned = time.monotonic()
-        is_idle = not page and time.monotonic() > changed + IDLE_SECONDS
+        # After a turn that brought nothing, the one from before is asked before it can be left.
+        is_idle = not page and not is_turn and time.monotonic() > changed + IDLE_SECONDS
         if page:
             yield page if until is None else page[: until - slot]
             slot += len(page)
