@@ -212,6 +212,7 @@ still open are in the README's [known issues](../README.md#known-issues).
 - [An earlier release would open a folder whose packs it cannot read](bug-way-back-to-an-earlier-release.md)
 - [Restoring crawled when the peers' disks were slow](bug-restoring-from-slow-disks.md)
 - [A start needed room that it could not make](bug-start-on-a-full-disk.md)
+- [A validator stayed halted if its bucket had failed a start on a full disk](bug-halted-after-the-bucket-was-back.md)
 - [A start on a full disk archived before it had shut earlier releases out](bug-way-back-from-a-full-disk.md)
 - [A start on a full disk deleted a segment before its manifest said so](bug-segment-deleted-before-its-manifest.md)
 - [Reads that failed now and then kept the cue away for good](bug-pass-that-never-ends.md)

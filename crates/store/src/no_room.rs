@@ -59,7 +59,7 @@ fn thin_in_a_view(
         let view = Arc::new(ScratchDisk::over(disk.clone()));
         let (store, _) = Store::open_once(view, archive.clone(), settings)?;
         // A loss must be durable before anything is deleted, and the view's list of them is not.
-        let is_done = store.log().thin()? && store.losses.search_wanted().is_none();
+        let is_done = store.log().thin(&store.reserve)? && store.losses.search_wanted().is_none();
         Ok(is_done.then(|| store.log().thinned_below()))
     })
 }

@@ -2,7 +2,8 @@
 //!
 //! A start writes before it deletes, and so does thinning. So while the validator runs it keeps some
 //! room from all use, its own too. A start gives that up, opens the stores, thins the log if the disk is
-//! short of room, and takes the reserve back before anything else is written.
+//! short of room, and takes the reserve back before anything else is written. If the archive fails
+//! that start, maintenance thins later, and [borrows](Reserve::lend_to) the reserve for each deletion.
 //!
 //! The reserve must not itself be what halts a validator. So it grows only into room that is plentiful,
 //! and a start on a tight disk takes back no more than it has found.
@@ -15,6 +16,8 @@ use crate::{Result, WholeLog, disk::Files};
 const MOST_BYTES: u64 = 50_000_000;
 /// The reserve grows in such steps with the stores, since a start copies no more than they hold.
 const STEP_BYTES: u64 = 1_000_000;
+/// Enough to write down that a segment is deleted.
+const LEAST_BYTES: u64 = 100_000;
 
 pub(crate) struct Reserve {
     files: Files,
@@ -43,20 +46,41 @@ impl Reserve {
     /// Thins `log` until the disk has room for the reserve and as much again, or until it cannot. Without
     /// that margin, the first votes would take the room that further thinning needs.
     pub fn make_room(&self, stored: u64, log: &WholeLog) -> Result<()> {
+        let mut taken_back = self.given_up.min(needed_for(stored));
         while log.is_crowded() {
             let trial = self.files.reserve(2 * needed_for(stored));
             self.files.free_reserve()?;
-            // Maintenance repeats a thinning that fails, and reports it.
-            if !trial.is_err_and(|error| error.is_for_want_of_room()) || log.thin().is_err() {
+            if !trial.is_err_and(|error| error.is_for_want_of_room()) {
+                break;
+            }
+            if log.thin(self).is_err() {
+                // Maintenance repeats it and reports it, but by then votes may have taken all room.
+                taken_back = taken_back.max(LEAST_BYTES);
                 break;
             }
         }
-        let taken_back = self.given_up.min(needed_for(stored));
         if taken_back > 0 && self.files.reserve(taken_back).is_ok() {
             *self.kept.lock() = taken_back;
         }
         self.grow(stored);
         Ok(())
+    }
+
+    /// Does `work`, and if that lacks room, once more with the room of the reserve. Any writer can take
+    /// that room meanwhile, so `work` must be short, and never wait for the archive.
+    pub fn lend_to(&self, work: impl Fn() -> Result<()>) -> Result<()> {
+        match work() {
+            Err(error) if error.is_for_want_of_room() => {}
+            outcome => return outcome,
+        }
+        let mut kept = self.kept.lock();
+        let lent = self.files.free_reserve()?;
+        let outcome = work();
+        if lent > 0 && self.files.reserve(lent).is_err() {
+            // So it grows again once room is plentiful.
+            *kept = 0;
+        }
+        outcome
     }
 }
 

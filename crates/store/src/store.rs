@@ -58,7 +58,7 @@ pub struct Store {
     /// Where the packs of the archive ended at the opening, once it has said so.
     pub(crate) inherited_below: OnceLock<Slot>,
     pub(crate) release: Release,
-    reserve: Reserve,
+    pub(crate) reserve: Reserve,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
     restored: Restored,
@@ -407,10 +407,13 @@ impl Store {
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
                 self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
-                self.survey.step(self)
-                    | unless_archive(self.chunks.sweep(&self.packs))?
-                    | unless_archive(self.log.thin())?
-                    | unless_archive(self.log.adopt(&self.blocks, turns))?
+                let surveyed = self.survey.step(self);
+                // A sweep that fails for want of room must not keep thinning from making some.
+                let swept = unless_archive(self.chunks.sweep(&self.packs));
+                surveyed
+                    | unless_archive(self.log.thin(&self.reserve))?
+                    | swept?
+                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?
             }
         };
         self.losses.save()?;

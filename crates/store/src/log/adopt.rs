@@ -9,7 +9,7 @@ use std::ops::Range;
 use tidelog_core::Slot;
 
 use super::{Archived, WholeLog};
-use crate::{Blocks, Result, Turns, format::Draft};
+use crate::{Blocks, Result, Turns, format::Draft, reserve::Reserve};
 
 /// The most slots that one piece of maintenance reads.
 const SLOTS_AT_ONCE: u64 = 4096;
@@ -55,15 +55,20 @@ impl WholeLog {
     }
 
     /// Adopts the next slots if the archive has them, and says whether to call again at once.
-    pub(crate) fn adopt(&self, blocks: &Blocks, turns: &mut dyn Turns) -> Result<bool> {
+    pub(crate) fn adopt(
+        &self,
+        blocks: &Blocks,
+        reserve: &Reserve,
+        turns: &mut dyn Turns,
+    ) -> Result<bool> {
         let Some(left) = self.left_to_adopt() else { return Ok(false) };
         let slots = left.start..left.end.min(left.start.plus(SLOTS_AT_ONCE));
         let mut outcome = Ok(false);
         if slots.start <= self.len() {
             // Retrieval is waiting for these slots, so a pause would help nobody.
-            outcome = self.adopt_some(slots, blocks);
+            outcome = self.adopt_some(slots, blocks, reserve);
         } else if turns.is_open() {
-            turns.take(&mut || outcome = self.adopt_some(slots.clone(), blocks));
+            turns.take(&mut || outcome = self.adopt_some(slots.clone(), blocks, reserve));
         } else {
             return Ok(false);
         }
@@ -71,7 +76,7 @@ impl WholeLog {
         outcome
     }
 
-    fn adopt_some(&self, slots: Range<Slot>, blocks: &Blocks) -> Result<bool> {
+    fn adopt_some(&self, slots: Range<Slot>, blocks: &Blocks, reserve: &Reserve) -> Result<bool> {
         let first = slots.start;
         match self.kept(first, blocks)? {
             Kept::Unknown => return Ok(false),
@@ -83,7 +88,7 @@ impl WholeLog {
         // So does the first segment even if it is empty, since the rows of adopted slots name it.
         let has_first_segment = self.extent.lock().first_segment == 0;
         if has_first_segment || self.thinned_below() < first {
-            return self.thin_oldest().map(|()| true);
+            return self.thin_oldest(reserve).map(|()| true);
         }
         let (mut sound, mut bytes) = (Vec::new(), 0);
         for slot in (first.0..slots.end.0).map(Slot) {

@@ -245,6 +245,7 @@ impl Appender {
         let closed = self.series.manifest.state;
         let mut extent = log.extent.lock();
         extent.len = self.len();
+        extent.last_segment = self.series.manifest.last;
         extent.bytes = closed.bytes.saturating_add(self.series.last_size());
         extent.thinned_below = closed.thinned_below;
         Ok(())
@@ -282,9 +283,23 @@ impl Appender {
         Ok(self.series.manifest.first)
     }
 
-    /// Deletes the oldest segment, whose content is in the archive.
-    pub fn delete_first(&mut self, log: &WholeLog, thinned_below: Slot) -> Result<()> {
+    /// Writes the manifest anew.
+    pub fn save(&mut self) -> Result<()> {
+        self.series.save()
+    }
+
+    /// Deletes `segment`, whose content is in the archive, if it is the oldest and is closed. So the same
+    /// call can be repeated after an error, which may have come after the deletion.
+    pub fn delete_first(
+        &mut self,
+        log: &WholeLog,
+        segment: u32,
+        thinned_below: Slot,
+    ) -> Result<()> {
         let manifest = &mut self.series.manifest;
+        if manifest.first != segment || manifest.last == segment {
+            return Ok(());
+        }
         manifest.note_thinning(&log.files, thinned_below)?;
         log.extent.lock().first_segment = manifest.first + 1;
         self.series.delete_first()?;

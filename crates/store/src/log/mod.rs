@@ -149,6 +149,8 @@ struct Extent {
     len: Slot,
     /// The segments below are in the archive.
     first_segment: u32,
+    /// The segments below are written no more.
+    last_segment: u32,
     thinned_below: Slot,
     bytes: u64,
     /// The slots whose frames could not be read. A copy would not help an unreadable row.
@@ -174,8 +176,8 @@ pub struct WholeLog {
     /// The edge over the slots that this process knows to be durable. It outlives a writer that fails.
     synced: Mutex<Option<Edge>>,
     writer: Writer<Appender>,
-    /// Held throughout a thinning.
-    thinning: Mutex<()>,
+    /// Held throughout a thinning. It says whether the last one had no room to delete its segment.
+    thinning: Mutex<bool>,
     adoption: Mutex<Adoption>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Chunk, Encoding, Header, Leaf, Recoding, Slot};
 
-use super::{FOLDER, LogEntry, WholeLog};
+use super::{Appender, Extent, FOLDER, LogEntry, WholeLog};
 use crate::{
     Result, Retention, Settings,
     format::{Draft, Location, segment_path},
     losses::Loss,
+    reserve::Reserve,
 };
 
 /// A slot of the whole log as the archive has it.
@@ -100,16 +101,21 @@ impl WholeLog {
     }
 
     /// Moves the oldest segment to the archive if the log is crowded, and says whether it did.
-    pub(crate) fn thin(&self) -> Result<bool> {
+    pub(crate) fn thin(&self, reserve: &Reserve) -> Result<bool> {
         if !self.is_crowded() {
             return Ok(false);
         }
-        self.thin_oldest().map(|()| true)
+        self.thin_oldest(reserve).map(|()| true)
     }
 
-    pub(super) fn thin_oldest(&self) -> Result<()> {
-        let _alone = self.thinning.lock();
-        let segment = self.write(|appender| appender.close_first(self))?;
+    pub(super) fn thin_oldest(&self, reserve: &Reserve) -> Result<()> {
+        let mut lacked_room = self.thinning.lock();
+        if *lacked_room {
+            // The segment is not uploaded again until its deletion can be written down.
+            reserve.lend_to(|| self.losses.save().and_then(|()| self.write(Appender::save)))?;
+            *lacked_room = false;
+        }
+        let segment = self.oldest_closed()?;
         let archived: BTreeMap<_, _> = Location::scan::<LogEntry>(&self.files, FOLDER, segment)?
             .map(|(_, entry)| (entry.leaf.slot, Archived::of(entry, &self.settings)))
             .collect();
@@ -119,8 +125,22 @@ impl WholeLog {
             // It may also have held the repairs of older slots, which the audit does not go back to.
             self.losses.add(Loss::Unknown);
         }
-        self.losses.save()?;
-        self.write(|appender| appender.delete_first(self, thinned_below))
+        let deleted = reserve.lend_to(|| {
+            self.losses.save()?;
+            self.write(|appender| appender.delete_first(self, segment, thinned_below))
+        });
+        *lacked_room = deleted.as_ref().is_err_and(|error| error.is_for_want_of_room());
+        deleted
+    }
+
+    /// The oldest segment, which is written no more. After a failed append the writer may need room to
+    /// recover, but gets none of the reserve yet: while the archive is down, appends would use that up.
+    fn oldest_closed(&self) -> Result<u32> {
+        self.write(|appender| appender.close_first(self)).or_else(|error| {
+            let Extent { first_segment, last_segment, .. } = *self.extent.lock();
+            let is_closed = error.is_for_want_of_room() && first_segment < last_segment;
+            is_closed.then_some(first_segment).ok_or(error)
+        })
     }
 
     /// Lists for repair the slots that `segment` should have held and did not, and returns the

@@ -7,7 +7,7 @@ use tidelog_store::{Archive, Disk, FolderDisk, Result, Settings, Store};
 
 use crate::{
     history::{History, record, settings},
-    machine::{Machine, produce, tidy},
+    machine::{Machine, archive_step, produce, tidy},
     whole_log::BUDGET,
 };
 
@@ -342,4 +342,95 @@ fn but_it_deletes_nothing_and_piles_up_no_copies_if_no_pack_can_be_read() {
     (0..5).for_each(|_| assert!(start_with_a_budget(&machine, bucket.archive.clone()).is_err()));
     assert_eq!(machine.files_in("log/0"), before);
     assert_eq!(bucket.files_in(&pack), [pack.clone(), format!("{pack}-2")]);
+}
+
+/// Starts while the bucket is down, and then finds no room left for a vote. The bucket is then back.
+fn halted_by_a_start_without_its_bucket(machine: &Machine) -> (Store, Machine) {
+    let bucket = Machine::new(settings());
+    bucket.archive.set_down(true);
+    let store = start_with_a_budget(machine, bucket.archive.clone()).unwrap();
+    machine.disk.leave_room(0);
+    store.commit(&record("any", "thing")).unwrap_err();
+    bucket.archive.set_down(false);
+    (store, bucket)
+}
+
+fn assert_resumes(store: &Store, history: &History) {
+    (0..100).for_each(|_| drop(archive_step(store)));
+    store.reopen().unwrap();
+    assert_goes_on(store, history);
+}
+
+#[test]
+fn a_validator_whose_bucket_failed_its_start_resumes_once_that_is_back() {
+    let (machine, history) = filled();
+    let reserve = machine.disk.snapshot().free_reserve().unwrap();
+    let (store, _) = halted_by_a_start_without_its_bucket(&machine);
+    assert_resumes(&store, &history);
+    assert_eq!(machine.disk.free_reserve().unwrap(), reserve);
+}
+
+#[test]
+fn so_does_one_that_had_no_reserve() {
+    let (machine, history) = without_a_reserve(filled());
+    machine.disk.leave_room(1_000_000);
+    let (store, _) = halted_by_a_start_without_its_bucket(&machine);
+    assert_resumes(&store, &history);
+}
+
+/// Whatever room an append has found, and however much its writer then needs to recover.
+#[test]
+fn so_does_one_whose_appends_have_failed_and_they_get_none_of_the_reserve() {
+    let (filled, history) = filled();
+    for room in (0..250_000).step_by(25_000) {
+        let machine = filled.snapshot();
+        let (store, bucket) = halted_by_a_start_without_its_bucket(&machine);
+        let reserve = machine.disk.snapshot().free_reserve().unwrap();
+        bucket.archive.set_down(true);
+        machine.disk.leave_room(room);
+        for _ in 0..3 {
+            store.log().append(&history.entries(60..62)).ok();
+            machine.disk.leave_room(0);
+            archive_step(&store).ok();
+        }
+        assert_eq!(machine.disk.snapshot().free_reserve().unwrap(), reserve);
+        bucket.archive.set_down(false);
+        assert_resumes(&store, &history);
+    }
+}
+
+#[test]
+fn a_power_cut_at_any_write_of_its_resuming_loses_nothing() {
+    let (filled, history) = filled();
+    for changes in 0.. {
+        let machine = filled.snapshot();
+        let (store, bucket) = halted_by_a_start_without_its_bucket(&machine);
+        let before = machine.disk.changes();
+        machine.disk.cut_power_after(changes);
+        (0..2).for_each(|_| drop(archive_step(&store)));
+        let has_ended = machine.disk.changes() <= before + changes;
+        machine.disk.power_cut();
+        assert_goes_on(&start_with_a_budget(&machine, bucket.archive.clone()).unwrap(), &history);
+        if has_ended {
+            assert!(store.health().thinned_below > Slot(0));
+            break;
+        }
+    }
+}
+
+#[test]
+fn a_segment_is_not_uploaded_again_while_there_is_no_room_to_delete_it() {
+    let (machine, history) = filled();
+    let (store, _) = halted_by_a_start_without_its_bucket(&machine);
+    machine.disk.free_reserve().unwrap();
+    machine.disk.leave_room(0);
+    let uploaded = || {
+        (0..20).for_each(|_| drop(archive_step(&store)));
+        store.health().archived_bytes
+    };
+    let once = uploaded();
+    assert!(once > 0);
+    assert_eq!(uploaded(), once);
+    machine.disk.leave_room(10_000);
+    assert_resumes(&store, &history);
 }

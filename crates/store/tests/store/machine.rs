@@ -108,6 +108,12 @@ pub fn tidy(store: &Store) -> Result<()> {
     Ok(())
 }
 
+/// Does one step of all the maintenance that reads the archive, and says whether there is more to do.
+pub fn archive_step(store: &Store) -> Result<bool> {
+    let has_more = store.maintain(Maintenance::Archive);
+    Ok(store.maintain(Maintenance::UnreadablePacks)? | has_more?)
+}
+
 /// The own chunk as a validator would serve it to the reader of a clean batch: stored, or else encoded from the whole batch.
 pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
     store.chunk(&batch.header, Slot(slot)).unwrap().map(Chunk::without_row_path).or_else(|| {
