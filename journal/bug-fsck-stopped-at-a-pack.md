@@ -11,7 +11,10 @@ After such a read it asks whether the archive answers at all. If so, the pack is
 It still stops if the archive is down or a folder cannot be listed, and so does a rebuild that needs the pack for a lost row of the index.
 
 ## Test
-`so_it_does_with_a_pack`, in the store's `fsck.rs`, for each pack of the log and of spilled chunks.
+`so_it_does_with_a_pack`, in the store's `fsck.rs`, for each pack of the log and of spilled chunks, and `but_it_gives_up_after_five_packs_in_a_row`.
 
 ## Cost
 Up to three more requests for each such pack. No format changes.
+
+`fsck` waits for the bucket's 30 s at each pack whose read hangs, where it used to end at the first. So it ends once five in a row have failed, says so, and exits with 1.
+The rest is then unchecked, and `--rebuild` lists nothing. Packs that hang among sound ones still take 30 s each.

@@ -24,3 +24,6 @@ In the store's `full_disk.rs`, `a_start_without_room_gets_past_a_pack_that_canno
 
 ## Cost
 See [the costs](../docs/results/fixes.md). No format changes.
+
+The pause between puts that come back wrong is kept in memory. A start with no room opens the stores anew at each try, up to twice a second, and so forgets it:
+while the bucket gives back wrong bytes, each try puts and reads the pack under three names. It deletes nothing meanwhile.

@@ -5,7 +5,13 @@
 //! that batches pass `check` (a mended one under its new root), that chunks fit their roots, and that
 //! the tree is that of the leaves.
 
-use std::{cell::RefCell, collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use rangemap::RangeSet;
 use serde::{Serialize, de::DeserializeOwned};
@@ -23,6 +29,8 @@ use crate::{
 
 /// How many failed reads are named.
 const NAMED_ERRORS: usize = 100;
+/// So many unreadable packs in a row end the check, since each read may hang for as long as the archive lets it.
+const FAILED_PACKS_IN_A_ROW: u32 = 5;
 
 /// What [`fsck`] found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -79,7 +87,7 @@ impl Inspection {
 }
 
 /// Reads every byte that a validator keeps. `progress` hears how many slots of how many are done.
-/// It fails if it cannot read what a start needs, or if the archive is down.
+/// It fails if it cannot read what a start needs, if the archive is down, or if five packs in a row cannot be read.
 pub fn fsck(
     disk: Arc<dyn Disk>,
     archive: Arc<dyn Archive>,
@@ -101,7 +109,7 @@ pub(crate) fn inspect(
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: matches!(found, Found::Intact(_)),
-        packs: store.packs.verify(|read| inspector.try_read(read).map(drop))?,
+        packs: inspector.packs()?,
         chunks: inspector.chunks()?,
         slots: store.log().len(),
         ..Inspection::default()
@@ -166,6 +174,23 @@ impl Inspector<'_> {
             errors.insert(error.to_string());
         }
         Ok(None)
+    }
+
+    /// Reads every pack, and says how many there are.
+    fn packs(&self) -> Result<u64> {
+        let in_a_row = Cell::new(0);
+        self.store.packs.verify(|read| {
+            in_a_row.set(if read.is_ok() { 0 } else { in_a_row.get() + 1 });
+            match read {
+                Err(Error::Archive { action, name, cause }) if in_a_row.get() >= FAILED_PACKS_IN_A_ROW => {
+                    let cause = io::Error::other(format!(
+                        "{cause}; that makes {FAILED_PACKS_IN_A_ROW} packs in a row, so the check ends unfinished"
+                    ));
+                    Err(Error::Archive { action, name, cause })
+                }
+                read => self.try_read(read).map(drop),
+            }
+        })
     }
 
     /// Checks every checksum of a series, also of frames that nothing refers to any more.

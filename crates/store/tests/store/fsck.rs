@@ -1,12 +1,12 @@
 //! `fsck`: what it finds beyond checksums, and that it changes nothing.
 
 use tidelog_core::{BlockNumber, Checkpoint, Digest, Slot};
-use tidelog_store::{Disk, LogEntry, Maintenance, ReadFault, Retention, Settings, Store, rebuild};
+use tidelog_store::{Disk, LogEntry, ReadFault, Retention, Settings, Store, rebuild};
 
 use crate::{
     faults::aged,
     history::{Dispersed, History, decide, record, settings, vote},
-    machine::{Machine, tidy},
+    machine::{Machine, archive_step, tidy},
     survey::{is_sound, maintain, restore},
     validator::Role,
     whole_log::{BUDGET, thinned},
@@ -179,6 +179,19 @@ fn so_it_does_with_a_pack() {
 }
 
 #[test]
+fn but_it_gives_up_after_five_packs_in_a_row() {
+    let (machine, _) = crate::cue::aged(Role::Thins, &crate::unreadable::history());
+    let packs = machine.files_in("archive/log/");
+    machine.archive.set_refusing(&[&packs[..4], &packs[5..6]].concat());
+    assert_eq!(machine.fsck().read_errors.len(), 5);
+
+    machine.archive.set_refusing(&packs);
+    let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
+    let error = tidelog_store::fsck(disk, archive, machine.settings, |_, _| ()).unwrap_err();
+    assert!(error.to_string().contains("5 packs in a row"), "{error}");
+}
+
+#[test]
 fn all_that_is_derived_is_rebuilt_without_any_peer() {
     let workload = Workload::new();
     let aged = aged(&workload);
@@ -270,7 +283,7 @@ fn found_damaged_by_fsck(history: &History) -> [Machine; 2] {
             let store = machine.open();
             store.blocks().backfill(&history.blocks[1..]).unwrap();
             store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
-            while store.maintain(Maintenance::Archive).unwrap() {}
+            while archive_step(&store).unwrap() {}
             machine.corrupt(folder, bytes);
             assert_eq!(machine.fsck().damaged_slots, [Slot(0)..Slot(1)]);
             machine
