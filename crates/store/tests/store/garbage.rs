@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tidelog_core::{BlockNumber, Digest, Slot};
-use tidelog_store::{Disk, Found, Held, Maintenance, Result, Settings, Store};
+use tidelog_store::{Disk, Found, Held, Result, Settings, Store};
 
 use crate::{
     history::{History, decide, record, settings, vote},
-    machine::Machine,
+    machine::{Machine, archive_step},
     own_copies::{Bewitched, CALM, Spell},
 };
 
@@ -136,7 +136,7 @@ fn real_damage_that_a_reopening_meets_is_listed_and_hides_nothing_that_is_writte
     running.add(3).unwrap();
     running.assert_has(&running.after_a_power_cut(""), 3, "");
 
-    (0..100).for_each(|_| drop(store.maintain(Maintenance::Archive)));
+    (0..100).for_each(|_| drop(archive_step(store)));
     assert!(store.chunk_losses() > 0);
     assert!(history.slots[..4].iter().any(|batch| !store.has_chunk(&batch.header)));
     assert_eq!(store.blocks().first_gap(), Some(BlockNumber(1)..BlockNumber(2)));
@@ -156,7 +156,7 @@ fn reopenings_that_read_only_garbage_leave_no_pile_of_empty_segments() {
     running.disk.cast(Spell::of_garbage(100, 0));
     for _ in 0..20 {
         running.reopen().ok();
-        running.store.maintain(Maintenance::Archive).ok();
+        archive_step(&running.store).ok();
     }
     let after = segments();
     running.disk.cast(CALM);

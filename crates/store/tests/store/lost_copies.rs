@@ -1,12 +1,12 @@
 //! A bad pack meets a second fault: it or its second copy is deleted, or the manifest is lost.
 
 use tidelog_core::Slot;
-use tidelog_store::{Disk, Held, Maintenance, Retention, Settings};
+use tidelog_store::{Disk, Held, Retention, Settings};
 
 use crate::{
     cue::{BLOCKS, STEPS_TO_SCRUB, aged, await_the_cue},
     history::History,
-    machine::Machine,
+    machine::{Machine, archive_step},
     second_copies::{grow, history, repaired, thinned},
     unreadable::{self, STEPS_TO_RETRY, rested, step_to_the_cue, steps},
     validator::{Role, Validator},
@@ -84,7 +84,7 @@ fn repairs_of_deleted_packs_are_read_back_though_the_manifest_was_lost() {
             if let Some(slot) = (0..log.len().0).find(is_lost) {
                 failures.push(format!("{} packs, {thinnings} thinnings: slot {slot}", lost.len()));
             }
-            store.maintain(Maintenance::Archive).unwrap();
+            archive_step(&store).unwrap();
         }
     }
     assert_eq!(failures, [""; 0]);

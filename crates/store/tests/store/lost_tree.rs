@@ -1,11 +1,11 @@
 //! The tree is whole again by the time of the cue, though the rows that it is made from were lost with it.
 
 use tidelog_core::Slot;
-use tidelog_store::{Disk, Maintenance, Settings, Store};
+use tidelog_store::{Disk, Settings, Store};
 
 use crate::{
     history::{History, decide, settings},
-    machine::{Machine, tidy},
+    machine::{Machine, archive_step, tidy},
 };
 
 const SLOTS: u64 = 80;
@@ -21,7 +21,7 @@ fn searched(log_budget: Option<u64>) -> (Machine, Store, History) {
     machine.disk.write("log/index", 0, &[0; 1000]).unwrap();
     machine.disk.write("log/tree", 0, &[0; 1000]).unwrap();
     let store = machine.open();
-    (0..20).for_each(|_| _ = store.maintain(Maintenance::Archive).unwrap());
+    (0..20).for_each(|_| _ = archive_step(&store).unwrap());
     (machine, store, history)
 }
 

@@ -1,8 +1,11 @@
 //! A reopening or a start that meets an old copy of a manifest, or of a whole folder.
 
-use tidelog_store::{Disk, Maintenance};
+use tidelog_store::Disk;
 
-use crate::{garbage::Running, machine::Machine};
+use crate::{
+    garbage::Running,
+    machine::{Machine, archive_step},
+};
 
 const FOLDERS: [&str; 3] = ["log", "blocks", "chunks"];
 
@@ -84,7 +87,7 @@ fn reopenings_without_the_newest_blocks_leave_no_pile_of_empty_segments() {
     let before = machine.files_in("blocks/0").len();
     for _ in 0..20 {
         running.reopen().unwrap();
-        running.store.maintain(Maintenance::Archive).ok();
+        archive_step(&running.store).ok();
     }
     assert!(machine.files_in("blocks/0").len() <= before + 1);
     (3..=6).for_each(|block| running.add(block).unwrap());

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tidelog_core::{BlockNumber, FullBlock, Slot, ValidatorId};
-use tidelog_store::{Held, Maintenance, ReadFault, Result, Store};
+use tidelog_store::{Held, ReadFault, Result, Store};
 
 use crate::{
     faults::{aged, finish, resume},
     history::{History, settings},
-    machine::{Machine, tidy},
+    machine::{Machine, archive_step, tidy},
     workload::Workload,
 };
 
@@ -139,7 +139,7 @@ fn the_alarm_names_the_file_and_ends_by_itself() {
     assert!(store.health().read_alarm.unwrap().starts_with("cannot read log/index: Too many open"));
 
     machine.disk.fail_reads(None);
-    store.maintain(Maintenance::Archive).unwrap();
+    archive_step(&store).unwrap();
     assert_eq!(store.health().read_alarm, None);
 }
 
@@ -187,7 +187,7 @@ fn a_block_that_could_not_be_read_once_does_not_hide_a_real_gap_for_good() {
     // It is in the cache when the pass after a start fails to read it.
     store.blocks().get(BlockNumber(1)).unwrap();
     machine.disk.fail_reads(Some(ReadFault::BadSector("blocks/0000000000".into(), 40..41)));
-    store.maintain(Maintenance::Archive).unwrap();
+    archive_step(&store).unwrap();
     assert_eq!(store.blocks().first_gap(), Some(BlockNumber(1)..BlockNumber(2)));
 
     machine.disk.fail_reads(None);

@@ -7,7 +7,7 @@ use crate::{
     forged_sums::{crc, slot_of},
     forgery::forge_pack,
     history::{History, decide, settings, thresholds, vote},
-    machine::{Machine, tidy},
+    machine::{Machine, archive_step, tidy},
 };
 
 const BLOCKS: usize = 40;
@@ -45,7 +45,7 @@ fn restore(store: &Store, history: &History) {
     store.log().append(&history.entries(0..history.slots.len() as u64)).unwrap();
     for _ in 0..100 {
         store.maintain(Maintenance::Chunks).unwrap();
-        store.maintain(Maintenance::Archive).unwrap();
+        archive_step(store).unwrap();
         let recalled =
             store.wanted_stand_ins().into_iter().map(|it| history.entry_with_chunks(it.0));
         store.keep_stand_ins(&Vec::from_iter(recalled)).unwrap();

@@ -26,7 +26,9 @@ impl Turns for Reads {
 }
 
 fn step(store: &Store, reads: u32) {
-    while store.maintain_in_turns(Maintenance::Archive, &mut Reads(reads)).unwrap() {}
+    while store.maintain_in_turns(Maintenance::Archive, &mut Reads(reads)).unwrap()
+        | store.maintain(Maintenance::UnreadablePacks).unwrap()
+    {}
 }
 
 fn with_a_bucket() -> (Machine, History) {

@@ -5,7 +5,7 @@ use tidelog_store::{Disk, Error, Held, LogEntry, Maintenance, Retention, Setting
 
 use crate::{
     history::{History, decide, settings},
-    machine::{Machine, tidy},
+    machine::{Machine, archive_step, tidy},
 };
 
 pub const BUDGET: u64 = 32_000;
@@ -146,7 +146,7 @@ fn after_a_start_maintenance_finds_damage_that_nobody_reads() {
 
     let store = machine.open();
     let found = || (store.log().first_damaged(), store.blocks().first_gap());
-    store.maintain(Maintenance::Archive).unwrap();
+    archive_step(&store).unwrap();
     assert_eq!(found(), (None, None), "one step is bounded");
     (0..2).for_each(|_| tidy(&store).unwrap());
     assert_eq!(found(), (Some(Slot(0)..Slot(1)), Some(BlockNumber(1)..BlockNumber(2))));
@@ -199,7 +199,7 @@ fn thinning_lists_a_slot_that_it_finds_damaged_and_later_thins_its_repair() {
         Machine { settings: Settings { log_budget: Some(0), ..machine.settings }, ..machine };
     let store = machine.open();
     // Once the pass that follows a start has been by.
-    store.maintain(Maintenance::Archive).unwrap();
+    archive_step(&store).unwrap();
     machine.corrupt("log/0", &history.slots[90].bytes);
     tidy(&store).unwrap();
     assert_eq!(store.log().first_damaged(), Some(Slot(90)..Slot(91)));
