@@ -56,4 +56,4 @@ And it stopped waiting once its own validator answered that it was starting, so 
 since a validator that is restoring its log may have the part that is wanted. If another has denied it, it then keeps to that one, whose failure is the one to report.
 `so_they_do_while_no_validator_answers` and `a_read_waits_for_its_own_validator_to_serve_and_else_ends_with_that_one_s_failure` fail without these.
 
-The cost: while a validator is down, a certificate that nobody admits fails only after the timeout, and so does any command while all are. A read whose only validator is restoring its log begins only after the timeout. The last search may end up to 5 s after that, and a command that finds its home late still has its whole timeout.
+The cost: while a validator is down, a certificate that nobody admits fails only after the timeout, and so does any command while all are. A read whose only validator is restoring its log, or was restarted and has no quorum, begins only after the timeout: an independent test measured 30 s, where it was 1. The last search may end up to 5 s after that, and a command that finds its home late still has its whole timeout.

@@ -46,3 +46,5 @@ Some waits are still silent, and can time out. They do not lengthen the wait for
 
 What a page has read and its `limit` leaves out is not charged, so one client at 100,000 bytes a second had 800 MB read a second. To count that as waste would slow honest readers with small limits, and was not built.
 `nor_does_a_limit_that_leaves_out_a_large_batch` is expected to fail.
+
+Nor is a batch charged in time that is read, dropped for want of memory, and read again. With batches of 3.7 MB, 250 readers that hung up still had up to 1 GB read, where it was 1.5, and their client then waited 78 to 94 s. No test has that case.
