@@ -140,3 +140,21 @@ def test_a_page_that_needs_two_attempts_arrives_beside_a_validator_that_is_behin
         pages, deadline = follow(own, behind), time.monotonic() + 15
         while not next(pages):
             assert time.monotonic() < deadline
+
+
+def test_a_liar_whose_empty_pages_take_a_whole_turn_is_left_for_the_next_in_the_list(monkeypatch):
+    monkeypatch.setattr(silences, "PROMPT_SECONDS", LONG_SECONDS)
+    monkeypatch.setattr(log, "TURN_SECONDS", LONG_SECONDS)
+
+    def slow_liar(_):
+        monkeypatch.setattr(log, "TURN_SECONDS", -1)
+        return slowly(slots(0), 0.1)
+
+    def other_liar(_):
+        monkeypatch.setattr(log, "TURN_SECONDS", LONG_SECONDS)
+        return slots(0)
+
+    with port(slow_liar) as first, port(lambda _: slots(1)) as honest, port(other_liar) as last:
+        # Every turn has bad luck.
+        monkeypatch.setattr(servers.Servers, "turn_to_any_other", lambda it: it.turn_to(last))
+        assert any(islice(follow(first, honest, last), 10))

@@ -84,8 +84,9 @@ def scan(
         if is_turn and servers.choose({}) != asked:
             # The time that another has wasted is not taken from this one's turn.
             turned = time.monotonic()
-        # After a turn that brought nothing, the one from before is asked before it can be left.
-        is_idle = not page and not is_turn and time.monotonic() > changed + IDLE_SECONDS
+        # A turn that brought nothing is not held against the one from before.
+        may_leave = is_idle or not is_turn
+        is_idle = not page and may_leave and time.monotonic() > changed + IDLE_SECONDS
         if page:
             yield page if until is None else page[: until - slot]
             slot += len(page)
