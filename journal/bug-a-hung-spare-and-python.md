@@ -31,7 +31,7 @@ It cut every attempt of a read to half of the timeout, to leave time for a secon
 An answer that needed more than half, to begin or to arrive, timed out beside a spare that hung or refused. And a follower stayed for ever with a validator that withheld the log,
 since the honest one was slow to begin. Now no attempt is cut short: `grace.py` only decides which time is not counted.
 
-A further independent test found that after a turn that two liars had wasted, the log seemed idle, and the sound validator was left without being asked. A look back then timed out. It is now asked first.
+A further independent test found that after a turn that two liars had wasted, the log seemed idle, and the sound validator was left without being asked. A look back then timed out. It is now asked first, unless its own last page was empty too: the next test showed that a liar whose empty pages each take a whole turn was otherwise left only by chance.
 
 ## Test
 

@@ -27,3 +27,6 @@ In the store's `full_disk.rs`, `a_validator_whose_bucket_failed_its_start_resume
 
 ## Cost
 See [the costs](../docs/results/fixes.md). No format changes.
+
+An independent test found that a program which keeps filling the disk takes nearly the whole reserve. That was judged the lesser harm: such a disk needs an operator anyway, and all resumed once there was room.
+To lend a small part first should cap that loss, and was not tried.
