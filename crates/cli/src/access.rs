@@ -5,7 +5,6 @@
 //! the rights that it needs, and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
-use tidelog_core::{Cluster, ValidatorId, Verifier};
+use tidelog_core::{Cluster, ValidatorId, Verifier, read_text};
 use tokio::time::{Instant, sleep};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
@@ -350,7 +349,7 @@ fn addresses_of_all(cluster: &Cluster) -> Vec<String> {
 }
 
 fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    read_text(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Adds what a user of the command line can do about `error`.

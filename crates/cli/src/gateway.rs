@@ -1,6 +1,5 @@
 //! `tidelog gateway`: the daemon through which a firm's applications pay and read.
 
-use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -9,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
-use tidelog_core::Validity;
+use tidelog_core::{Validity, read_text};
 use tidelog_gateway::outbox::{Assurance, Limits};
 use tidelog_gateway::{Config, Gateway, Listen, Settings};
 use tokio::signal::unix::{SignalKind, signal};
@@ -108,9 +107,8 @@ pub async fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = args.access.client(&cluster, options, &[Right::Submit, Right::Read], true).await?;
-    let read = |path: PathBuf| {
-        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
-    };
+    let read =
+        |path: PathBuf| read_text(&path).with_context(|| format!("cannot read {}", path.display()));
     let tls_pem = args.listen_identity.map(read).transpose()?;
     let token = args.listen_token_file.map(read).transpose()?.map(|it| it.trim().to_owned());
     let scheme = if tls_pem.is_some() { "https" } else { "http" };

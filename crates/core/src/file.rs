@@ -1,8 +1,11 @@
 //! Files that people edit. A refusal names the file, the key and the remedy.
 
 use std::fmt::Display;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::DeserializeOwned;
 
 /// Something is wrong with a file, and a person must put it right.
@@ -25,10 +28,26 @@ impl FileError {
     }
 }
 
+/// The text of `bytes` as UTF-8, without a byte order mark. If that mark says UTF-16, as Windows
+/// writes it, the text is converted. Without one, the bytes pass unchanged, and so do line endings.
+pub fn decode_text(bytes: impl Read) -> impl Read {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes)
+}
+
+/// Reads a whole file of text, in any form that [`decode_text`] knows. An error quotes none of it.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    decode_text(File::open(path)?).read_to_end(&mut bytes)?;
+    // UTF-16 without a byte order mark is valid UTF-8, with a zero in every other byte.
+    String::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).ok_or_else(|| {
+        io::Error::new(ErrorKind::InvalidData, "its encoding is unknown, so save it as UTF-8")
+    })
+}
+
 /// Reads a TOML file that holds no secret: an error quotes the line at fault. `if_missing` is the
 /// remedy when it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T, FileError> {
-    let text = std::fs::read_to_string(path)
+    let text = read_text(path)
         .map_err(|error| FileError::new(path, format!("cannot read it: {error}"), if_missing))?;
     toml::from_str(&text).map_err(|error| {
         FileError::new(path, error, "correct that line; docs/operations.md describes every key")

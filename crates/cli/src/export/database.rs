@@ -8,7 +8,7 @@ use std::error::Error as _;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use std::{env, fs, io};
+use std::{env, io};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use rustls::crypto::aws_lc_rs;
@@ -209,7 +209,8 @@ fn needs_tls(config: &Config, wanted: bool) -> bool {
 
 fn read(path: &Path) -> Result<String> {
     // As text, so that `is_passing` does not take it for a failure of the network.
-    fs::read_to_string(path).map_err(|error| anyhow!("cannot read {}: {error}", path.display()))
+    tidelog_core::read_text(path)
+        .map_err(|error| anyhow!("cannot read {}: {error}", path.display()))
 }
 
 fn certificates(path: &Path, pem: &str) -> Result<Vec<CertificateDer<'static>>> {

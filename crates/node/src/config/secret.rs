@@ -1,27 +1,28 @@
-//! Files that hold secrets: only their owner may read them, and no error quotes them.
+//! Files that hold secrets: only their owner and group may read them, and no error quotes them.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tidelog_core::FileError;
+use tidelog_core::{FileError, read_text};
 use tidelog_store::durable;
 
-/// Reads a TOML file of secrets, unless others can read it too.
+/// What a file of secrets may not permit. Its group may read it, since that is how Kubernetes and
+/// systemd hand a secret to a process that does not own it.
+const FORBIDDEN_MODES: u32 = 0o037;
+
+/// Reads a TOML file of secrets, unless its mode is too open.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let restore = "restore it from the backup of this validator's keys";
     let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), restore);
-    let mut file = File::open(path).map_err(unreadable)?;
-    let mode = file.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
-    if mode & 0o077 != 0 {
+    let mode = path.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
+    if mode & FORBIDDEN_MODES != 0 {
         let problem = format!("it holds secrets, but its mode is {mode:04o}");
         return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
     }
-    let mut text = String::new();
-    file.read_to_string(&mut text).map_err(unreadable)?;
+    let text = read_text(path).map_err(unreadable)?;
     toml::from_str(&text).map_err(|_| FileError::new(path, "it is not a file of keys", restore))
 }
 

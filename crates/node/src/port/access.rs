@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tidelog_core::Quota;
+use tidelog_core::{Quota, read_text};
 use tidelog_listener::{Access, Credential, Entry, Error, OPEN_SHARES, Tls, UnusablePem};
 
 use super::config::{ClientEntry, PortConfig, Right};
@@ -58,8 +58,8 @@ fn load_tls(chain: &Path, key: &Path, clients: &[Entry<Client>]) -> Result<Tls, 
         let path = if part == "key" { key } else { chain };
         PortError::Tls { key: part, path: path.to_owned(), problem }
     };
-    let read = |part, path| std::fs::read(path).map_err(|error| unusable(part, error.to_string()));
-    Tls::new(&read("certificate", chain)?, &read("key", key)?, clients)
+    let read = |part, path| read_text(path).map_err(|error| unusable(part, error.to_string()));
+    Tls::new(read("certificate", chain)?.as_bytes(), read("key", key)?.as_bytes(), clients)
         .map_err(|UnusablePem { part, problem }| unusable(part, problem))
 }
 

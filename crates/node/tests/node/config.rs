@@ -145,8 +145,56 @@ fn keys_of_another_cluster_are_refused() {
 #[test]
 fn a_key_file_that_others_can_read_is_refused() {
     let folder = Folder::new();
-    fs::set_permissions(folder.path("node/node.key"), Permissions::from_mode(0o644)).unwrap();
-    assert!(folder.refusal().remedy.starts_with("chmod 600 "));
+    for mode in [0o644, 0o604, 0o660] {
+        fs::set_permissions(folder.path("node/node.key"), Permissions::from_mode(mode)).unwrap();
+        assert!(folder.refusal().remedy.starts_with("chmod 600 "));
+    }
+}
+
+#[test]
+fn a_key_file_that_its_group_can_read_is_accepted() {
+    let folder = Folder::new();
+    for mode in [0o440, 0o640] {
+        fs::set_permissions(folder.path("node/node.key"), Permissions::from_mode(mode)).unwrap();
+        assert_eq!(folder.load().unwrap().id(), ValidatorId(2));
+    }
+}
+
+const FILES: [&str; 3] = ["node/node.toml", "cluster.toml", "node/node.key"];
+
+fn utf_16(text: &str, bytes: fn(u16) -> [u8; 2]) -> Vec<u8> {
+    text.encode_utf16().flat_map(bytes).collect()
+}
+
+#[test]
+fn files_as_windows_saves_them_give_the_same_configuration() {
+    let folder = Folder::new().edit("node/node.toml", "\"data\"", "\"données\"");
+    for name in FILES {
+        let text = fs::read_to_string(folder.path(name)).unwrap();
+        let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        for saved in [utf_16(&text, u16::to_le_bytes), utf_16(&text, u16::to_be_bytes), text.into()]
+        {
+            fs::write(folder.path(name), saved).unwrap();
+            let config = folder.load().unwrap();
+            assert_eq!(
+                (config.id(), config.data()),
+                (ValidatorId(2), &*folder.path("node/données"))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_file_in_an_unknown_encoding_is_refused_for_that() {
+    for name in FILES {
+        let folder = Folder::new();
+        let text = fs::read_to_string(folder.path(name)).unwrap();
+        for saved in [utf_16(&text, u16::to_le_bytes), [b"# caf\xe9\n", text.as_bytes()].concat()] {
+            fs::write(folder.path(name), saved).unwrap();
+            let refusal = folder.refusal();
+            assert!(refusal.path.ends_with(name) && refusal.problem.contains("UTF-8"), "{refusal}");
+        }
+    }
 }
 
 #[test]
