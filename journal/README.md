@@ -97,6 +97,36 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
 
+## An unreleased build
+
+These pages describe commit babd862, which was never released. Their reasoning and figures are true of that build, and
+the code, flags and documents that they name may not exist in this one. Of its work, the lab's real gateways have been brought back.
+
+| page | in short |
+| --- | --- |
+| [signers](signers.md) | A reader names whose word it takes that a topic is complete, and asks them itself to sign each block, since f + 1 validators cannot keep up. |
+| [late-readers](late-readers.md) | An outline in each batch's frame lets late payees catch up, and memos spare an exporter its look back. |
+| [cohorts](cohorts.md) | Each payment is also listed under its validity, so one tiny payment cannot force gigabytes of look back. No look back is repeated. |
+| [restoring-by-chunks](restoring-by-chunks.md) | A lost disk costs a kth of the log, and waits for nobody's download. Every voter keeps a share for ever, so releases and recodings are gone. |
+| [mirrors](mirrors.md) | Nodes with fast links and no vote download and serve the log, because mailboxes would double every owner's upload. |
+| [without-checkpoints](without-checkpoints.md) | A receipt in a liar's batch holds that whole batch, and a validator that only votes rebuilds one batch on demand, so neither waits for f + 1 downloads. |
+| [slack](slack.md) | Probing a full link cost more than downloading did. Links now keep 15% free, and are probed slowly. |
+| [loops-that-stay](loops-that-stay.md) | The simulator runs the real pacing. Each doubtful loop was switched off, and each had a case that got worse. |
+| [sealing-a-batch](sealing-a-batch.md) | Bytes times age replaces four loops. Eight instances at once help a good day and harm a bad one. |
+| [judging-by-receipts](judging-by-receipts.md) | A gateway goes by receipts alone, so a home that boasts, dawdles or keeps nothing costs little more than a dead one. |
+| [one-list-of-losses](one-list-of-losses.md) | Every store reports its losses to one durable list, because three of them each forgot some. An archive that outlives its disk counts. |
+| [a-share-for-each-peer](a-share-for-each-peer.md) | Bytes, processor time and a lane are charged to whoever spends them, in shares that are set from f, so that lies need not be chased one by one. |
+| [answering-from-any-receipt](answering-from-any-receipt.md) | A resent payment no longer waits for downloads, so a lost home costs 2 s of silence. An old key is two digests and a position. |
+| [old-and-copied-outboxes](old-and-copied-outboxes.md) | A few payments carry a seal with a MAC, by which a backup or a copy finds itself out. The outbox reads no date. |
+| [a-shared-outbox](a-shared-outbox.md) | Gateways share an outbox in PostgreSQL with a row for each key and all else by the group. Each write is one statement, and leases only save work. |
+| [gateways-under-faults](gateways-under-faults.md) | A validator that woke from a pause saved nothing for as long again, and a gateway's second failure cost 8 s. What a small gateway costs, and the cold start. |
+| [the-gateways-port](the-gateways-port.md) | Keys that every way carries unchanged, the validators' listener against strangers, prefixes in one space of keys, and an audit log that is written first. |
+| [late-results](late-results.md) | One task's failure was taken for another's, and split a clean batch. Tickets, an audit, and what it took for seeds to find it. |
+| [measuring-through-gateways](measuring-through-gateways.md) | The lab plays the application, and checks the log against its answers. The gateway of 77a5a8b fell further behind with every fault, while nobody kept up with the log. |
+| [leaders-that-are-half-dead](leaders-that-are-half-dead.md) | A leader must answer pings, a later view is left only for as long as its leader stays, and a late lane loses its own early tips. |
+| [attacking-mirrors](attacking-mirrors.md) | An independent review got no wrong answer from a mirror. But a firm could take a signer's name, and one liar could end a follower. |
+| [attacking-the-shares](attacking-the-shares.md) | The same review found two inputs that no share was charged for, rows that the table of liars lacked, and a timer that spun. |
+
 ## Bugs
 
 One page for each bug that was found in 77a5a8b or in its fixes: how it showed, its cause, the fix and the test. Those that are
