@@ -1,6 +1,5 @@
-//! Measures the validators and the machine once a second, from outside, through `/proc`.
+//! Measures the validators, the gateways and the machine once a second, from outside, through `/proc`.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,9 +11,10 @@ use rustix::thread::sched_getaffinity;
 use tokio::time::{Instant, sleep_until};
 
 use crate::links::Links;
-use crate::record::{Machine, Outside};
+use crate::record::{Machine, Outside, grown};
+use crate::resident::Resident;
 use crate::scenario::{Node, Scenario};
-use crate::validators::{Usage, Validator};
+use crate::validators::{Usage, usage};
 
 /// Written to `clear_refs`, it starts a process's peak of resident memory afresh.
 const RESET_PEAK: &str = "5";
@@ -52,27 +52,38 @@ pub async fn watch_links(links: &mut Links, outside: &Mutex<Outside>) -> anyhow:
             series.dropped_kbps.push(traffic.down.dropped_bytes / 125);
             series.up_dropped_kbps.push(traffic.up.dropped_bytes / 125);
         }
+        for (node, repairs) in tally.repairs {
+            let series = outside.nodes.entry(node).or_default();
+            series.retransmissions.push(repairs.retransmissions);
+            series.tcp_timeouts.push(repairs.timeouts);
+        }
     }
+}
+
+/// The processes of one machine.
+pub struct Residents {
+    pub validators: Vec<Resident>,
+    pub gateways: Vec<Resident>,
 }
 
 /// Notes what the processes use, second by second from `start`. Returns only on failure.
 pub async fn watch_processes(
-    validators: &Arc<[Validator]>,
+    residents: &Arc<Residents>,
     scenario: &Scenario,
     start: Instant,
     outside: &Mutex<Outside>,
 ) -> anyhow::Result<()> {
     let sample_at = async |time| {
         sleep_until(start + time).await;
-        let validators = validators.clone();
-        tokio::task::spawn_blocking(move || Sample::take(&validators)).await?
+        let residents = residents.clone();
+        tokio::task::spawn_blocking(move || Sample::take(&residents)).await?
     };
     let mut second = Duration::ZERO;
     let mut before = sample_at(second).await?;
     loop {
         let after = sample_at(second + Duration::from_secs(1)).await?;
         after.note_since(&before, &mut outside.lock());
-        for validator in validators.iter() {
+        for validator in &residents.validators {
             let capacity = down_cap_kbps(scenario, validator.node, second);
             outside.lock().nodes.entry(validator.node).or_default().down_cap_kbps.push(capacity);
         }
@@ -90,12 +101,22 @@ fn down_cap_kbps(scenario: &Scenario, node: Node, second: Duration) -> Option<u6
 struct Sample {
     cores: Cores,
     lab_ticks: u64,
-    nodes: BTreeMap<Node, (Option<Running>, Usage)>,
+    validators: Vec<Used>,
+    gateways: Vec<Used>,
+}
+
+/// What one validator or gateway has used.
+struct Used {
+    node: Node,
+    running: Option<Running>,
+    disk: Usage,
 }
 
 #[derive(Default)]
 struct Cores {
     busy: u64,
+    /// Part of `busy`.
+    steal: u64,
     io_wait: u64,
     idle: u64,
 }
@@ -107,21 +128,20 @@ struct Running {
 }
 
 impl Sample {
-    fn take(validators: &[Validator]) -> anyhow::Result<Self> {
+    fn take(residents: &Residents) -> anyhow::Result<Self> {
         let (allowed, mut cores) = (sched_getaffinity(None)?, Cores::default());
         for (index, core) in KernelStats::current()?.cpu_time.iter().enumerate() {
             if allowed.is_set(index) {
                 let interrupts: u64 = [core.irq, core.softirq, core.steal].iter().flatten().sum();
                 cores.busy += core.user + core.nice + core.system + interrupts;
+                cores.steal += core.steal.unwrap_or(0);
                 cores.io_wait += core.iowait.unwrap_or(0);
                 cores.idle += core.idle;
             }
         }
-        let nodes = validators.iter().map(|validator| {
-            let running = validator.pid().and_then(|pid| Running::measure(pid).ok());
-            (validator.node, (running, validator.usage()))
-        });
-        Ok(Self { cores, lab_ticks: ticks(&Process::myself()?)?, nodes: nodes.collect() })
+        let [validators, gateways] = [&residents.validators, &residents.gateways]
+            .map(|residents| residents.iter().map(Used::by).collect());
+        Ok(Self { cores, lab_ticks: ticks(&Process::myself()?)?, validators, gateways })
     }
 
     fn note_since(&self, before: &Self, outside: &mut Outside) {
@@ -130,21 +150,42 @@ impl Sample {
         let (busy, io_wait) = (since(|cores| cores.busy), since(|cores| cores.io_wait));
         let all = (busy + io_wait + since(|cores| cores.idle)).max(1);
         outside.machine.busy_percent.push((100 * busy / all) as u32);
+        let steal = (100 * since(|cores| cores.steal) + all / 2) / all;
+        outside.machine.steal_percent.push(steal as u32);
         outside.machine.io_wait_percent.push((100 * io_wait / all) as u32);
         outside.machine.lab_cpu_percent.push(percent(self.lab_ticks - before.lab_ticks) as u32);
 
-        for (node, (running, usage)) in &self.nodes {
-            let earlier = before.nodes[node].0.as_ref();
-            let used = running.as_ref().map_or(0, |now| {
-                let same = earlier.filter(|earlier| earlier.pid == now.pid);
-                now.ticks.saturating_sub(same.map_or(0, |earlier| earlier.ticks))
-            });
-            let series = outside.nodes.entry(*node).or_default();
-            series.cpu_percent.push(percent(used));
-            series.rss_kb.push(running.as_ref().map_or(0, |now| now.peak_rss_kb));
-            series.chunk_store_kb.push(usage.chunk_store.div_ceil(1000));
-            series.disk_kb.push(usage.total.div_ceil(1000));
+        for (used, before) in self.validators.iter().zip(&before.validators) {
+            let series = outside.nodes.entry(used.node).or_default();
+            series.cpu_percent.push(used.cpu_percent_since(before));
+            series.rss_kb.push(used.rss_kb());
+            series.chunk_store_kb.push(used.disk.chunk_store.div_ceil(1000));
+            series.disk_kb.push(used.disk.total.div_ceil(1000));
         }
+        for (index, (used, before)) in self.gateways.iter().zip(&before.gateways).enumerate() {
+            let series = grown(&mut outside.gateways, index);
+            series.node = used.node;
+            series.cpu_percent.push(used.cpu_percent_since(before));
+            series.rss_kb.push(used.rss_kb());
+            series.disk_kb.push(used.disk.total.div_ceil(1000));
+        }
+    }
+}
+
+impl Used {
+    fn by(resident: &Resident) -> Self {
+        let running = resident.pid().and_then(|pid| Running::measure(pid).ok());
+        Self { node: resident.node, running, disk: usage(&resident.data) }
+    }
+
+    fn cpu_percent_since(&self, before: &Self) -> u64 {
+        let Some(now) = &self.running else { return 0 };
+        let same = before.running.as_ref().filter(|earlier| earlier.pid == now.pid);
+        percent(now.ticks.saturating_sub(same.map_or(0, |earlier| earlier.ticks)))
+    }
+
+    fn rss_kb(&self) -> u64 {
+        self.running.as_ref().map_or(0, |now| now.peak_rss_kb)
     }
 }
 

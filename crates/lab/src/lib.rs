@@ -3,6 +3,7 @@
 //! ```text
 //!                  ┌─ links ──────┐
 //! scenario ─▶ run ─┼─ validators ─┼─▶ gauges ─┬─▶ record ─▶ verdict ─▶ report
+//!                  ├─ gateways ───┘           │
 //!                  └─ clients ────────────────┘
 //! ```
 //!
@@ -10,11 +11,13 @@
 
 pub mod children;
 pub mod clients;
+mod gateways;
 mod gauges;
 pub mod links;
 pub mod machines;
 pub mod record;
 pub mod report;
+pub mod resident;
 pub mod run;
 pub mod scenario;
 pub mod validators;

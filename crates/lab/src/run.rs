@@ -1,7 +1,7 @@
 //! One machine's part of a run, from an empty folder to its record.
 //!
 //! 1. The machines find each other, and build their links.
-//! 2. The validators start, and connect to all their peers.
+//! 2. The validators start, and connect to all their peers. Then the gateways start.
 //! 3. The machines agree on the start of the load. From then on, links, events, gauges and clients
 //!    each follow the scenario by the clock.
 //! 4. When the clients of all machines are done, everything is killed and its disks are removed.
@@ -23,6 +23,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::children::{Programs, Scratch};
 use crate::clients::{self, Accesses, Stage};
+use crate::gateways::{self, Gateway, Keeper};
+use crate::gauges::Residents;
 use crate::links::{self, Links, Ports};
 use crate::machines::{Machine, Rendezvous};
 use crate::record::{Outside, Record, Seen, Setting};
@@ -37,7 +39,7 @@ const READY_POLL: Duration = Duration::from_millis(100);
 const NOTICE: Duration = Duration::from_secs(1);
 /// How long validators are kept running for another machine's audit, after settling is over.
 const AUDITS: Duration = Duration::from_secs(300);
-/// What is kept of the logs of all validators, on all machines together.
+/// What is kept of the logs of all validators, on all machines together. Gateways get as much.
 const LOG_BYTES: u64 = 8 << 20;
 
 /// What `tidelog-lab run` is told.
@@ -139,24 +141,27 @@ impl Run<'_> {
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
         let authority = (!is_open).then(|| Authority::new(scenario)).transpose()?;
         let (rules, authority) = (self.rules(), authority.as_ref());
-        let (committee, validators) =
+        let (cluster, validators) =
             validators::found(rules, &local, &links, authority, scratch.path(), &logs)?;
         let accesses = Accesses::new(&links, authority)?;
-        let (scenario, start) = (scenario.clone(), Instant::now());
+        let gateways = gateways::install(scenario, &cluster, &accesses, scratch.path(), &logs)?;
+        let (scenario, start, committee) =
+            (scenario.clone(), Instant::now(), cluster.committee.clone());
         let stage = Stage { scenario, start, committee, accesses, local };
 
-        let validators = Arc::from(validators);
-        let seen = self.play(stage, &validators, &mut links, &rendezvous).await;
-        for validator in validators.iter() {
-            validator.trim_log(LOG_BYTES / u64::from(self.scenario.nodes))?;
-        }
+        let seen = self.play(stage, &validators, &gateways, &mut links, &rendezvous).await;
+        let share = LOG_BYTES / u64::from(self.scenario.nodes);
+        validators.iter().try_for_each(|validator| validator.resident.trim_log(share))?;
+        let share = share * validators.len() as u64 / gateways.len().max(1) as u64;
+        gateways.iter().try_for_each(|gateway| gateway.resident.trim_log(share))?;
         seen
     }
 
     async fn play(
         &self,
         mut stage: Stage,
-        validators: &Arc<[Validator]>,
+        validators: &[Validator],
+        gateways: &[Gateway],
         links: &mut Links,
         rendezvous: &Rendezvous,
     ) -> Result<Seen> {
@@ -166,8 +171,15 @@ impl Run<'_> {
         let mut supervisors = supervisors.collect::<Result<Vec<_>>>()?;
         let accidents =
             select_all(supervisors.iter_mut().map(|supervisor| Box::pin(supervisor.accident())));
-        let start = tokio::select! {
-            start = self.agree_on_start(&stage, rendezvous) => start?,
+        let get_ready = async {
+            let deadline = Instant::now() + READY_TIMEOUT;
+            await_validators(&stage, deadline).await?;
+            let keepers = gateways.iter().map(|it| Keeper::begin(it, scenario, programs, deadline));
+            let keepers = try_join_all(keepers).await?;
+            anyhow::Ok((keepers, self.agree_on_start(rendezvous, deadline).await?))
+        };
+        let (mut keepers, start) = tokio::select! {
+            ready = get_ready => ready?,
             (accident, ..) = accidents => bail!(accident?),
         };
         links.begin(start).await?;
@@ -179,11 +191,16 @@ impl Run<'_> {
             rendezvous.meet(0, start + scenario.length + scenario.settle + AUDITS).await;
             Ok(seen)
         };
+        let residents = Arc::new(Residents {
+            validators: validators.iter().map(|it| it.resident.clone()).collect(),
+            gateways: gateways.iter().map(|it| it.resident.clone()).collect(),
+        });
         let world = async {
             tokio::try_join!(
                 try_join_all(supervisors.iter_mut().map(|supervisor| supervisor.live(start))),
+                try_join_all(keepers.iter_mut().map(|keeper| keeper.live(start, outside))),
                 gauges::watch_links(links, outside),
-                gauges::watch_processes(validators, scenario, start, outside),
+                gauges::watch_processes(&residents, scenario, start, outside),
             )
         };
         tokio::select! {
@@ -193,9 +210,11 @@ impl Run<'_> {
     }
 
     /// The time that was asked for, unless a machine is not ready by then.
-    async fn agree_on_start(&self, stage: &Stage, rendezvous: &Rendezvous) -> Result<SystemTime> {
-        let deadline = Instant::now() + READY_TIMEOUT;
-        await_validators(stage, deadline).await?;
+    async fn agree_on_start(
+        &self,
+        rendezvous: &Rendezvous,
+        deadline: Instant,
+    ) -> Result<SystemTime> {
         let ready = SystemTime::now() + NOTICE;
         let earliest = self.asked_start().map_or(ready, |asked| asked.max(ready));
         let millis = earliest.duration_since(UNIX_EPOCH)?.as_millis() as u64;

@@ -42,3 +42,8 @@ pub fn nodes(nodes: &[Node]) -> String {
     });
     runs.collect::<Vec<_>>().join(",")
 }
+
+/// To six decimals, which is finer than anything is measured and spares readers the noise.
+pub fn rounded(value: f64) -> f64 {
+    (value * 1e6).round() / 1e6
+}

@@ -6,24 +6,31 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use anyhow::Context;
 use nix::sched::{CloneFlags, setns};
 use tidelog_client::{Client, Credentials, Error, Identity, Options};
 use tidelog_core::Committee;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::traffic::{Source, Traffic};
-use crate::links::{Dialer, Links, Route};
+use crate::links::{Dialer, Links, Ports, Route};
 use crate::scenario::Node;
 use crate::validators::Authority;
 
 /// One client's way to all validators.
 pub struct Access {
-    addresses: Vec<String>,
+    /// The URL of each validator's client port.
+    pub addresses: Vec<String>,
     /// If the ports are locked: the certificate to trust, and this client's own with its key, in PEM.
-    pems: Option<(String, String)>,
+    pub pems: Option<(String, String)>,
+    /// The network namespace in which its sockets must be opened, if not the lab's.
+    pub namespace: Option<PathBuf>,
+    /// If it is an application, where its gateway listens. The gateway then goes this way for it.
+    pub gateway: Option<SocketAddr>,
     /// Its tasks must be spawned here.
     pub runtime: Handle,
 }
@@ -74,6 +81,8 @@ impl Accesses {
             anyhow::Ok(Access {
                 addresses: (0..scenario.nodes).map(address).collect(),
                 pems,
+                namespace: links.namespace(from),
+                gateway: None,
                 runtime,
             })
         };
@@ -90,10 +99,16 @@ impl Accesses {
         let direct = access(Dialer::DirectClient, None, Handle::current())?;
         let (clients, payees, runtimes) = Default::default();
         let mut all = Self { direct, clients, payees, runtimes };
+        let mut gateways = Ports::of_this_process().gateways();
         for (namespace, clients) in by_namespace {
             let runtime = all.runtime(namespace, clients.len())?;
             for (dialer, source) in clients {
-                all.clients.insert(source.client, access(dialer, Some(&source), runtime.clone())?);
+                let mut access = access(dialer, Some(&source), runtime.clone())?;
+                if scenario.loads[source.load].via_gateway() {
+                    let address = gateways.next().context("too many gateways for one machine")?;
+                    access.gateway = Some(address);
+                }
+                all.clients.insert(source.client, access);
             }
         }
         for (reader, _, nodes) in scenario.payees() {

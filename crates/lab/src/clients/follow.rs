@@ -8,12 +8,10 @@
 //! while. And it works out which payments should count.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tidelog_client::{Client, Read, SlotContent};
 use tidelog_core::{Payment, Position, Slot};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
 
 use super::Scene;
 use super::payee::Reference;
@@ -21,11 +19,6 @@ use super::tally::second;
 use super::traffic::Met;
 use crate::record::{Reading, STRETCH_SLOTS, grown};
 use crate::scenario::Node;
-
-/// Once the nodes have caught up, a follower of an honest node may go on for this long.
-const GRACE: Duration = Duration::from_secs(240);
-/// It stops sooner if it gets nothing for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How much a witness holds back. A receipt that comes later still is left to the audit.
 const HELD_BYTES: usize = 256 << 20;
@@ -56,30 +49,12 @@ pub async fn follow(
     let (next, reached) = watch::channel(Slot(0));
     tokio::select! {
         () = follower.read(client, verify, next) => {}
-        () = finished(scene, node, end, reached) => {}
+        () = scene.finished(node, end, reached) => {}
     }
     follower.release_down_to(0);
     let passed_over = follower.reference.as_ref().map(|it| it.passed_over);
-    let counted = follower.reference.unwrap_or_default().counted;
-    Reading { counted, passed_over, ..follower.reading }
-}
-
-/// Returns once the log's `end` is known, and a reader of `node` has `reached` it or had its time.
-pub async fn finished(
-    scene: &Scene,
-    node: Node,
-    mut end: watch::Receiver<Option<Slot>>,
-    mut reached: watch::Receiver<Slot>,
-) {
-    let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
-    if let Some(end) = end.filter(|_| !scene.stage.scenario.liars.contains(&node)) {
-        // If it does not get there, the report says how much was covered.
-        let latest = Instant::now() + GRACE;
-        while *reached.borrow_and_update() < end
-            && Instant::now() < latest
-            && let Ok(Ok(())) = timeout(STALL_TIMEOUT, reached.changed()).await
-        {}
-    }
+    let Reference { counted, envelopes, .. } = follower.reference.unwrap_or_default();
+    Reading { counted, passed_over, keys: envelopes.found, ..follower.reading }
 }
 
 struct Follower<'a> {
@@ -139,10 +114,8 @@ impl Follower<'_> {
         let (traffic, now_ms) = (&self.scene.traffic, self.scene.now_ms());
         for (index, bytes) in (0..).zip(transactions) {
             let payment = Payment::parse(bytes.clone());
-            let Some(label) = traffic.recognise(payment.as_ref().map_or(bytes, Payment::key))
-            else {
-                continue;
-            };
+            let data = payment.as_ref().map(Payment::data);
+            let Some(label) = traffic.recognise(data.as_ref().unwrap_or(bytes)) else { continue };
             if let Some((reference, payment)) = self.reference.as_mut().zip(payment) {
                 reference.take(self.scene, Position { slot: *slot, index }, &payment, label);
             }

@@ -1,5 +1,5 @@
-//! The lab's clients and readers. They use the real client library, and know of a validator only
-//! what comes back through its client port.
+//! The lab's clients and readers. They use the real client library or a real gateway, and know of a
+//! validator only what comes back through its client port.
 //!
 //! A machine runs those that the links give it: as a rule, those whose first node it hosts.
 //! A run has three parts:
@@ -11,12 +11,16 @@
 //! 3. **Audit.** Every honest node's log is read again.
 
 mod access;
+mod application;
 mod audit;
+pub mod envelopes;
 mod follow;
 mod load;
 mod payee;
 mod probe;
 mod progress;
+mod scene;
+mod schedule;
 mod scrape;
 mod tally;
 pub mod traffic;
@@ -27,8 +31,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tidelog_client::{Client, Error, Options};
-use tidelog_core::{Committee, Slot, ValidatorId};
+use tidelog_client::{Error, Options};
+use tidelog_core::Slot;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -38,37 +42,17 @@ use crate::record::{STRETCH_SLOTS, Seen};
 use crate::scenario::{Node, ReadMode, Scenario};
 pub use access::{Access, Accesses};
 use follow::Followed;
-use tally::Tally;
+use scene::Scene;
+pub use scene::Stage;
 use traffic::Traffic;
 
 /// How long after the end of settling the last status, or another machine, may still come.
 const LATECOMERS: Duration = Duration::from_secs(2);
 
-/// A running cluster, as one machine's clients find it.
-pub struct Stage {
-    /// What is run.
-    pub scenario: Arc<Scenario>,
-    /// When the load starts.
-    pub start: Instant,
-    /// The validators' keys.
-    pub committee: Arc<Committee>,
-    /// How this machine's clients get to them.
-    pub accesses: Accesses,
-    /// The validators on this machine.
-    pub local: Vec<Node>,
-}
-
-/// What all of this machine's clients and readers share.
-struct Scene {
-    stage: Stage,
-    traffic: Traffic,
-    tally: Mutex<Tally>,
-}
-
 /// Plays the clients and readers of this machine from the start of the load to the end of the
 /// audit, meeting the other machines once. Dropping the future stops them all.
 pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
-    let traffic = Traffic::new(&stage.scenario);
+    let traffic = Arc::new(Traffic::new(&stage.scenario));
     let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
     let Stage { scenario, local, accesses, .. } = &scene.stage;
     // Each reader has a connection of its own, so that none waits behind another's bytes.
@@ -121,11 +105,18 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
     for &source in scene.traffic.sources() {
         let Some(access) = accesses.clients.get(&source.client) else { continue };
         let scene = scene.clone();
-        busy.spawn_on(async move { load::submit(&scene, source).await }, &access.runtime);
+        let gateway = access.gateway;
+        let work = async move {
+            match gateway {
+                Some(address) => application::pay(&scene, source, address).await,
+                None => load::submit(&scene, source).await,
+            }
+        };
+        busy.spawn_on(work, &access.runtime);
     }
 
     tokio::time::sleep_until(scene.stage.start + scenario.length).await;
-    progress::say(&scene, "the load is over, and faults end");
+    scene.say("the load is over, and faults end");
     busy.join_all().await;
     let own_end = scene.tally.lock().saved_end;
     let end = Slot(rendezvous.meet(own_end.0, scene.deadline() + LATECOMERS).await);
@@ -137,9 +128,9 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous) -> Result<Seen> {
         let (scene, client) = reader(node)?;
         last_reads.spawn(async move { probe::current_read(&scene, node, &client, false).await });
     }
-    let reached = scene.catch_up(end).await;
+    let reached = catch_up(&scene, end).await;
     announce_end.send_replace(Some(end));
-    progress::say(&scene, "auditing the honest nodes' logs");
+    scene.say("auditing the honest nodes' logs");
     for (node, retrieved) in reached {
         let (scene, client) = reader(node)?;
         let whole_stretches = Slot(retrieved.0 - retrieved.0 % STRETCH_SLOTS);
@@ -174,57 +165,22 @@ fn followed(scenario: &Scenario) -> BTreeSet<Followed> {
     nodes
 }
 
-impl Scene {
-    fn now_ms(&self) -> u32 {
-        self.stage.start.elapsed().as_millis() as u32
+/// Waits until the honest nodes here say that they have caught up with `end`, or settling is
+/// over. Returns how far each that downloads has got since the load ended.
+async fn catch_up(scene: &Scene, end: Slot) -> BTreeMap<Node, Slot> {
+    let load_seconds = scene.stage.scenario.length.as_secs() as usize;
+    let last_status = |node| {
+        let tally = scene.tally.lock();
+        let statuses = tally.seen.statuses.get(&node)?.get(load_seconds..)?;
+        statuses.iter().flatten().last().copied()
+    };
+    let is_vote_only = |node: &Node| scene.stage.scenario.vote_only.contains(node);
+    let has_caught_up =
+        |node| last_status(node).is_some_and(|it| it.has_caught_up(end, is_vote_only(&node)));
+    while !scene.honest_here().all(has_caught_up) && Instant::now() < scene.deadline() + LATECOMERS
+    {
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
-
-    async fn sleep_until(&self, ms: u32) {
-        tokio::time::sleep_until(self.stage.start + Duration::from_millis(ms.into())).await;
-    }
-
-    /// The end of settling.
-    fn deadline(&self) -> Instant {
-        self.stage.start + self.stage.scenario.length + self.stage.scenario.settle
-    }
-
-    fn honest_here(&self) -> impl Iterator<Item = Node> {
-        self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
-    }
-
-    fn client(&self, access: &Access, home: Node, options: Options) -> Result<Client, Error> {
-        access.client(&self.stage.committee, Options { home: ValidatorId(home), ..options })
-    }
-
-    fn fail(&self, failure: String) {
-        progress::say(self, &failure);
-        self.tally.lock().seen.failures.push(failure);
-    }
-
-    fn reader_failed(&self, node: Node, error: &Error) {
-        if !self.stage.scenario.liars.contains(&node) {
-            self.fail(format!("a reader of node {node}: {error}"));
-        }
-    }
-
-    /// Waits until the honest nodes here say that they have caught up with `end`, or settling is
-    /// over. Returns how far each that downloads has got since the load ended.
-    async fn catch_up(&self, end: Slot) -> BTreeMap<Node, Slot> {
-        let load_seconds = self.stage.scenario.length.as_secs() as usize;
-        let last_status = |node| {
-            let tally = self.tally.lock();
-            let statuses = tally.seen.statuses.get(&node)?.get(load_seconds..)?;
-            statuses.iter().flatten().last().copied()
-        };
-        let is_vote_only = |node: &Node| self.stage.scenario.vote_only.contains(node);
-        let has_caught_up =
-            |node| last_status(node).is_some_and(|it| it.has_caught_up(end, is_vote_only(&node)));
-        while !self.honest_here().all(has_caught_up)
-            && Instant::now() < self.deadline() + LATECOMERS
-        {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        let readable = self.honest_here().filter(|node| !is_vote_only(node));
-        readable.filter_map(|node| Some((node, last_status(node)?.retrieved))).collect()
-    }
+    let readable = scene.honest_here().filter(|node| !is_vote_only(node));
+    readable.filter_map(|node| Some((node, last_status(node)?.retrieved))).collect()
 }

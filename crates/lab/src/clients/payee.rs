@@ -11,7 +11,7 @@ use tidelog_core::{Payment, Position, Slot, Validity};
 use tokio::sync::watch;
 
 use super::Scene;
-use super::follow::finished;
+use super::envelopes::Envelopes;
 use super::tally::second;
 use super::traffic::{Label, Met, topic_name};
 use crate::record::{Payee, STRETCH_SLOTS, Sum, grown};
@@ -42,7 +42,7 @@ pub async fn read(
             let now_ms = scene.now_ms();
             for Entry { position, payment, .. } in &page.entries {
                 let Some(payment) = payment else { continue };
-                let Some(Label { due_ms, .. }) = scene.traffic.recognise(payment.key()) else {
+                let Some(Label { due_ms, .. }) = scene.traffic.recognise(&payment.data()) else {
                     continue;
                 };
                 add(&mut payee.counted, *position, payment);
@@ -59,7 +59,7 @@ pub async fn read(
     };
     tokio::select! {
         () = read => {}
-        () = finished(scene, node, end, reached) => {}
+        () = scene.finished(node, end, reached) => {}
     }
     // The seed says what was due on all machines.
     for source in scene.traffic.sources() {
@@ -87,6 +87,8 @@ pub struct Reference {
     pub counted: BTreeMap<usize, BTreeMap<u64, Sum>>,
     /// The copies that do not count.
     pub passed_over: u64,
+    /// What gateways have made of their applications' keys.
+    pub envelopes: Envelopes,
 }
 
 impl Reference {
@@ -94,7 +96,9 @@ impl Reference {
     pub fn take(&mut self, scene: &Scene, position: Position, payment: &Payment, label: Label) {
         let Validity { expiry, lifetime } = payment.validity();
         let left = expiry.0.checked_sub(position.slot.0);
-        if left.is_none_or(|left| left >= lifetime.into()) || !self.met.insert(label) {
+        let is_valid = left.is_some_and(|left| left < lifetime.into());
+        self.envelopes.take(&scene.traffic, position, payment, is_valid);
+        if !is_valid || !self.met.insert(label) {
             self.passed_over += 1;
             return;
         }

@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, stderr};
 
 use super::Scene;
+use super::scene::CLEAR_LINE;
 use crate::record::{Histogram, Seen};
 use crate::scenario::Node;
 use crate::verdict::Window;
@@ -14,14 +15,6 @@ const SECONDS_A_LINE: usize = 10;
 /// On a terminal, rates are means over this many seconds.
 const SECONDS_A_MEAN: usize = 2;
 
-const CLEAR_LINE: &str = "\r\x1b[2K";
-
-/// Prints a line that stays.
-pub fn say(scene: &Scene, news: &str) {
-    let clear = if stderr().is_terminal() { CLEAR_LINE } else { "" };
-    eprintln!("{clear}{:>4} s  {news}", scene.now_ms() / 1000);
-}
-
 /// Shows how this machine's clients and nodes are doing, and the events as they begin, for ever.
 pub async fn show(scene: &Scene) {
     let terminal = stderr().is_terminal();
@@ -32,8 +25,7 @@ pub async fn show(scene: &Scene) {
         for episode in episodes.filter(|episode| episode.from.as_secs() == second as u64) {
             let (fault, nodes) = (&episode.fault, words::nodes(&episode.nodes));
             let until = figure(episode.until.as_secs_f64());
-            say(
-                scene,
+            scene.say(
                 format!("{} {nodes} until {until} s  {}", fault.name(), fault.detail()).trim(),
             );
         }
@@ -49,7 +41,7 @@ pub async fn show(scene: &Scene) {
         if terminal && second > 0 {
             eprint!("{CLEAR_LINE}{second:>4} s  {}", over(SECONDS_A_MEAN));
         } else if second > 0 && second % SECONDS_A_LINE == 0 {
-            say(scene, &over(SECONDS_A_LINE));
+            scene.say(&over(SECONDS_A_LINE));
         }
     }
 }

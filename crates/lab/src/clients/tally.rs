@@ -25,13 +25,14 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// The place in the record of the group to which `source` belongs.
-    pub fn group(&mut self, source: &Source, failover: bool) -> usize {
+    /// The place in the record of the group to which `source` belongs, whose load has these `terms`.
+    pub fn group(&mut self, source: &Source, terms: &Load) -> usize {
+        let (failover, via_gateway) = (terms.failover, terms.via_gateway());
         let Source { load, node, .. } = *source;
         let groups = &mut self.seen.groups;
         groups.iter().position(|group| (group.load, group.node) == (load, node)).unwrap_or_else(
             || {
-                groups.push(Group { load, node, failover, ..Group::default() });
+                groups.push(Group { load, node, failover, via_gateway, ..Group::default() });
                 groups.len() - 1
             },
         )
@@ -54,13 +55,20 @@ impl Tally {
     }
 
     /// Counts the transactions of `group` that were due at `due_ms` as saved now, by a receipt
-    /// from `validator`.
-    pub fn saved(&mut self, group: usize, validator: Node, now_ms: u32, due_ms: Vec<u32>) {
+    /// from `validator` if that is known.
+    pub fn saved(
+        &mut self,
+        group: usize,
+        validator: Option<Node>,
+        now_ms: u32,
+        due_ms: impl IntoIterator<Item = u32>,
+    ) {
         let group = &mut self.seen.groups[group];
         for due_ms in due_ms {
             *grown(&mut group.saved, second(now_ms)) += 1;
             grown(&mut group.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
-            *grown(&mut group.saved_at_home, second(due_ms)) += u64::from(validator == group.node);
+            *grown(&mut group.saved_at_home, second(due_ms)) +=
+                u64::from(validator == Some(group.node));
         }
         grown(&mut self.seen.arrivals, group.load).add(now_ms);
     }
@@ -92,23 +100,25 @@ impl Tally {
 
     /// Notes a verified receipt for `transactions`, at consecutive positions from `first`.
     pub fn receipt(&mut self, now_ms: u32, first: Position, transactions: &[Bytes]) {
-        let slot = first.slot;
+        for (index, transaction) in (first.index..).zip(transactions) {
+            let position = Position { index, ..first };
+            let sum = Sum::of(position, transaction);
+            if transaction.len() >= TRACEABLE_BYTES || self.short.insert(position, sum) != Some(sum)
+            {
+                self.placed(now_ms, position, sum);
+            }
+        }
+    }
+
+    /// Notes that the transaction with this `sum` was said to be saved at this position.
+    pub fn placed(&mut self, now_ms: u32, Position { slot, index }: Position, sum: Sum) {
         self.saved_end = self.saved_end.max(slot.next());
         *grown(&mut self.seen.saved_end, second(now_ms)) = self.saved_end;
-        let total = self.seen.receipts.entry(slot.0 / STRETCH_SLOTS).or_default();
+        *self.seen.receipts.entry(slot.0 / STRETCH_SLOTS).or_default() += sum;
         let ranges = self.positions.entry(slot).or_default();
-        for (index, transaction) in (first.index..).zip(transactions) {
-            let position = Position { slot, index };
-            let sum = Sum::of(position, transaction);
-            if transaction.len() < TRACEABLE_BYTES && self.short.insert(position, sum) == Some(sum)
-            {
-                continue;
-            }
-            *total += sum;
-            match ranges.last_mut() {
-                Some(range) if range.end == index => range.end += 1,
-                _ => ranges.push(index..index + 1),
-            }
+        match ranges.last_mut() {
+            Some(range) if range.end == index => range.end += 1,
+            _ => ranges.push(index..index + 1),
         }
     }
 
@@ -117,7 +127,7 @@ impl Tally {
         let mut sum = Sum::default();
         for index in self.positions.get(&slot).into_iter().flatten().cloned().flatten() {
             if let Some(transaction) = batch.get(index as usize) {
-                sum += Sum::of(Position { slot, index }, transaction);
+                sum += Sum::as_submitted(Position { slot, index }, transaction);
             }
         }
         sum

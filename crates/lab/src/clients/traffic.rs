@@ -3,7 +3,8 @@
 //! A transaction is the AES encryption of one block after another of (client, number, due time,
 //! block index). So its bytes are fresh and incompressible and cost a few nanoseconds a block, and
 //! a reader on any machine learns from the first block whose it is and when it was due. A payment has
-//! such bytes as its data, and their first block as its key.
+//! such bytes as its data, and their first block as its key. A key at a gateway must be text, so an
+//! application writes that block in hex. If the payment expires, its next key is the next block.
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Block};
@@ -13,7 +14,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Payment, Validity};
 
-use crate::record::grown;
+use crate::record::{APPLICATION_KEY_BYTES, grown};
 use crate::scenario::{Node, Scenario};
 
 /// A shorter transaction is saved and audited like any other, but no reader can recognise it.
@@ -41,6 +42,15 @@ pub struct Label {
     pub number: u32,
     /// When it is due.
     pub due_ms: u32,
+}
+
+impl Label {
+    /// Block number `index` of its transaction, before it is encrypted.
+    fn block(self, index: u32) -> [u8; TRACEABLE_BYTES] {
+        let [client, number, due_ms, index] =
+            [self.client, self.number, self.due_ms, index].map(u128::from);
+        (client << 96 | number << 64 | due_ms << 32 | index).to_be_bytes()
+    }
 }
 
 /// A set of labels: for each client, a bit for each of its transactions.
@@ -104,11 +114,7 @@ impl Traffic {
         let blocks_of = |arrival: &Arrival| arrival.bytes.div_ceil(TRACEABLE_BYTES);
         let mut plain = Vec::with_capacity(arrivals.iter().map(blocks_of).sum());
         for arrival in arrivals {
-            let Label { client, number, due_ms } = arrival.label;
-            let label =
-                u128::from(client) << 96 | u128::from(number) << 64 | u128::from(due_ms) << 32;
-            plain
-                .extend((0..blocks_of(arrival)).map(|index| (label | index as u128).to_be_bytes()));
+            plain.extend((0..blocks_of(arrival) as u32).map(|index| arrival.label.block(index)));
         }
         self.cipher.encrypt_blocks(Block::cast_slice_from_core_mut(&mut plain));
         let mut rest = Bytes::from(plain.into_flattened());
@@ -137,14 +143,36 @@ impl Traffic {
         Some((client + number) % self.topics[self.sources[client as usize].load]?)
     }
 
-    /// The label of `transaction`, if one of this run's clients made it.
+    /// An application's key for the payment with `label`, once that has expired `expiries` times.
+    pub fn key(&self, label: Label, expiries: u16) -> String {
+        let mut block = Block::from(label.block(expiries.into()));
+        self.cipher.encrypt_block(&mut block);
+        let mut text = vec![0; APPLICATION_KEY_BYTES];
+        hex::encode_to_slice(block, &mut text).expect("a block has half as many bytes");
+        String::from_utf8(text).expect("hex is text")
+    }
+
+    /// What [`key`](Self::key) was given, if it made `key`.
+    pub fn recognise_key(&self, key: &[u8]) -> Option<(Label, u16)> {
+        let mut block = [0; TRACEABLE_BYTES];
+        hex::decode_to_slice(key, &mut block).ok()?;
+        let (label, index) = self.decrypt(block)?;
+        Some((label, index.try_into().ok()?))
+    }
+
+    /// The label of `transaction`, if one of this run's clients made it. Give it a payment's data.
     pub fn recognise(&self, transaction: &[u8]) -> Option<Label> {
-        let mut block = Block::from(*transaction.first_chunk::<TRACEABLE_BYTES>()?);
+        let (label, index) = self.decrypt(*transaction.first_chunk()?)?;
+        (index == 0).then_some(label)
+    }
+
+    fn decrypt(&self, block: [u8; TRACEABLE_BYTES]) -> Option<(Label, u32)> {
+        let mut block = Block::from(block);
         self.cipher.decrypt_block(&mut block);
         let plain = u128::from_be_bytes(block.into());
         let [client, number, due_ms, index] = [96, 64, 32, 0].map(|shift| (plain >> shift) as u32);
-        let ours = index == 0 && (client as usize) < self.sources.len();
-        ours.then_some(Label { client, number, due_ms })
+        ((client as usize) < self.sources.len())
+            .then_some((Label { client, number, due_ms }, index))
     }
 
     /// The bytes that all loads offer, on average.

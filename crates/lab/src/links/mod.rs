@@ -6,32 +6,39 @@
 mod agenda;
 mod iproute;
 mod kernel;
+mod ports;
 mod queue;
 mod real;
+mod setup;
 pub mod shaper;
 mod shapers;
 mod sites;
+mod tally;
+mod tcp;
 pub mod wire;
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use serde::{Deserialize, Serialize};
 use tidelog_node::config::Listen;
 
-use crate::children::Programs;
 use crate::machines::Machine;
 use crate::scenario::{Node, Scenario};
 use kernel::Kernel;
 pub use kernel::PacketLink;
+pub use ports::Ports;
 use real::Real;
 pub use real::uncap;
+pub use setup::Setup;
+pub(crate) use setup::instant;
 use shapers::Shapers;
 pub use shapers::shape;
 pub use sites::{Conditions, Dialer, Route, Site, Sites};
+pub use tally::{Carried, Tally, Traffic};
+pub use tcp::Repairs;
 
 /// What lies between the links.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -61,22 +68,6 @@ impl Kind {
         }
         Ok(())
     }
-}
-
-/// What the links of one machine are built from.
-pub struct Setup<'a> {
-    /// The scenario.
-    pub scenario: &'a Arc<Scenario>,
-    /// The file that it came from.
-    pub file: &'a Path,
-    /// This machine.
-    pub machine: Machine,
-    /// Every machine's address and first port.
-    pub hosts: &'a [SocketAddr],
-    /// The same on all machines of one run.
-    pub run: u64,
-    /// What starts the shapers.
-    pub programs: &'a Programs,
 }
 
 /// The links of one machine's validators and clients. Dropping them takes them down.
@@ -187,7 +178,7 @@ impl Links {
         match &mut self.way {
             Way::Loopback => {}
             Way::User(shapers) => shapers.begin(start).await?,
-            Way::Kernel(kernel) => kernel.begin(instant(start)),
+            Way::Kernel(kernel) => kernel.begin(instant(start))?,
             Way::Real(real) => real.begin(instant(start)),
         }
         Ok(())
@@ -202,83 +193,5 @@ impl Links {
             Way::Kernel(kernel) => kernel.next_tally().await,
             Way::Real(real) => real.next_tally().await,
         }
-    }
-}
-
-/// The wall clock's `time`, on the clock that never jumps. A time that is past becomes now.
-pub(crate) fn instant(time: SystemTime) -> Instant {
-    Instant::now() + time.duration_since(SystemTime::now()).unwrap_or_default()
-}
-
-/// One second of some links.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
-    /// The longest that a packet, or a change of a cap, was held beyond its time.
-    pub late: Duration,
-    /// The packets that were lost because the lab could not keep up, and not as the file says.
-    pub lost_packets: u64,
-    /// What crossed each member's link.
-    pub traffic: Vec<(Node, Traffic)>,
-}
-
-impl Tally {
-    /// Adds the same second of other links.
-    fn add(&mut self, other: Self) {
-        self.late = self.late.max(other.late);
-        self.lost_packets += other.lost_packets;
-        self.traffic.extend(other.traffic);
-    }
-}
-
-/// What crossed one link, headers included.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Traffic {
-    /// What was sent from behind it.
-    pub up: Carried,
-    /// What was received.
-    pub down: Carried,
-}
-
-/// What came to one direction of a link.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Carried {
-    /// What it took.
-    pub bytes: u64,
-    /// What found its queue full.
-    pub dropped_bytes: u64,
-}
-
-/// Where the validators at one address listen.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Ports {
-    /// An address that no other run uses, so that the ports can be the same in every run.
-    pub ip: Ipv4Addr,
-}
-
-impl Ports {
-    /// Both ranges are below those that the system hands out, so that nothing takes the ports of
-    /// a validator while it is down.
-    const FIRST_PEER_PORT: u16 = 13_000;
-    const FIRST_CLIENT_PORT: u16 = 14_000;
-
-    /// The ports at an address made from the id of this process, which has at most 22 bits.
-    pub fn of_this_process() -> Self {
-        Self {
-            ip: Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() + std::process::id()),
-        }
-    }
-
-    /// Where `node` listens for its peers.
-    pub fn peers(self, node: Node) -> SocketAddr {
-        (self.ip, Self::FIRST_PEER_PORT + node).into()
-    }
-
-    /// Where `node` listens for clients.
-    pub fn clients(self, node: Node) -> SocketAddr {
-        (self.ip, Self::FIRST_CLIENT_PORT + node).into()
-    }
-
-    fn both(self, node: Node) -> [SocketAddr; 2] {
-        [self.peers(node), self.clients(node)]
     }
 }

@@ -1,44 +1,42 @@
 //! Waiting times in whole milliseconds: exact up to 255, and at most 0.8% too high beyond.
-//!
-//! A run keeps one histogram for each second of each group of clients, so that any window can be
-//! judged afterwards. That makes tens of thousands, each of them narrow, so only the buckets
-//! between the shortest and the longest wait are stored.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// The bits of a wait that are kept below its highest one.
-const PRECISION: u32 = 7;
-
-/// Counts of waiting times.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// Counts of waiting times. A run keeps one for each second of each group of clients.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Histogram {
-    first: usize,
-    counts: Vec<u64>,
+    #[serde(serialize_with = "write_counts", deserialize_with = "read_counts")]
+    counts: Counts,
     longest: u32,
     total_ms: u64,
+}
+
+type Counts = hdrhistogram::Histogram<u32>;
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self { counts: Counts::new(2).expect("two digits are allowed"), longest: 0, total_ms: 0 }
+    }
 }
 
 impl Histogram {
     /// Counts one wait.
     pub fn record(&mut self, ms: u32) {
-        let shift = ms.checked_ilog2().unwrap_or(0).saturating_sub(PRECISION);
-        *self.bucket(((shift << PRECISION) + (ms >> shift)) as usize) += 1;
+        self.counts += u64::from(ms);
         self.longest = self.longest.max(ms);
         self.total_ms += u64::from(ms);
     }
 
     /// Counts all the waits of `other`.
     pub fn merge(&mut self, other: &Self) {
-        for (offset, count) in other.counts.iter().enumerate() {
-            *self.bucket(other.first + offset) += count;
-        }
+        self.counts += &other.counts;
         self.longest = self.longest.max(other.longest);
         self.total_ms += other.total_ms;
     }
 
     /// How many waits were counted.
     pub fn count(&self) -> u64 {
-        self.counts.iter().sum()
+        self.counts.len()
     }
 
     /// The exact mean of the waits that were counted, if any were.
@@ -49,32 +47,26 @@ impl Histogram {
     /// The time within which `share` of `begun` waits ended. Those that were never counted have
     /// not ended, and are infinite. `None` if none began.
     pub fn quantile(&self, share: f64, begun: u64) -> Option<f64> {
-        if begun == 0 {
-            return None;
-        }
-        let rank = (share * begun as f64).ceil().max(1.0) as u64;
-        let mut ended = 0;
-        let offset = self.counts.iter().position(|count| {
-            ended += count;
-            ended >= rank
-        });
-        Some(offset.map_or(f64::INFINITY, |offset| {
-            upper_edge(self.first + offset).min(self.longest.into()) as f64
-        }))
-    }
-
-    fn bucket(&mut self, bucket: usize) -> &mut u64 {
-        if self.counts.is_empty() {
-            self.first = bucket;
-        } else if bucket < self.first {
-            self.counts.splice(0..0, std::iter::repeat_n(0, self.first - bucket));
-            self.first = bucket;
-        }
-        super::grown(&mut self.counts, bucket - self.first)
+        let (rank, ended) = ((share * begun as f64).ceil().max(1.0), self.count() as f64);
+        let ms = self.counts.value_at_quantile((rank - 0.5) / ended).min(self.longest.into());
+        (begun > 0).then_some(if rank <= ended { ms as f64 } else { f64::INFINITY })
     }
 }
 
-fn upper_edge(bucket: usize) -> u64 {
-    let shift = (bucket as u64 >> PRECISION).saturating_sub(1);
-    ((bucket as u64 - (shift << PRECISION) + 1) << shift) - 1
+/// Writes the shortest wait, and the counts from there on. That packs far better than pairs do.
+fn write_counts<S: Serializer>(counts: &Counts, serializer: S) -> Result<S::Ok, S::Error> {
+    let all = counts.iter_all().map(|it| it.count_at_value()).skip_while(|count| *count == 0);
+    (counts.min(), Vec::from_iter(all)).serialize(serializer)
+}
+
+fn read_counts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Counts, D::Error> {
+    let (mut ms, all) = <(u64, Vec<u32>)>::deserialize(deserializer)?;
+    let mut counts = Histogram::default().counts;
+    for count in all {
+        if count > 0 {
+            counts.record_n(ms, count).map_err(serde::de::Error::custom)?;
+        }
+        ms = counts.next_non_equivalent(ms);
+    }
+    Ok(counts)
 }

@@ -9,6 +9,7 @@ mod histogram;
 mod outside;
 mod scraped;
 mod seen;
+mod series;
 mod sum;
 
 use std::fs::File;
@@ -20,13 +21,14 @@ use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 
 pub use histogram::Histogram;
-pub use outside::{Machine, Outside, Process};
+pub use outside::{GatewayProcess, Machine, Outside, Process};
 pub use scraped::{BothWays, Reconnects, STAGES, Scraped};
 pub use seen::{
-    CurrentRead, Group, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch, TICK_MS,
-    Ticks,
+    CurrentRead, Group, Keys, Payee, Purpose, Reading, STRETCH_SLOTS, Seen, Status, Stretch,
+    TICK_MS, Ticks,
 };
-pub use sum::Sum;
+pub use series::grown;
+pub use sum::{APPLICATION_KEY_BYTES, Sum};
 
 use crate::scenario::{Expect, Fault, Node, Scenario};
 
@@ -52,7 +54,7 @@ pub struct Setting {
     pub name: String,
     /// One line on what it shows.
     pub about: String,
-    /// How many validators ran.
+    /// How many nodes ran.
     pub nodes: u16,
     /// On how many machines.
     pub machines: usize,
@@ -186,12 +188,4 @@ impl Record {
     fn read(path: &Path) -> Result<Self> {
         Ok(serde_json::from_reader(BufReader::new(GzDecoder::new(File::open(path)?)))?)
     }
-}
-
-/// The element of `series` at `index`, after growing the series as far as that takes.
-pub fn grown<T: Default>(series: &mut Vec<T>, index: usize) -> &mut T {
-    if series.len() <= index {
-        series.resize_with(index + 1, T::default);
-    }
-    &mut series[index]
 }

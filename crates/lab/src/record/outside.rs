@@ -16,11 +16,23 @@ pub struct Outside {
     pub machine: Machine,
     /// Its validators, by index.
     pub nodes: BTreeMap<Node, Process>,
+    /// Its gateways.
+    #[serde(default)]
+    pub gateways: Vec<GatewayProcess>,
     /// What went wrong that no event asked for, such as a validator that exited by itself.
     /// Any entry fails the run.
     pub accidents: Vec<String>,
     /// What a reader of the report should know, such as a repeat that was skipped.
     pub remarks: Vec<String>,
+}
+
+impl Outside {
+    /// Notes an accident, and tells whoever watches. The run goes on, since what the other
+    /// processes then do is worth seeing.
+    pub fn note_accident(&mut self, accident: String) {
+        eprintln!("{accident}");
+        self.accidents.push(accident);
+    }
 }
 
 /// The machine on which a record was made.
@@ -38,6 +50,9 @@ pub struct Machine {
     pub round_trips_us: BTreeMap<Node, u32>,
     /// How busy those cores were, with anyone's work.
     pub busy_percent: Vec<u32>,
+    /// The part of that which was stolen: a hypervisor ran something else while they had work.
+    #[serde(default)]
+    pub steal_percent: Vec<u32>,
     /// The share of their time that those cores spent idle, waiting for a disk.
     pub io_wait_percent: Vec<u32>,
     /// What the lab's own process used, in hundredths of a core.
@@ -67,8 +82,27 @@ pub struct Process {
     pub dropped_kbps: Vec<u64>,
     /// What found its uplink full. The model's uplinks make senders wait instead.
     pub up_dropped_kbps: Vec<u64>,
+    /// The TCP segments that were sent again from behind its link. The model counts none.
+    #[serde(default)]
+    pub retransmissions: Vec<u64>,
+    /// How often that was because a timer ran out.
+    #[serde(default)]
+    pub tcp_timeouts: Vec<u64>,
     /// What its downlink could carry; `None` without a cap.
     pub down_cap_kbps: Vec<Option<u64>>,
     /// For each lie that the scenario asks of it, how often it was told. Zero fails the run.
     pub lies: BTreeMap<String, u64>,
+}
+
+/// One gateway's process and outbox.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayProcess {
+    /// Its first validator.
+    pub node: Node,
+    /// Resident memory; zero while it is not running.
+    pub rss_kb: Vec<u64>,
+    /// Processor time, in hundredths of a core.
+    pub cpu_percent: Vec<u64>,
+    /// The size of its outbox.
+    pub disk_kb: Vec<u64>,
 }

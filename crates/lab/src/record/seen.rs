@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, Position, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -57,6 +58,9 @@ pub struct Group {
     pub node: Node,
     /// Whether they may move to another.
     pub failover: bool,
+    /// Whether they are applications, which do not learn what their gateways say to whom.
+    #[serde(default)]
+    pub via_gateway: bool,
     /// The transactions that were due, whether or not they could be sent.
     pub due: Vec<u64>,
     /// Those of them that were too short for a reader to recognise.
@@ -109,6 +113,21 @@ pub struct Reading {
     /// How many copies of payments do not count, if this follower has worked that out.
     #[serde(default)]
     pub passed_over: Option<u64>,
+    /// What that follower found under the keys of applications.
+    #[serde(default)]
+    pub keys: Keys,
+}
+
+/// The payments that gateways have put in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Keys {
+    /// How many different keys they have.
+    pub distinct: u64,
+    /// The copies that pay again: in another envelope than their key's first, or under a new key
+    /// although one that was called expired counts too.
+    pub doubled: u64,
+    /// The slot and index of the first of those.
+    pub first_doubled: Option<(Slot, u32)>,
 }
 
 /// What the client library returned to one reader of payments.
@@ -156,6 +175,9 @@ pub struct Stretch {
     pub invalid: u64,
     /// All its transactions.
     pub content: Sum,
+    /// The whole bytes of those that came through gateways, of which `content` has only a part.
+    #[serde(default)]
+    pub envelopes: Sum,
     /// Those at the positions that this machine's receipts name. An audit knows all the receipts,
     /// and a follower only those that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -164,12 +186,18 @@ pub struct Stretch {
 
 impl Stretch {
     /// Adds the next slot.
-    pub fn add<T: AsRef<[u8]>>(&mut self, slot: Slot, header: &Digest, valid: bool, batch: &[T]) {
+    pub fn add(&mut self, slot: Slot, header: &Digest, valid: bool, batch: &[Bytes]) {
         self.slots += 1;
         self.order = xxh3_64_with_seed(&header.0, self.order);
         self.invalid |= u64::from(!valid) << (slot.0 % STRETCH_SLOTS);
         for (index, transaction) in (0..).zip(batch) {
-            self.content += Sum::of(Position { slot, index }, transaction.as_ref());
+            let position = Position { slot, index };
+            let whole = Sum::of(position, transaction);
+            let answered = Sum::as_answered(position, transaction);
+            self.content += answered.unwrap_or(whole);
+            if answered.is_some() {
+                self.envelopes += whole;
+            }
         }
     }
 }

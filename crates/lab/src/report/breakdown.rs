@@ -1,13 +1,14 @@
 //! Where bytes and time went, on the page: bars for the whole run, and areas over time.
 
 use maud::{Markup, html};
+use plotters::style::RGBColor;
 
 use super::chart::{AMBER, BLUE, GREY, Line, RED, Style, TEAL, Timeline, VIOLET};
 use super::table::spelled;
 use crate::verdict::{Breakdown, Breakdowns, Verdict, Window};
 use crate::words::{amount, count, figure};
 
-fn colour(part: &str) -> &'static str {
+fn colour(part: &str) -> RGBColor {
     match part {
         "votes" | "batching" => VIOLET,
         "chunks" | "dispersal" => TEAL,
@@ -18,10 +19,15 @@ fn colour(part: &str) -> &'static str {
     }
 }
 
-/// One area for each part of `breakdown`, stacked in their order, for a frame `width` wide.
+fn background(part: &str) -> String {
+    let RGBColor(red, green, blue) = colour(part);
+    format!("background:#{red:02x}{green:02x}{blue:02x}")
+}
+
+/// One area for each part of `breakdown`, stacked in their order, for a panel `width` wide.
 pub fn areas(
     timeline: Timeline<'_>,
-    width: f64,
+    width: u32,
     breakdown: impl Fn(Window) -> Option<Breakdown>,
 ) -> Vec<Line> {
     let whole = breakdown(Window { from: 0, until: timeline.seconds });
@@ -96,14 +102,14 @@ fn bar(breakdown: &Breakdown, longest: f64) -> Markup {
         div.bar {
             @for (name, value) in breakdown.with_rest().into_iter().filter(|part| part.1 > 0.0) {
                 @let percent = 100.0 * value / longest;
-                i style=(format!("width:{percent:.1}%;background:{}", colour(name))) {}
+                i style=(format!("width:{percent:.1}%;{}", background(name))) {}
             }
         }
     }
 }
 
 fn label(name: &str) -> Markup {
-    html! { i.swatch style={ "background:" (colour(name)) } {} (spelled(name)) }
+    html! { i.swatch style=(background(name)) {} (spelled(name)) }
 }
 
 fn row(title: &str, unit: &str, breakdown: &Breakdown, longest: f64) -> Markup {

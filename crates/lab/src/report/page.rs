@@ -4,7 +4,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::breakdown;
 use super::plots::Plot;
-use super::table::{bounds, measured, scope};
+use super::table::{bounds, fitness_lines, measured, scope};
 use crate::scenario::Metric;
 use crate::verdict::{Run, Scope, Verdict};
 use crate::words::{count, figure, nodes};
@@ -40,6 +40,10 @@ pub fn page(run: &Run, verdict: &Verdict, plots: &[Plot]) -> Markup {
                 @if !verdict.expect.is_empty() { (expectations(verdict)) }
                 @if !verdict.lies.is_empty() { (lies(verdict)) }
                 @if let Some(overall) = &verdict.breakdown { (breakdown::section(verdict, overall)) }
+                h2 { "Machines and links" }
+                p { "Means over the load. The highest is in brackets, with its machine or node." }
+                ul { @for line in fitness_lines(&verdict.fitness) { li { (line) } } }
+                @if let Some(gateways) = &verdict.gateways { h2 { "Gateways" } p { (gateways) "." } }
                 h2 { "Over time" }
                 p { "Events are violet. The time after the load, when all must settle, is grey." }
                 @for plot in plots { figure id=(plot.name) { (plot.svg) } }
@@ -134,6 +138,9 @@ fn validators(run: &Run) -> Markup {
         ("reading, Mbps", Metric::ReadMbps),
         ("lag at the end, s", Metric::LagSeconds),
         ("reconnects", Metric::Reconnects),
+        ("retransmissions/s", Metric::RetransmissionsPerS),
+        ("dropped up, Mbps", Metric::UpDroppedMbps),
+        ("dropped down, Mbps", Metric::DownDroppedMbps),
         ("cores", Metric::CpuCores),
         ("memory, MB", Metric::RssMb),
         ("chunks, MB", Metric::ChunkStoreMb),

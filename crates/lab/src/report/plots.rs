@@ -1,13 +1,14 @@
 //! What is plotted. Every point is a metric over a short window, so plots and table cannot differ.
 
-use maud::{Markup, html};
+use maud::Markup;
+use plotters::style::RGBColor;
 
 use super::breakdown::{areas, with_one_download};
 use super::chart::{
-    AMBER, BLUE, Frame, GREY, Line, RED, TEAL, Timeline, WIDTH, chart, highest, picture, round_step,
+    AMBER, BLUE, GREY, Line, Panel, RED, TEAL, Timeline, WIDTH, chart, highest, picture, small,
 };
 use crate::record::Machine;
-use crate::scenario::{Metric, Node};
+use crate::scenario::Metric;
 use crate::verdict::{Direction, Run, Scope, Window};
 use crate::words::figure;
 
@@ -37,28 +38,37 @@ pub fn draw(run: &Run) -> Vec<Plot> {
         ("links", plotter.links()),
         ("uplinks", plotter.traffic("uplink", Direction::Up)),
         ("downlinks", plotter.traffic("downlink", Direction::Down)),
+        (
+            "retransmissions",
+            plotter.spread(
+                "TCP segments sent again over a link, a second",
+                Metric::RetransmissionsPerS,
+            ),
+        ),
+        ("drops", plotter.drops()),
         ("memory", plotter.spread("Memory of an honest node, MB", Metric::RssMb)),
         ("disk", plotter.disk()),
         ("cpu", plotter.spread("Processor use of an honest node, cores", Metric::CpuCores)),
         ("machine", plotter.machine()),
     ];
-    plots.into_iter().map(|(name, svg)| Plot { name, svg }).collect()
+    let of_gateways = [
+        ("gateway-memory", "Memory of a gateway, MB", Metric::GatewayRssMb),
+        ("gateway-disk", "Outbox of a gateway, MB", Metric::GatewayDiskMb),
+        ("gateway-cpu", "Processor use of a gateway, cores", Metric::GatewayCpuCores),
+    ];
+    let of_gateways = (of_gateways.into_iter().filter(|_| run.gateways().next().is_some()))
+        .map(|(name, title, metric)| (name, plotter.spread(title, metric)));
+    plots.into_iter().chain(of_gateways).map(|(name, svg)| Plot { name, svg }).collect()
 }
 
 impl Plotter<'_> {
-    fn of_clients(&self, name: &'static str, colour: &'static str, metric: Metric) -> Line {
+    fn of_clients(&self, name: &'static str, colour: RGBColor, metric: Metric) -> Line {
         let value = |window| self.run.measure(metric, Scope::default(), window);
         self.timeline.line(name, colour, WIDTH, value)
     }
 
     /// The value below which `share` of the honest nodes lie.
-    fn of_nodes(
-        &self,
-        name: &'static str,
-        colour: &'static str,
-        metric: Metric,
-        share: f64,
-    ) -> Line {
+    fn of_nodes(&self, name: &'static str, colour: RGBColor, metric: Metric, share: f64) -> Line {
         let honest = self.run.setting().honest();
         self.timeline.line(name, colour, WIDTH, |window| {
             let values = self.run.measure_each(metric, None, &honest, window);
@@ -103,6 +113,16 @@ impl Plotter<'_> {
         chart("Disk of an honest node, MB", self.timeline, &lines)
     }
 
+    fn drops(&self) -> Markup {
+        let lines = [
+            self.of_nodes("down, highest", AMBER, Metric::DownDroppedMbps, 1.0),
+            self.of_nodes("down, median", BLUE, Metric::DownDroppedMbps, 0.5),
+            self.of_nodes("up, highest", RED, Metric::UpDroppedMbps, 1.0),
+            self.of_nodes("up, median", TEAL, Metric::UpDroppedMbps, 0.5),
+        ];
+        chart("Dropped by a link's queues, Mbps", self.timeline, &lines)
+    }
+
     fn machine(&self) -> Markup {
         let busiest = |name, colour, percent: fn(&Machine, Window) -> Option<f64>| {
             self.timeline.line(name, colour, WIDTH, |window| {
@@ -115,6 +135,7 @@ impl Plotter<'_> {
         }
         let lines = [
             busiest("busy", BLUE, |machine, window| peak(window.of(&machine.busy_percent))),
+            busiest("stolen", RED, |machine, window| peak(window.of(&machine.steal_percent))),
             busiest("the lab's part", TEAL, |machine, window| {
                 Some(peak(window.of(&machine.lab_cpu_percent))? / f64::from(machine.cores))
             }),
@@ -133,43 +154,39 @@ impl Plotter<'_> {
 
     /// Each node's link against its reading and its lag.
     fn links(&self) -> Markup {
-        let grid = Grid::of(self.run);
+        let width = WIDTH / self.columns();
         let of_node = |node| {
             let scope = Scope { load: None, node: Some(node) };
             let of = |metric| move |window| self.run.measure(metric, scope, window);
             [
-                self.timeline
-                    .line("downlink", GREY, grid.width, |w| self.run.downlink_mbps(node, w)),
-                self.timeline.line("reading", BLUE, grid.width, of(Metric::ReadMbps)),
-                self.timeline.line("lag", RED, grid.width, of(Metric::LagSeconds)),
+                self.timeline.line("downlink", GREY, width, |w| self.run.downlink_mbps(node, w)),
+                self.timeline.line("reading", BLUE, width, of(Metric::ReadMbps)),
+                self.timeline.line("lag", RED, width, of(Metric::LagSeconds)),
             ]
         };
-        let lines: Vec<_> = (0..self.run.setting().nodes).map(of_node).collect();
+        let mut lines: Vec<_> = (0..self.run.setting().nodes).map(of_node).map(Vec::from).collect();
         let mbps = self.top_during_load(lines.iter().flat_map(|lines| &lines[..2]));
-        let lag = round_step(highest(lines.iter().map(|lines| &lines[2])).max(5.0));
+        let lag = highest(lines.iter().map(|lines| &lines[2])).max(5.0).ceil();
+        // The lag has a scale of its own, which fills the same height.
+        let lags = lines.iter_mut().flat_map(|lines| &mut lines[2].points);
+        lags.for_each(|(_, value)| *value = value.map(|seconds| seconds / lag * mbps));
         let title = format!(
             "Each node's link against its reading (0 to {} Mbps) and its lag (0 to {} s)",
             figure(mbps),
             figure(lag)
         );
-        self.for_each_node(&title, &lines[0], mbps, |node, frame| {
-            let (rates, lagging) = lines[usize::from(node)].split_at(2);
-            html! { (frame.draw(rates)) (Frame { top: lag, ..frame }.draw(lagging)) }
-        })
+        self.for_each_node(&title, &lines, mbps)
     }
 
     /// What each node's link carried in one direction.
     fn traffic(&self, name: &str, way: Direction) -> Markup {
-        let width = Grid::of(self.run).width;
+        let width = WIDTH / self.columns();
         let link = |node, window| self.run.link_breakdown(node, way, window).map(with_one_download);
         let of_node = |node| areas(self.timeline, width, |window| link(node, window));
         let areas: Vec<_> = (0..self.run.setting().nodes).map(of_node).collect();
         let mbps = self.top_during_load(areas.iter().flatten());
-        let legend = areas.iter().max_by_key(|areas| areas.len()).map_or(&[][..], Vec::as_slice);
         let title = format!("Each {name}, 0 to {} Mbps", figure(mbps));
-        self.for_each_node(&title, legend, mbps, |node, frame| {
-            frame.draw(&areas[usize::from(node)])
-        })
+        self.for_each_node(&title, &areas, mbps)
     }
 
     /// Caps lift when the load ends, and the rush that follows would flatten all before it.
@@ -179,55 +196,29 @@ impl Plotter<'_> {
             points: line.points.iter().copied().filter(|(time, _)| *time < end).collect(),
             ..*line
         };
-        let highest = highest(&Vec::from_iter(lines.map(during_load)));
-        let step = round_step(highest / 10.0);
-        (highest / step).ceil() * step
+        highest(&Vec::from_iter(lines.map(during_load))).ceil()
     }
 
-    /// A small frame for each node, all from zero to `top`, in which `draw` draws.
-    fn for_each_node(
-        &self,
-        title: &str,
-        legend: &[Line],
-        top: f64,
-        draw: impl Fn(Node, Frame) -> Markup,
-    ) -> Markup {
-        let (setting, Grid { columns, width, height }) = (self.run.setting(), Grid::of(self.run));
-        let panel = |node: Node| {
-            let frame = Frame {
-                x: 14.0 + (width + Grid::GAP) * f64::from(node % columns),
-                y: 54.0 + (height + 24.0) * f64::from(node / columns),
-                width,
-                height,
-                seconds: self.timeline.seconds as f64,
-                top,
-            };
-            let marks = setting.marks.iter().filter(|mark| mark.nodes.contains(&node));
-            html! {
-                text x=(frame.x) y=(frame.y - 5.0) {
-                    "node " (node) @if !setting.is_honest(node) { ", a liar" }
-                }
-                (frame.backdrop(setting.seconds, marks)) (frame.rule(0.0)) (draw(node, frame))
+    /// How many nodes' panels stand side by side.
+    fn columns(&self) -> u32 {
+        if self.run.setting().nodes <= 32 { 4 } else { 8 }
+    }
+
+    /// A small panel for each node with its `lines`, all from zero to `top`.
+    fn for_each_node(&self, title: &str, lines: &[Vec<Line>], top: f64) -> Markup {
+        let (setting, columns) = (self.run.setting(), self.columns());
+        let rows = u32::from(setting.nodes).div_ceil(columns);
+        let legend = lines.iter().max_by_key(|lines| lines.len()).map_or(&[][..], Vec::as_slice);
+        picture(title, legend, rows * (24 + WIDTH / columns / 3), |canvas| {
+            let cells = canvas.split_evenly((rows as usize, columns as usize));
+            for (node, (cell, lines)) in (0..).zip(cells.iter().zip(lines)) {
+                let role = if setting.is_honest(node) { "" } else { ", a liar" };
+                cell.draw_text(&format!("node {node}{role}"), &small(), (12, 2))?;
+                let marks = setting.marks.iter().filter(|it| it.nodes.contains(&node)).collect();
+                let panel = Panel { lines, top, marks, has_labels: false };
+                panel.draw(&cell.margin(16, 8, 12, 0), self.timeline)?;
             }
-        };
-        let rows = f64::from(setting.nodes.div_ceil(columns));
-        let body = html! { @for node in 0..setting.nodes { (panel(node)) } };
-        picture(title, legend, 42.0 + (height + 24.0) * rows, body)
-    }
-}
-
-/// The layout of a picture with a frame for each node.
-struct Grid {
-    columns: u16,
-    width: f64,
-    height: f64,
-}
-
-impl Grid {
-    const GAP: f64 = 12.0;
-
-    fn of(run: &Run) -> Self {
-        let (columns, height) = if run.setting().nodes <= 32 { (4, 70.0) } else { (8, 40.0) };
-        Self { columns, width: (WIDTH - 16.0) / f64::from(columns) - Self::GAP, height }
+            Ok(())
+        })
     }
 }

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use crate::verdict::{Breakdown, Breakdowns, Conditions, Outcome, Verdict};
+use crate::verdict::{
+    Breakdown, Breakdowns, Conditions, Fitness, GatewayUse, Outcome, Spread, TimeInWindow, Verdict,
+};
 use crate::words::{amount, count, figure};
 
 /// A verdict in a few lines of text.
@@ -39,6 +41,15 @@ impl fmt::Display for Table<'_> {
         }
         if let Some(breakdown) = &verdict.breakdown {
             write!(out, "{breakdown}")?;
+        }
+        for TimeInWindow { from, until, time_ms } in &verdict.time_by_window {
+            writeln!(out, "     {:<21}{time_ms}", format!("in {from}-{until} s:"))?;
+        }
+        for line in fitness_lines(&verdict.fitness) {
+            writeln!(out, "     {line}")?;
+        }
+        if let Some(gateways) = &verdict.gateways {
+            writeln!(out, "     {gateways}")?;
         }
         for outcome in &verdict.expect {
             let (mark, metric) = (mark(outcome.held), outcome.metric.to_string());
@@ -87,6 +98,47 @@ impl fmt::Display for Breakdown {
     }
 }
 
+impl fmt::Display for GatewayUse {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [rss, cores, disk, all_cores, all_disk] =
+            [self.rss_mb, self.cpu_cores, self.disk_mb, self.all_cpu_cores, self.all_disk_mb]
+                .map(amount);
+        write!(
+            out,
+            "{} gateways: each at most {rss} MB of memory, {cores} cores and {disk} MB of disk; \
+             together {all_cores} cores and {all_disk} MB of disk",
+            self.count
+        )
+    }
+}
+
+/// A line on the machines and one on the links, as far as they were measured.
+pub fn fitness_lines(fitness: &Fitness) -> impl Iterator<Item = String> {
+    let machines = vec![
+        (&fitness.busy_percent, "% busy"),
+        (&fitness.steal_percent, "% stolen"),
+        (&fitness.lab_cores, " cores for the lab"),
+    ];
+    let links = vec![
+        (&fitness.retransmissions_per_s, " retransmissions/s"),
+        (&fitness.tcp_timeouts_per_s, " timeouts/s"),
+        (&fitness.up_dropped_mbps, " Mbps dropped going up"),
+        (&fitness.down_dropped_mbps, " going down"),
+    ];
+    let describe = |(spread, unit): (&Option<Spread>, &str)| {
+        let Spread { median, highest, highest_at, each } = spread.as_ref()?;
+        let worst = (each.len() > 1 && highest > median)
+            .then(|| format!(" ({} at {highest_at})", amount(*highest)));
+        Some(format!("{}{unit}{}", amount(*median), worst.unwrap_or_default()))
+    };
+    [("median machine:", machines), ("median link:", links)].into_iter().filter_map(
+        move |(title, figures)| {
+            let figures = Vec::from_iter(figures.into_iter().filter_map(describe));
+            (!figures.is_empty()).then(|| format!("{title:<21}{}", figures.join(", ")))
+        },
+    )
+}
+
 /// The name of a breakdown's part, for people.
 pub fn spelled(name: &str) -> String {
     name.replace('_', " ")
@@ -95,7 +147,8 @@ pub fn spelled(name: &str) -> String {
 impl fmt::Display for Conditions {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { nodes, seconds, machines, cores, file_system, links, .. } = self;
-        write!(out, "{nodes} validators for {seconds} s on {cores} cores")?;
+        write!(out, "{nodes} validators")?;
+        write!(out, " for {seconds} s on {cores} cores")?;
         if *machines > 1 {
             write!(out, " in {machines} machines")?;
         }

@@ -67,6 +67,8 @@ pub enum Fault {
     },
     /// Every write fails for lack of space.
     FillDisk,
+    /// The gateways that start at the node are killed, and restart on the same outbox.
+    KillGateway,
     /// The node is Byzantine.
     Lie(Lies),
 }
@@ -84,6 +86,7 @@ impl Fault {
             Self::RollBack { .. } => "roll-back",
             Self::Corrupt { .. } => "corrupt",
             Self::FillDisk => "fill-disk",
+            Self::KillGateway => "kill-gateway",
             Self::Lie(_) => "lie",
         }
     }
@@ -104,13 +107,16 @@ impl Fault {
             Self::RollBack { to } => format!("to {} s", to.as_secs_f64()),
             Self::Corrupt { files } => format!("{files} of its files"),
             Self::Lie(lies) => lies.how.iter().map(How::to_string).collect::<Vec<_>>().join(", "),
-            Self::Cut { .. } | Self::Pause | Self::Kill | Self::Wipe | Self::FillDisk => {
-                String::new()
-            }
+            Self::Cut { .. }
+            | Self::Pause
+            | Self::Kill
+            | Self::Wipe
+            | Self::FillDisk
+            | Self::KillGateway => String::new(),
         }
     }
 
-    /// Whether no process runs while it lasts.
+    /// Whether the validator does not run while it lasts.
     pub fn kills(&self) -> bool {
         matches!(self, Self::Kill | Self::Wipe | Self::RollBack { .. } | Self::Corrupt { .. })
     }
@@ -125,7 +131,7 @@ pub struct Lies {
     pub batches_per_s: f64,
     /// How large they are.
     pub batch_bytes: usize,
-    /// Whom [`How::Censor`] leaves out.
+    /// At whom the lies that [need victims](How::needs_victims) are aimed.
     pub victims: Vec<Node>,
 }
 
@@ -161,6 +167,13 @@ pub enum How {
     Junk,
     /// False answers on the client port.
     CheatClients,
+}
+
+impl How {
+    /// Whether the lie is aimed at some validators.
+    pub fn needs_victims(self) -> bool {
+        matches!(self, Self::Censor)
+    }
 }
 
 impl fmt::Display for How {

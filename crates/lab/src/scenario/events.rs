@@ -7,7 +7,7 @@ use toml::Spanned;
 use super::file::{self, Amount, Verb};
 use super::resolve::Context;
 use super::timeline::Event;
-use super::{Fault, How, Lies, Mistake};
+use super::{Fault, Lies, Mistake};
 
 /// Keeps the number of episodes in bounds.
 const SHORTEST_REPEAT: Duration = Duration::from_millis(100);
@@ -71,13 +71,16 @@ impl Context<'_> {
             }
             Verb::Corrupt => Fault::Corrupt { files: value(&event.files).unwrap_or(1) },
             Verb::FillDisk => Fault::FillDisk,
+            Verb::KillGateway => Fault::KillGateway,
             Verb::Lie => {
                 let how = event.how.as_ref().map(|how| how.get_ref().0.clone()).unwrap_or_default();
                 if how.is_empty() {
                     return Err(needs("a lie in `how`"));
                 }
-                if how.contains(&How::Censor) && event.victims.is_none() {
-                    return Err(needs("`victims` to censor"));
+                if let Some(aimed) = how.iter().find(|it| it.needs_victims())
+                    && event.victims.is_none()
+                {
+                    return Err(needs(&format!("`victims` to {aimed}")));
                 }
                 let batches_per_s = value(&event.batches_per_s);
                 Fault::Lie(Lies {

@@ -74,11 +74,25 @@ pub enum Metric {
     InvalidBatchesPerS,
     /// The connections to running peers that it had to make again.
     Reconnects,
+    /// The TCP segments that were sent again from behind its link, a second.
+    RetransmissionsPerS,
+    /// The TCP timeouts there, a second.
+    TcpTimeoutsPerS,
+    /// What its uplink's queue dropped.
+    UpDroppedMbps,
+    /// What its downlink's queue dropped.
+    DownDroppedMbps,
+    /// The peak resident memory of the largest gateway that starts at a node.
+    GatewayRssMb,
+    /// The peak size of the largest outbox among them.
+    GatewayDiskMb,
+    /// The mean use of processors by the busiest of them.
+    GatewayCpuCores,
 }
 
 impl Metric {
     /// Every one of them.
-    pub const ALL: [Self; 22] = [
+    pub const ALL: [Self; 29] = [
         Self::SavedTxPerS,
         Self::SavedP50Ms,
         Self::SavedP99Ms,
@@ -101,7 +115,22 @@ impl Metric {
         Self::CpuCores,
         Self::InvalidBatchesPerS,
         Self::Reconnects,
+        Self::RetransmissionsPerS,
+        Self::TcpTimeoutsPerS,
+        Self::UpDroppedMbps,
+        Self::DownDroppedMbps,
+        Self::GatewayRssMb,
+        Self::GatewayDiskMb,
+        Self::GatewayCpuCores,
     ];
+
+    /// Whether it is a time from due until saved.
+    pub fn is_time_until_saved(self) -> bool {
+        matches!(
+            self,
+            Self::SavedP50Ms | Self::SavedP99Ms | Self::SavedMaxMs | Self::WorstNodeP99Ms
+        )
+    }
 
     /// Whether it is measured for each node, rather than over the clients.
     pub fn is_per_node(self) -> bool {

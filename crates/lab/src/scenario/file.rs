@@ -82,6 +82,7 @@ pub struct Load {
     pub remote: Option<bool>,
     pub place: Option<Place>,
     pub mbps: Option<Spanned<Amount>>,
+    pub via: Option<Spanned<Via>>,
     pub receipts: Option<Receipts>,
     pub topics: Option<Spanned<u32>>,
     pub lifetime: Option<Spanned<u16>>,
@@ -97,6 +98,13 @@ pub enum Place {
     Anywhere,
     Member,
     Outside,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Via {
+    Library,
+    Gateway,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -163,6 +171,7 @@ pub enum Verb {
     RollBack,
     Corrupt,
     FillDisk,
+    KillGateway,
     Lie,
 }
 

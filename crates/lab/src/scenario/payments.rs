@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use tidelog_client::Receipts;
 use tidelog_core::Validity;
 
 use super::Mistake;
-use super::file::{self, Mode};
+use super::file::{self, Mode, Via};
 use super::mistake::Source;
 
 /// A payment's key is the start of its data, and its envelope must still fit a transaction.
@@ -20,6 +21,8 @@ pub struct PayerTerms {
     pub lifetime: u16,
     /// The share of them that is sent to a second validator as well.
     pub resent_share: f64,
+    /// Whether each client is an application with a real gateway, and not the client library.
+    pub via_gateway: bool,
 }
 
 /// Which payments a reader follows, and how.
@@ -38,7 +41,18 @@ pub(super) fn payer(
     load: &file::Load,
     (least, most): (usize, usize),
 ) -> Result<Option<PayerTerms>, Mistake> {
-    let file::Load { topics, lifetime, resent_share, .. } = load;
+    let file::Load { topics, lifetime, resent_share, via, receipts, .. } = load;
+    let gateway = via.as_ref().filter(|via| *via.get_ref() == Via::Gateway);
+    if let Some(via) = gateway {
+        if topics.is_none() {
+            return Err(source.at(via, "expected `topics` with this: a gateway sends payments"));
+        }
+        if resent_share.is_some() || *receipts == Some(Receipts::Compact) {
+            let expected = "expected no `resent_share` or compact `receipts` with this: a gateway \
+                            decides those itself";
+            return Err(source.at(via, expected));
+        }
+    }
     let Some(topics) = topics else {
         let stray = lifetime.as_ref().map(|it| it.span());
         return match stray.or(resent_share.as_ref().map(|it| it.span())) {
@@ -64,6 +78,7 @@ pub(super) fn payer(
         topics: *topics.get_ref(),
         lifetime: lifetime.as_ref().map_or(Validity::LONGEST, |it| *it.get_ref()),
         resent_share: resent_share.as_ref().map_or(0.0, |it| it.get_ref().0),
+        via_gateway: gateway.is_some(),
     }))
 }
 

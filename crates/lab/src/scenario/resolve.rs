@@ -1,5 +1,6 @@
 //! Turns the file as written into a [`Scenario`]: fills in defaults, and checks what types cannot.
 
+use std::path::Path;
 use std::time::Duration;
 
 use toml::Spanned;
@@ -7,12 +8,12 @@ use toml::Spanned;
 use super::file::{self, Amount, File, Mode, Sizes};
 use super::mistake::Source;
 use super::node_set::NodeSet;
+use super::plan::{LinkEntry, seeded};
 use super::timeline::Timeline;
 use super::trace::Trace;
-use super::weather::{DEFAULT_QUEUE, LinkEntry};
+use super::weather::DEFAULT_QUEUE;
 use super::{
     Expect, Limits, Load, Mistake, Network, Node, Place, ReadMode, Reader, Scenario, payments,
-    seeded,
 };
 
 const DEFAULT_SEED: u64 = 1;
@@ -35,7 +36,21 @@ pub struct Context<'a> {
     vote_only: Vec<Node>,
 }
 
-pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
+impl Scenario {
+    /// Reads and checks a file, and the traces that it names.
+    pub fn load(path: &Path) -> Result<Self, Mistake> {
+        let text =
+            std::fs::read_to_string(path).map_err(|error| Mistake::unreadable(path, &error))?;
+        Self::parse(&text, path)
+    }
+
+    /// Checks `text`. Mistakes name `path`, and traces are relative to it.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, Mistake> {
+        scenario(&Source { path, text })
+    }
+}
+
+fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     let file: File = toml::from_str(source.text).map_err(|error| {
         source.at_byte(error.span().map_or(0, |span| span.start), error.message())
     })?;
@@ -76,6 +91,12 @@ pub fn scenario(source: &Source) -> Result<Scenario, Mistake> {
         }
         context.load(index, load)
     })?;
+    let mut verbs = file.event.iter().map(|event| &event.get_ref().verb);
+    if let Some(verb) = verbs.find(|verb| *verb.get_ref() == file::Verb::KillGateway)
+        && !loads.iter().any(Load::via_gateway)
+    {
+        return Err(source.at(verb, "expected a load with via = \"gateway\" for this"));
+    }
     let mut remarks = timeline.remarks;
     remarks.extend(file.load.iter().flat_map(|load| ignored_keys(load.get_ref())));
     Ok(Scenario {
@@ -297,7 +318,8 @@ impl Context<'_> {
             return Err(self.source.at(text, "expected no node that is `vote_only`"));
         }
         nodes.retain(|node| !is_vote_only(node));
-        Ok(Reader { nodes, mode, verify: reader.verify.as_ref().is_some_and(|it| *it.get_ref()) })
+        let verify = reader.verify.as_ref().is_some_and(|it| *it.get_ref());
+        Ok(Reader { nodes, mode, verify })
     }
 
     fn expect(

@@ -1,7 +1,7 @@
 //! Measures, copies and damages a validator's data folder, knowing almost nothing of what is in it.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::fs::{self, OpenOptions};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -29,6 +29,7 @@ fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, u64)> {
     })
 }
 
+/// How large the folder `data` is now.
 pub fn usage(data: &Path) -> Usage {
     let chunk_store = data.join(CHUNK_STORE);
     files(data).fold(Usage::default(), |sum, (path, length)| Usage {
@@ -74,12 +75,4 @@ pub fn corrupt(data: &Path, count: usize, rng: &mut impl Rng) -> io::Result<Vec<
         }
     }
     Ok(victims.into_iter().map(|(path, _)| path).collect())
-}
-
-/// The last `bytes` of a file.
-pub fn tail(path: &Path, bytes: u64) -> io::Result<Vec<u8>> {
-    let (mut file, mut tail) = (File::open(path)?, Vec::new());
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(bytes)))?;
-    file.take(bytes).read_to_end(&mut tail)?;
-    Ok(tail)
 }

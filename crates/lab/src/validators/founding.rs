@@ -1,22 +1,27 @@
 //! Deals the keys, and writes the folder of each validator of this machine.
 
-use std::fs::{self, File};
-use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use rand::RngExt;
-use tidelog_core::{Addresses, Committee, Rules, ValidatorId};
+use tidelog_core::{Addresses, Cluster, Rules, ValidatorId};
 use tidelog_node::config::NodeFile;
 use tidelog_node::found::Dealt;
 
-use super::{Authority, Validator};
+use super::Authority;
 use crate::links::{Dialer, Links, Route};
+use crate::resident::Resident;
 use crate::scenario::{Node, Scenario};
 
 /// A validator that only votes must have a budget for its whole log.
 const VOTE_ONLY_LOG_MB: u64 = 1024;
+
+/// One validator, whether or not it runs just now.
+pub struct Validator {
+    /// Its index, its data and its log.
+    pub resident: Resident,
+    /// Its `node.toml`.
+    pub config: PathBuf,
+}
 
 /// Makes the validators `local` inside `folder`, with their logs in `logs`. The keys follow from
 /// the scenario's seed, so every machine deals the same ones. Without an `authority`, their client
@@ -28,7 +33,7 @@ pub fn found(
     authority: Option<&Authority>,
     folder: &Path,
     logs: &Path,
-) -> anyhow::Result<(Arc<Committee>, Vec<Validator>)> {
+) -> anyhow::Result<(Cluster, Vec<Validator>)> {
     let scenario = links.sites().scenario();
     let scheme = if authority.is_some() { "https" } else { "http" };
     let addresses = (0..scenario.nodes).map(|to| Addresses {
@@ -37,7 +42,6 @@ pub fn found(
     });
     let dealt = Dealt::new(addresses.collect(), rules, scenario.rng("keys").random())?;
     dealt.write_cluster_file(&folder.join("cluster.toml"))?;
-    fs::create_dir_all(logs).with_context(|| format!("cannot make {}", logs.display()))?;
 
     let validators = local.iter().map(|&node| {
         let (own, mut file) =
@@ -45,18 +49,13 @@ pub fn found(
         if let Some(authority) = authority {
             file.port = authority.port(&links.client_ips(node), &own)?;
         }
-        let log = logs.join(format!("node-{node}.log"));
-        File::create(&log).with_context(|| format!("cannot write {}", log.display()))?;
+        let (data, namespace) = (own.join(&file.data), links.namespace(Dialer::Peer(node)));
         Ok(Validator {
-            node,
             config: dealt.create_node(ValidatorId(node), &own, &file)?,
-            data: own.join(&file.data),
-            log,
-            namespace: links.namespace(Dialer::Peer(node)),
-            pid: AtomicU32::new(0),
+            resident: Resident::new(format!("node-{node}"), node, data, logs, namespace)?,
         })
     });
-    Ok((dealt.cluster.committee.clone(), validators.collect::<anyhow::Result<_>>()?))
+    Ok((dealt.cluster.clone(), validators.collect::<anyhow::Result<_>>()?))
 }
 
 fn node_file(scenario: &Scenario, node: Node, links: &Links) -> NodeFile {

@@ -1,7 +1,6 @@
 //! One process of a validator, from its start to its death.
 
 use std::collections::BTreeMap;
-use std::fs::{File, OpenOptions};
 use std::io;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -32,12 +31,6 @@ pub enum News {
     Exited(ExitStatus),
 }
 
-impl Validator {
-    pub(super) fn open_log(&self) -> io::Result<File> {
-        OpenOptions::new().append(true).open(&self.log)
-    }
-}
-
 impl Process {
     /// With a seed for its lies, the validator is one that can misbehave.
     pub fn spawn(
@@ -45,7 +38,8 @@ impl Process {
         programs: &Programs,
         misbehaviour_seed: Option<u64>,
     ) -> anyhow::Result<Self> {
-        let (log, namespace) = (validator.open_log()?, validator.namespace.as_deref());
+        let (log, namespace) =
+            (validator.resident.open_log()?, validator.resident.namespace.as_deref());
         let mut command;
         if let Some(seed) = misbehaviour_seed {
             command = programs.tethered(&programs.lab, namespace);

@@ -5,9 +5,8 @@
 //! no episode kills it, and a process that starts while another pauses it is paused at once.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -21,9 +20,6 @@ use super::{Validator, disk};
 use crate::children::Programs;
 use crate::record::Outside;
 use crate::scenario::{Episode, Fault, Scenario};
-
-/// How much of its log is quoted when a validator exits by itself.
-const LAST_WORDS_BYTES: u64 = 600;
 
 /// A validator, and what is in store for it. Its process is killed when this is dropped.
 pub struct Supervisor<'a> {
@@ -44,7 +40,7 @@ impl<'a> Supervisor<'a> {
         programs: &'a Programs,
         outside: &'a Mutex<Outside>,
     ) -> anyhow::Result<Self> {
-        let own = scenario.episodes.iter().filter(|it| it.nodes.contains(&validator.node));
+        let own = scenario.episodes.iter().filter(|it| it.nodes.contains(&validator.resident.node));
         let episodes: Vec<_> = own.collect();
         let mut supervisor =
             Self { validator, scenario, programs, outside, episodes, process: None };
@@ -65,9 +61,7 @@ impl<'a> Supervisor<'a> {
                 News::Lied(counts) => self.count_lies(counts),
                 News::Exited(status) => {
                     self.forget_process();
-                    let log = disk::tail(&self.validator.log, LAST_WORDS_BYTES)?;
-                    let (node, log) = (self.validator.node, String::from_utf8_lossy(&log));
-                    return Ok(format!("node {node} ended by itself ({status}): {}", log.trim()));
+                    return Ok(self.validator.resident.obituary(status)?);
                 }
             }
         }
@@ -80,16 +74,16 @@ impl<'a> Supervisor<'a> {
         let moments: BTreeSet<_> = ends.chain(copies.iter().copied()).collect();
         for time in moments {
             while let Ok(accident) = timeout_at(start + time, self.accident()).await {
-                self.note(accident?);
+                self.outside.lock().note_accident(accident?);
             }
-            let (node, second) = (self.validator.node, time.as_secs_f64());
+            let (node, second) = (self.validator.resident.node, time.as_secs_f64());
             self.act(time, copies.contains(&time))
                 .await
                 .with_context(|| format!("cannot act out node {node} at {second} s"))?;
         }
         loop {
             let accident = self.accident().await?;
-            self.note(accident);
+            self.outside.lock().note_accident(accident);
         }
     }
 
@@ -98,15 +92,19 @@ impl<'a> Supervisor<'a> {
             if let Some(process) = &mut self.process {
                 process.freeze().await?;
             }
-            let (data, copy) = (self.validator.data.clone(), self.copy_path(time));
+            let (data, copy) = (self.validator.resident.data.clone(), self.copy_path(time));
             off_thread(move || disk::copy(&data, &copy)).await?;
         }
         for episode in self.episodes.clone() {
             if episode.until == time {
-                self.log(time, &format!("the end of {}", episode.fault.name()))?;
+                self.validator
+                    .resident
+                    .log(time, &format!("the end of {}", episode.fault.name()))?;
             }
             if episode.from == time {
-                self.log(time, &format!("{} {}", episode.fault.name(), episode.fault.detail()))?;
+                self.validator
+                    .resident
+                    .log(time, &format!("{} {}", episode.fault.name(), episode.fault.detail()))?;
                 self.strike(&episode.fault, time).await?;
             }
         }
@@ -131,7 +129,7 @@ impl<'a> Supervisor<'a> {
         {
             process.kill().await?;
         }
-        let data = self.validator.data.clone();
+        let data = self.validator.resident.data.clone();
         match *fault {
             Fault::Wipe => off_thread(move || disk::wipe(&data)).await,
             Fault::RollBack { to } => {
@@ -139,10 +137,11 @@ impl<'a> Supervisor<'a> {
                 off_thread(move || disk::copy(&copy, &data)).await
             }
             Fault::Corrupt { files } => {
-                let mut rng =
-                    self.scenario.rng(&format!("corrupt {} {time:?}", self.validator.node));
+                let mut rng = self
+                    .scenario
+                    .rng(&format!("corrupt {} {time:?}", self.validator.resident.node));
                 let damaged = off_thread(move || disk::corrupt(&data, files, &mut rng)).await?;
-                self.log(time, &format!("damaged {damaged:?}"))
+                self.validator.resident.log(time, &format!("damaged {damaged:?}"))
             }
             _ => Ok(()),
         }
@@ -150,16 +149,16 @@ impl<'a> Supervisor<'a> {
 
     fn start(&mut self) -> anyhow::Result<()> {
         let needs_hooks = |it: &&Episode| matches!(it.fault, Fault::Lie(_) | Fault::FillDisk);
-        let mut rng = self.scenario.rng(&format!("lies {}", self.validator.node));
+        let mut rng = self.scenario.rng(&format!("lies {}", self.validator.resident.node));
         let misbehaviour_seed = self.episodes.iter().any(needs_hooks).then(|| rng.random());
         let process = Process::spawn(self.validator, self.programs, misbehaviour_seed)?;
-        self.validator.pid.store(process.id().unwrap_or(0), Ordering::Relaxed);
+        self.validator.resident.set_pid(process.id());
         self.process = Some(process);
         Ok(())
     }
 
     fn forget_process(&mut self) -> Option<Process> {
-        self.validator.pid.store(0, Ordering::Relaxed);
+        self.validator.resident.set_pid(None);
         self.process.take()
     }
 
@@ -173,27 +172,15 @@ impl<'a> Supervisor<'a> {
     }
 
     fn copy_path(&self, time: Duration) -> PathBuf {
-        self.validator.data.with_file_name(format!("copy-at-{}-ms", time.as_millis()))
+        self.validator.resident.data.with_file_name(format!("copy-at-{}-ms", time.as_millis()))
     }
 
     fn count_lies(&self, counts: impl IntoIterator<Item = (String, u64)>) {
         let mut outside = self.outside.lock();
-        let lies = &mut outside.nodes.entry(self.validator.node).or_default().lies;
+        let lies = &mut outside.nodes.entry(self.validator.resident.node).or_default().lies;
         for (lie, count) in counts {
             *lies.entry(lie).or_default() += count;
         }
-    }
-
-    /// The run goes on without the validator, since what the others then do is worth seeing.
-    fn note(&self, accident: String) {
-        eprintln!("{accident}");
-        self.outside.lock().accidents.push(accident);
-    }
-
-    /// Puts what the lab does among the validator's own lines.
-    fn log(&self, time: Duration, what: &str) -> io::Result<()> {
-        let line = format!("--- the lab, at {} s: {what}\n", time.as_secs_f64());
-        self.validator.open_log()?.write_all(line.as_bytes())
     }
 }
 

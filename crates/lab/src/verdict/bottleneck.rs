@@ -16,12 +16,18 @@ struct Sign {
     meaning: &'static str,
 }
 
-const SIGNS: [Sign; 4] = [
+const SIGNS: [Sign; 5] = [
     Sign {
         series: |record| &record.outside.machine.busy_percent,
         above: 90,
         unit: "%",
         meaning: "the machine's cores were saturated",
+    },
+    Sign {
+        series: |record| &record.outside.machine.steal_percent,
+        above: 10,
+        unit: "%",
+        meaning: "a hypervisor took the machine's cores away",
     },
     Sign {
         series: |record| &record.outside.machine.io_wait_percent,

@@ -7,11 +7,14 @@
 //! Only a receiver knows which of its downloads were useful. On an uplink, all that serves other
 //! validators' downloads is therefore one part.
 
+use std::collections::BTreeSet;
+
 use serde::ser::{Serialize, SerializeMap, Serializer};
 
-use super::{Run, Window, rounded};
+use super::{Run, Window};
 use crate::record::{BothWays, Process, STAGES};
 use crate::scenario::Node;
+use crate::words::rounded;
 
 /// A total and its parts. In JSON it is one object, with `total` and `rest` beside the parts.
 #[derive(Clone, Debug, PartialEq)]
@@ -82,7 +85,33 @@ pub struct Breakdowns {
     pub time_ms: Option<Breakdown>,
 }
 
+/// The time of the mean transaction during a part of the run.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct TimeInWindow {
+    /// The start of that part.
+    pub from: usize,
+    /// Its end.
+    pub until: usize,
+    /// The total is of those that were due then, and the stages of those whose receipt left then.
+    pub time_ms: Breakdown,
+}
+
 impl Run {
+    /// Where the time went in each window for which the scenario expects a latency, unless that is
+    /// the whole load.
+    pub(super) fn time_by_window(&self) -> Vec<TimeInWindow> {
+        let expects = self.setting().expects.iter().filter(|it| it.metric.is_time_until_saved());
+        let windows: BTreeSet<_> = expects
+            .map(|it| Window::within(it.from.as_secs_f64(), it.until.as_secs_f64()))
+            .collect();
+        let time = |window @ Window { from, until }| {
+            let stages = self.stages(&self.setting().honest(), window).1?;
+            let total = self.latencies(None, window).mean();
+            Some(TimeInWindow { from, until, time_ms: Breakdown { total, ..stages } })
+        };
+        windows.into_iter().filter(|window| *window != self.whole_load()).filter_map(time).collect()
+    }
+
     /// What crossed the link of `node` in `window`, in Mbps.
     pub fn link_breakdown(&self, node: Node, way: Direction, window: Window) -> Option<Breakdown> {
         let mbps = |bytes: &[u64]| window.per_second(window.total(bytes)) * 8e-6;

@@ -2,60 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::Run;
-use crate::record::{Group, Histogram, Process, Purpose, Reading, Status, TICK_MS};
+use super::{Run, Window};
+use crate::record::{GatewayProcess, Group, Histogram, Purpose, Reading, Status, TICK_MS};
 use crate::scenario::{Metric, Node};
-
-/// The seconds from `from` up to `until`; never none.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Window {
-    /// The first.
-    pub from: usize,
-    /// The one after the last.
-    pub until: usize,
-}
-
-impl Window {
-    /// The load, the settling and the audit. It is of no use for a rate.
-    pub const ALWAYS: Self = Self { from: 0, until: usize::MAX };
-
-    /// The whole seconds between two times, or else the second in which the first time lies.
-    pub fn within(from: f64, until: f64) -> Self {
-        let whole = Self { from: from.ceil() as usize, until: until as usize };
-        if whole.from < whole.until { whole } else { Self::second(from as usize) }
-    }
-
-    /// One second.
-    pub fn second(second: usize) -> Self {
-        Self { from: second, until: second + 1 }
-    }
-
-    /// Whether `second` is one of its own.
-    pub fn contains(self, second: usize) -> bool {
-        (self.from..self.until).contains(&second)
-    }
-
-    /// The part of a series, with an element for each second, that falls in the window.
-    pub fn of<T>(self, series: &[T]) -> &[T] {
-        &series[self.from.min(series.len())..self.until.min(series.len())]
-    }
-
-    /// The sum of a series over the window.
-    pub fn total(self, series: &[u64]) -> u64 {
-        self.of(series).iter().sum()
-    }
-
-    /// A total for the window, as a rate.
-    pub fn per_second(self, total: u64) -> f64 {
-        total as f64 / (self.until - self.from) as f64
-    }
-
-    pub(super) fn merged<'a>(self, series: impl Iterator<Item = &'a Vec<Histogram>>) -> Histogram {
-        let mut merged = Histogram::default();
-        series.flat_map(|seconds| self.of(seconds)).for_each(|second| merged.merge(second));
-        merged
-    }
-}
 
 /// What a measurement is narrowed to.
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,8 +37,16 @@ impl Run {
     /// One value of `metric`, or `None` if there is nothing to measure.
     pub fn measure(&self, metric: Metric, scope: Scope, window: Window) -> Option<f64> {
         let Scope { load, node } = scope;
-        let peak_mb = |series: fn(&Process) -> &[u64]| {
-            Some(*window.of(series(self.process(node?)?)).iter().max()? as f64 / 1e3)
+        let peak_mb = |kb: &[u64]| Some(*window.of(kb).iter().max()? as f64 / 1e3);
+        let cores = |percent: &[u64]| Some(window.per_second(window.total(percent)) / 100.0);
+        let mean =
+            |series: &[u64]| (!series.is_empty()).then(|| window.per_second(window.total(series)));
+        let library = || self.groups(load).filter(|group| !group.via_gateway);
+        let of_library = |series: fn(&Group) -> &[u64]| {
+            library().map(|group| window.total(series(group))).sum::<u64>()
+        };
+        let of_gateways = |value: &dyn Fn(&GatewayProcess) -> Option<f64>| {
+            self.gateways().filter(|it| Some(it.node) == node).filter_map(value).reduce(f64::max)
         };
         match metric {
             Metric::SavedTxPerS => {
@@ -101,13 +58,12 @@ impl Run {
             Metric::RepeatedShare => self.repeated_share(load, window),
             Metric::LongestStallMs => Some(self.longest_stall_ms(load, window)),
             Metric::HomeShare => ratio(
-                self.count(load, window, |group| &group.saved_at_home),
-                self.latencies(load, window).count(),
+                of_library(|group| &group.saved_at_home),
+                window.merged(library().map(|group| &group.latency)).count(),
             ),
-            Metric::ReceiptBytesPerTx => ratio(
-                self.count(load, window, |group| &group.received_bytes),
-                self.count(load, window, |group| &group.saved),
-            ),
+            Metric::ReceiptBytesPerTx => {
+                ratio(of_library(|group| &group.received_bytes), of_library(|group| &group.saved))
+            }
             Metric::CurrentReadsAnswered => self.current_reads_answered(node?, window),
             Metric::ReadMbps | Metric::LagSeconds | Metric::InvalidBatchesPerS
                 if self.setting().vote_only.contains(&node?) =>
@@ -123,12 +79,17 @@ impl Run {
                 Some(read / self.downlink_mbps(node?, window)?)
             }
             Metric::LagSeconds => self.lag_seconds(node?, window.until),
-            Metric::RssMb => peak_mb(|process| &process.rss_kb),
-            Metric::ChunkStoreMb => peak_mb(|process| &process.chunk_store_kb),
-            Metric::DiskMb => peak_mb(|process| &process.disk_kb),
-            Metric::CpuCores => {
-                Some(window.per_second(window.total(&self.process(node?)?.cpu_percent)) / 100.0)
-            }
+            Metric::RssMb => peak_mb(&self.process(node?)?.rss_kb),
+            Metric::ChunkStoreMb => peak_mb(&self.process(node?)?.chunk_store_kb),
+            Metric::DiskMb => peak_mb(&self.process(node?)?.disk_kb),
+            Metric::CpuCores => cores(&self.process(node?)?.cpu_percent),
+            Metric::RetransmissionsPerS => mean(&self.process(node?)?.retransmissions),
+            Metric::TcpTimeoutsPerS => mean(&self.process(node?)?.tcp_timeouts),
+            Metric::UpDroppedMbps => Some(mean(&self.process(node?)?.up_dropped_kbps)? / 1e3),
+            Metric::DownDroppedMbps => Some(mean(&self.process(node?)?.dropped_kbps)? / 1e3),
+            Metric::GatewayRssMb => of_gateways(&|gateway| peak_mb(&gateway.rss_kb)),
+            Metric::GatewayDiskMb => of_gateways(&|gateway| peak_mb(&gateway.disk_kb)),
+            Metric::GatewayCpuCores => of_gateways(&|gateway| cores(&gateway.cpu_percent)),
             Metric::InvalidBatchesPerS => self.rate(node?, window, |status| status.invalid_batches),
             Metric::Reconnects => Some(self.reconnects(node?, window)? as f64),
         }

@@ -7,24 +7,32 @@
 
 mod bottleneck;
 mod breakdown;
+mod finding;
+mod fitness;
+mod gateways;
 mod metrics;
 mod payees;
 mod promises;
 mod reconnects;
 mod run;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-pub use breakdown::{Breakdown, Breakdowns, Direction};
-pub use metrics::{Scope, Window};
-pub use promises::{Finding, Promises};
+pub use breakdown::{Breakdown, Breakdowns, Direction, TimeInWindow};
+pub use finding::Finding;
+pub use fitness::{Fitness, Spread};
+pub use gateways::GatewayUse;
+pub use metrics::Scope;
+pub use promises::Promises;
 pub use run::Run;
+pub use window::Window;
 
 use crate::record::Setting;
 use crate::scenario::{Expect, Metric, Node};
-use crate::words;
+use crate::words::{self, rounded};
 
 /// The judgement of one run. In JSON, a value that is infinite or was not measured is `null`.
 #[derive(Clone, Debug, Serialize)]
@@ -55,6 +63,12 @@ pub struct Verdict {
     pub breakdown: Option<Breakdowns>,
     /// The same for each validator that ever gave its metrics.
     pub breakdown_by_node: BTreeMap<Node, Breakdowns>,
+    /// Where the time went in each window for which a latency is expected.
+    pub time_by_window: Vec<TimeInWindow>,
+    /// How fit the machines and the links were.
+    pub fitness: Fitness,
+    /// What the gateways used during the load, if there were any.
+    pub gateways: Option<GatewayUse>,
     /// What each promise was checked against, and how it was broken.
     pub findings: Promises<Finding>,
     /// How often each liar told each of its lies.
@@ -166,6 +180,9 @@ impl Verdict {
             metrics,
             breakdown: run.overall_breakdowns(),
             breakdown_by_node: (0..setting.nodes).filter_map(of_node).collect(),
+            time_by_window: run.time_by_window(),
+            fitness: Fitness::of(run),
+            gateways: GatewayUse::of(run),
             findings,
             lies,
             accidents,
@@ -178,10 +195,8 @@ impl Verdict {
 
 /// `metric` over the whole load, at the honest node that does worst by it.
 fn overall(run: &Run, metric: Metric) -> Option<f64> {
-    use Metric::{SavedMaxMs, SavedP50Ms, SavedP99Ms, WorstNodeP99Ms};
     // A load may end inside a second, and what was due in that one counts too.
-    let is_latency = matches!(metric, SavedP50Ms | SavedP99Ms | SavedMaxMs | WorstNodeP99Ms);
-    let window = if is_latency { Window::ALWAYS } else { run.whole_load() };
+    let window = if metric.is_time_until_saved() { Window::ALWAYS } else { run.whole_load() };
     let values = run.measure_each(metric, None, &run.setting().honest(), window);
     let values = values.into_iter().filter_map(|(_, value)| value);
     let more_is_better =
@@ -273,9 +288,4 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
         file_system: distinct(machines().map(|machine| &*machine.file_system).collect()),
         links: distinct(machines().map(|machine| &*machine.links).collect()),
     }
-}
-
-/// To six decimals, which is finer than anything is measured and spares readers the noise.
-fn rounded(value: f64) -> f64 {
-    (value * 1e6).round() / 1e6
 }

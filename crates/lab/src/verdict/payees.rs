@@ -1,12 +1,12 @@
 //! The promise `counts_once`, and the metrics of the readers of payments.
 
 use super::{Finding, Run, Window};
-use crate::record::{Payee, Reading, STRETCH_SLOTS};
+use crate::record::{Keys, Payee, Reading, STRETCH_SLOTS};
 use crate::scenario::Node;
 use crate::words::count;
 
 /// Holds each stretch that a payee read whole against what the raw log says should count there. A payee
-/// verifies, so this holds at a liar too.
+/// verifies, so this holds at a liar too. The raw log must also have one envelope for each application's key.
 pub(super) fn counts_once(run: &Run) -> Finding {
     let mut finding = Finding::default();
     let slots = |reading: &Reading| reading.stretches.values().map(|it| it.slots).sum::<u64>();
@@ -20,7 +20,7 @@ pub(super) fn counts_once(run: &Run) -> Finding {
             if got != due {
                 finding.breach(format!(
                     "in {}, a payee at node {node} counted {} payments that are not the {} that count",
-                    super::promises::slots(number),
+                    super::finding::slots(number),
                     got.count,
                     due.count
                 ));
@@ -28,13 +28,24 @@ pub(super) fn counts_once(run: &Run) -> Finding {
             compared += due.count;
         }
     }
-    finding.tested = compared > 0;
+    let Keys { distinct, doubled, first_doubled } = reference.keys;
+    if let Some((slot, index)) = first_doubled {
+        finding.breach(format!(
+            "the log has {} copies that pay a second time for an application's key, the first at \
+             {slot}.{index}",
+            count(doubled)
+        ));
+    }
+    finding.tested = compared + distinct > 0;
     finding.covered = format!(
         "{} payments compared at {} payees; the log has {} copies that do not count",
         count(compared),
         run.payees().count(),
         count(reference.passed_over.unwrap_or_default())
     );
+    if distinct > 0 {
+        finding.covered += &format!(", and {} keys of applications", count(distinct));
+    }
     finding
 }
 

@@ -20,15 +20,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tidelog_core::Slot;
 
-use super::Run;
+use super::finding::{first, slots};
+use super::{Finding, Run};
 use crate::record::{Purpose, Reading, STRETCH_SLOTS, Stretch, Sum};
 use crate::words::{count, share};
 
 /// How far the clocks of two machines may differ before a fresh read could pass for a stale one.
 const CLOCK_SKEW_MS: u32 = 500;
-
-/// The breaches of one promise that are spelled out.
-const MAX_BREACHES: usize = 5;
 
 /// Something about each promise.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -43,7 +41,8 @@ pub struct Promises<T> {
     pub no_stale_reads: T,
     /// Whatever is submitted to an honest node is committed.
     pub all_committed: T,
-    /// Every payee counts the first valid copy of each payment, and no other. Only runs with payments have it.
+    /// Every payee counts the first valid copy of each payment, and no other, and no gateway pays twice.
+    /// Only runs with payments have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub counts_once: Option<T>,
 }
@@ -69,40 +68,6 @@ impl<T> Promises<T> {
             no_stale_reads: change(&self.no_stale_reads),
             all_committed: change(&self.all_committed),
             counts_once: self.counts_once.as_ref().map(change),
-        }
-    }
-}
-
-/// What came of checking one promise.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Finding {
-    /// What it was checked against.
-    pub covered: String,
-    /// Whether that was anything at all.
-    pub tested: bool,
-    /// The first few ways in which it was broken.
-    pub breaches: Vec<String>,
-    /// How many more there were.
-    pub more_breaches: usize,
-}
-
-impl Finding {
-    /// Whether the promise held; `None` if it is untested.
-    pub fn held(&self) -> Option<bool> {
-        if self.breaches.is_empty() { self.tested.then_some(true) } else { Some(false) }
-    }
-
-    /// The breaches for people to read, who must not take the first few for all.
-    pub fn breach_lines(&self) -> impl Iterator<Item = String> {
-        let more = (self.more_breaches > 0).then(|| format!("and {} more", self.more_breaches));
-        self.breaches.iter().cloned().chain(more)
-    }
-
-    pub(super) fn breach(&mut self, how: String) {
-        if self.breaches.len() < MAX_BREACHES {
-            self.breaches.push(how);
-        } else {
-            self.more_breaches += 1;
         }
     }
 }
@@ -208,7 +173,7 @@ fn compare_readings(run: &Run) -> (Finding, Finding) {
                 prefix.breach(format!("{} have different batches", place()));
             } else if stretch.invalid != theirs.invalid {
                 same_bytes.breach(format!("{} mark different batches invalid", place()));
-            } else if stretch.content != theirs.content {
+            } else if (stretch.content, stretch.envelopes) != (theirs.content, theirs.envelopes) {
                 same_bytes.breach(format!("{} have different bytes for a batch", place()));
             }
             if other.node != reading.node {
@@ -307,14 +272,6 @@ fn all_committed(run: &Run) -> Finding {
         finding.covered += &format!(", all honest nodes caught up within {seconds} s");
     }
     finding
-}
-
-fn first(stretch: u64) -> u64 {
-    stretch * STRETCH_SLOTS
-}
-
-pub(super) fn slots(stretch: u64) -> String {
-    format!("slots {}..{}", first(stretch), first(stretch + 1))
 }
 
 fn who(reading: &Reading) -> String {

@@ -7,7 +7,7 @@ use tidelog_core::Slot;
 
 use super::Window;
 use crate::record::{
-    CurrentRead, Group, Process, Reading, Record, Scraped, Setting, Status, grown,
+    CurrentRead, GatewayProcess, Group, Process, Reading, Record, Scraped, Setting, Status, grown,
 };
 use crate::scenario::Node;
 
@@ -102,6 +102,11 @@ impl Run {
     /// What was measured around `node`.
     pub fn process(&self, node: Node) -> Option<&Process> {
         self.records.iter().find_map(|record| record.outside.nodes.get(&node))
+    }
+
+    /// What was measured around each gateway.
+    pub fn gateways(&self) -> impl Iterator<Item = &GatewayProcess> {
+        self.records.iter().flat_map(|record| &record.outside.gateways)
     }
 
     /// What the metrics of `node` said.

@@ -123,3 +123,21 @@ fn a_real_run_accounts_for_its_bytes_its_time_and_its_connections() {
     assert!(made.iter().any(|it| it.peer == 3 && it.second >= 3), "{made:?}");
     assert!(at("/expect/4/value") < made.iter().map(|it| it.count).sum::<u64>() as f64);
 }
+
+#[test]
+fn each_machine_and_each_link_has_its_own_fitness() {
+    let mut run = MadeUp::with("");
+    run.records[0].outside.machine.steal_percent = vec![2; 10];
+    // What happens after the load does not count.
+    run.records[1].outside.machine.steal_percent = [vec![30; 5], vec![0; 5], vec![99; 5]].concat();
+    run.process(3).retransmissions = vec![100, 0, 50];
+    let verdict = run.verdict();
+    let steal = verdict.fitness.steal_percent.unwrap();
+    assert_eq!((steal.each, steal.highest_at), ([(0, 2.0), (1, 15.0)].into(), 1));
+    assert_eq!(verdict.fitness.retransmissions_per_s.unwrap().each, [(3, 15.0)].into());
+    assert!(verdict.fitness.tcp_timeouts_per_s.is_none());
+    assert!(
+        verdict.bottlenecks[0]
+            .starts_with("a hypervisor took the machine's cores away on machine 1")
+    );
+}

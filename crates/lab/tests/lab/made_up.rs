@@ -102,7 +102,8 @@ fn reading(node: Node, purpose: Purpose, log: &[Batch]) -> Reading {
     let index = u32::from(node % 2);
     for (slot, batch) in (0..).map(Slot).zip(log) {
         let stretch = reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
-        stretch.add(slot, &batch.header, batch.valid, &batch.transactions);
+        let transactions = Vec::from_iter(batch.transactions.iter().cloned().map(Into::into));
+        stretch.add(slot, &batch.header, batch.valid, &transactions);
         if purpose == Purpose::Audit && slot.0 < SLOTS {
             let there = stretch.at_receipts.get_or_insert_default();
             if let Some(transaction) = batch.transactions.get(index as usize) {

@@ -214,6 +214,8 @@ fn a_percentile_is_never_too_low_and_less_than_a_hundredth_too_high() {
     for ms in (0..32).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 77]) {
         let mut histogram = Histogram::default();
         [u32::MAX, ms, 0].into_iter().for_each(|wait| histogram.record(wait));
+        let written = serde_json::to_string(&histogram).unwrap();
+        let histogram: Histogram = serde_json::from_str(&written).unwrap();
         let median = histogram.quantile(0.5, 3).unwrap();
         assert!((f64::from(ms)..=f64::from(ms) * 1.008).contains(&median), "{ms}: {median}");
     }

@@ -60,6 +60,13 @@ fn assert_links_were_crossed(bench: &Bench, outs: &[&str]) {
     assert!(throttled.iter().sum::<u64>() < 4400, "a link of 1 Mbps carried {throttled:?} kbps");
 }
 
+fn assert_the_throttle_cost_packets(report: &serde_json::Value) {
+    let fitness = &report["fitness"];
+    assert!(fitness["down_dropped_mbps"]["each"]["2"].as_f64().unwrap() > 0.0, "{fitness}");
+    assert!(fitness["retransmissions_per_s"]["highest"].as_f64().unwrap() > 0.0, "{fitness}");
+    assert!(fitness["busy_percent"]["median"].as_f64().unwrap() > 0.0, "{fitness}");
+}
+
 #[test]
 fn placed_clients_cross_their_links_in_the_model_on_two_machines() {
     let bench = Bench::new();
@@ -79,11 +86,12 @@ fn placed_clients_cross_their_links_in_the_kernel() {
     let file = bench.scenario(SCENARIO);
     assert_passes(bench.run(&file, "out").arg("--links=kernel").spawn().unwrap());
     assert_links_were_crossed(&bench, &["out"]);
+    assert_the_throttle_cost_packets(&bench.report("out"));
     assert_eq!(bench.leftovers(), (0, 0));
 }
 
-/// Four network namespaces on a bridge, which stand in for machines.
-struct Machines(Vec<File>);
+/// Network namespaces on a bridge, which stand in for machines.
+pub struct Machines(Vec<File>);
 
 fn shell(script: &str) -> String {
     let output = Command::new("sh").args(["-ec", script]).output().unwrap();
@@ -92,17 +100,15 @@ fn shell(script: &str) -> String {
 }
 
 impl Machines {
-    const HOSTS: &str = "10.9.0.1,10.9.0.2,10.9.0.3,10.9.0.4";
-
     /// The bridge is in a new namespace of the test's thread.
-    fn new() -> Self {
+    pub fn new(count: usize) -> Self {
         let enter_new = || {
             Kind::Kernel.prepare().unwrap();
             PathBuf::from("/proc").join(Path::new("/proc/thread-self").read_link().unwrap())
         };
         let hub = enter_new().join("ns/net");
         shell("ip link add hub up type bridge");
-        let machines = (1..=4).map(|number| {
+        let machines = (1..=count).map(|number| {
             let machine = || {
                 let own = File::open(enter_new().join("ns/net")).unwrap();
                 shell(&format!(
@@ -124,17 +130,19 @@ impl Machines {
         thread::scope(|scope| scope.spawn(work).join().unwrap())
     }
 
-    fn run(&self, bench: &Bench, file: &Path) -> [Child; 4] {
-        std::array::from_fn(|index| {
+    pub fn run(&self, bench: &Bench, file: &Path) -> Vec<Child> {
+        let hosts = Vec::from_iter((1..=self.0.len()).map(|it| format!("10.9.0.{it}"))).join(",");
+        let start = |index: usize| {
             let mut command = bench.run(file, &index.to_string());
-            command.args(["--links=real", "--hosts", Self::HOSTS, &format!("--index={index}")]);
+            command.args(["--links=real", "--hosts", &hosts, &format!("--index={index}")]);
             self.on(index, || command.spawn().unwrap())
-        })
+        };
+        (0..self.0.len()).map(start).collect()
     }
 
     /// How many of them have any of the lab's devices or filters.
     fn capped(&self) -> usize {
-        let shown = (0..4).map(|index| self.on(index, || shell("ip link; tc qdisc")));
+        let shown = (0..self.0.len()).map(|index| self.on(index, || shell("ip link; tc qdisc")));
         shown.filter(|shown| shown.contains("tidelog") || shown.contains("clsact")).count()
     }
 }
@@ -142,9 +150,10 @@ impl Machines {
 #[test]
 #[ignore = "needs root, iproute2, and a kernel with tbf and ifb"]
 fn placed_clients_cross_their_links_on_real_machines() {
-    let (bench, machines) = (Bench::new(), Machines::new());
+    let (bench, machines) = (Bench::new(), Machines::new(4));
     machines.run(&bench, &bench.scenario(SCENARIO)).into_iter().for_each(assert_passes);
     assert_links_were_crossed(&bench, &["0", "1", "2", "3"]);
+    assert_the_throttle_cost_packets(&bench.report("0"));
     let record = Record::read_all(&bench.path("2")).unwrap().remove(0);
     assert_eq!(Vec::from_iter(record.outside.machine.round_trips_us.into_keys()), [0, 1, 3]);
     assert_eq!(machines.capped(), 0);
@@ -153,7 +162,7 @@ fn placed_clients_cross_their_links_on_real_machines() {
 #[test]
 #[ignore = "needs root, iproute2, and a kernel with tbf and ifb"]
 fn no_cap_outlives_a_lab_that_is_killed() {
-    let (bench, machines) = (Bench::new(), Machines::new());
+    let (bench, machines) = (Bench::new(), Machines::new(4));
     let labs = machines.run(&bench, &bench.scenario("nodes = 4\nseconds = 600"));
     let has_started = |index| bench.path(&format!("{index}/logs")).exists();
     eventually("all validators were founded", || (0..4).all(has_started));

@@ -39,7 +39,8 @@ fn the_folders_of_two_machines_become_one_report() {
 
     let page = read("report.html");
     assert!(page.contains(&read("plots/throughput.svg")));
-    assert!(page.contains("throttle 0..2 10 Mbps"));
+    assert!(read("plots/throughput.svg").contains("throttle"));
+    assert!(page.contains("<code>throttle</code></td><td>at 0..2</td><td>10 Mbps"));
     assert!(!page.contains("src=") && !page.contains("href="), "the page needs another file");
 }
 
@@ -61,7 +62,10 @@ fn three_minutes_at_the_target_take_under_400_kb_a_validator() {
     let reading = |rng: &mut ChaCha8Rng, every| {
         let stretch = |number| {
             let (order, content, at_receipts) = (rng.random(), sum(rng), Some(sum(rng)));
-            (number, Stretch { slots: STRETCH_SLOTS, order, invalid: 0, content, at_receipts })
+            (
+                number,
+                Stretch { slots: STRETCH_SLOTS, order, content, at_receipts, ..Stretch::default() },
+            )
         };
         Reading {
             stretches: (0..STRETCHES).step_by(every).map(stretch).collect(),

@@ -22,8 +22,18 @@ fn at(second: u64) -> Duration {
 
 #[test]
 fn every_public_scenario_is_accepted() {
-    let folders =
-        ["ablation", "faults", "liars", "many-machines", "real", "scale", "speed", "storage"];
+    let folders = [
+        "ablation",
+        "faults",
+        "gateways",
+        "liars",
+        "many-machines",
+        "more",
+        "real",
+        "scale",
+        "speed",
+        "storage",
+    ];
     let files: Vec<_> =
         folders.iter().flat_map(|name| fs::read_dir(public(name)).unwrap()).collect();
     assert!(files.len() >= 25);

@@ -22,6 +22,7 @@ use std::time::Instant;
 
 use anyhow::ensure;
 
+use super::tcp::TcpCounters;
 use super::{Ports, Site, Sites, Tally, iproute};
 use crate::scenario::Node;
 use delay_line::DelayLine;
@@ -37,6 +38,8 @@ const LAB_MTU: usize = 65_535;
 pub struct Kernel {
     namespaces: Vec<Namespace>,
     overflows: Vec<Overflow>,
+    /// Those of the members, in order.
+    tcp: Vec<TcpCounters>,
     delay_line: DelayLine,
     /// Whether CUBIC is chosen by the routes, because it could not be the namespaces' default.
     is_cubic_routed: bool,
@@ -51,7 +54,7 @@ impl Kernel {
         let options = if is_cubic_routed { "congctl cubic" } else { "" };
 
         let (mut namespaces, mut devices, mut overflows) = (Vec::new(), Vec::new(), Vec::new());
-        let mut lab_commands = String::new();
+        let (mut lab_commands, mut tcp) = (String::new(), Vec::new());
         for site in 0..sites.count() {
             let (own, lab) = (device::address(site), lab.path());
             let (namespace, (device, overflow)) = Namespace::new(|| {
@@ -64,6 +67,7 @@ impl Kernel {
                         lab.display()
                     );
                     iproute::run("ip", &commands)?;
+                    tcp.push(TcpCounters::open()?);
                     writeln!(
                         lab_commands,
                         "link set node{site} up mtu {LAB_MTU}
@@ -79,7 +83,7 @@ impl Kernel {
         }
         iproute::run("ip", &lab_commands)?;
         let delay_line = DelayLine::spawn(sites, devices)?;
-        Ok(Self { namespaces, overflows, delay_line, is_cubic_routed })
+        Ok(Self { namespaces, overflows, tcp, delay_line, is_cubic_routed })
     }
 
     pub fn remark(&self) -> Option<String> {
@@ -97,14 +101,18 @@ impl Kernel {
         Ports { ip: device::address(node.into()) }
     }
 
-    pub fn begin(&self, start: Instant) {
+    pub fn begin(&mut self, start: Instant) -> anyhow::Result<()> {
         self.delay_line.begin(start);
+        self.tcp.iter_mut().try_for_each(|counters| counters.take().map(drop))
     }
 
     pub async fn next_tally(&mut self) -> anyhow::Result<Tally> {
         let mut tally = self.delay_line.next_tally().await?;
         for overflow in &mut self.overflows {
             tally.lost_packets += overflow.take()?;
+        }
+        for (node, counters) in (0..).zip(&mut self.tcp) {
+            tally.repairs.push((node, counters.take()?));
         }
         Ok(tally)
     }

@@ -32,6 +32,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::agenda::{Agenda, Item};
+use super::tcp::TcpCounters;
 use super::{Dialer, Route, Setup, Site, Sites, Tally};
 use crate::machines::Machine;
 use crate::scenario::{Fault, Node, Scenario};
@@ -55,6 +56,7 @@ pub struct Real {
     /// The sites whose links are capped here: the member's, and then those of outside clients.
     capped: Vec<Site>,
     caps: Caps,
+    tcp: TcpCounters,
     round_trips: Vec<(Node, Duration)>,
     epoch: Instant,
     agenda: Option<Agenda>,
@@ -133,9 +135,9 @@ impl Real {
         });
         let round_trips = join_all(round_trips).await.into_iter().collect::<anyhow::Result<_>>()?;
         let capped = [node.into()].into_iter().chain(outside_sites).collect();
-        let (epoch, agenda) = (Instant::now(), None);
+        let (epoch, agenda, tcp) = (Instant::now(), None, TcpCounters::open()?);
         let mut real =
-            Self { sites, node, hosts, capped, caps, round_trips, epoch, agenda, relays };
+            Self { sites, node, hosts, capped, caps, tcp, round_trips, epoch, agenda, relays };
         real.set_rates(None)?;
         Ok(real)
     }
@@ -205,9 +207,10 @@ impl Real {
                 }
                 Some(Item::Tally) => {
                     let traffic = vec![(self.node, self.caps.take_traffic()?)];
-                    return Ok(Tally { late, traffic, lost_packets: 0 });
+                    let repairs = vec![(self.node, self.tcp.take()?)];
+                    return Ok(Tally { late, traffic, repairs, lost_packets: 0 });
                 }
-                Some(Item::Start) | None => drop(self.caps.take_traffic()?),
+                Some(Item::Start) | None => drop((self.caps.take_traffic()?, self.tcp.take()?)),
             }
         }
     }

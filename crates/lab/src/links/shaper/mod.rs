@@ -7,24 +7,24 @@
 
 mod diagnostics;
 mod listener;
+mod plan;
 mod sockets;
 mod trunk;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token};
-use serde::{Deserialize, Serialize};
 
 use super::agenda::{Agenda, Item};
 use super::wire::{EndId, Wire};
-use super::{Dialer, Ports, Sites, Tally};
+use super::{Dialer, Sites, Tally};
 use crate::scenario::{Node, Scenario};
 use listener::Listener;
 pub use listener::listener_ip;
+pub use plan::Plan;
 use sockets::Loopback;
 use trunk::Trunk;
 
@@ -35,23 +35,6 @@ const TURN: Duration = Duration::from_micros(500);
 const EARLY: Duration = Duration::from_micros(400);
 /// The longest sleep, and so the longest that the start or the end goes unnoticed.
 const NAP: Duration = Duration::from_millis(20);
-
-/// One shaper's place among all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Plan {
-    /// Which shaper this is.
-    pub index: usize,
-    /// Where it listens for trunks.
-    pub listen: SocketAddr,
-    /// Where each shaper of the run can be reached.
-    pub shapers: Vec<SocketAddr>,
-    /// The shaper of each node.
-    pub homes: Vec<usize>,
-    /// The same for all shapers of one run.
-    pub run: u64,
-    /// Where this machine's validators listen.
-    pub ports: Ports,
-}
 
 /// A shaper that is connected to all others.
 pub struct Shaper {
@@ -208,6 +191,6 @@ impl Shaper {
 
     fn tally(&mut self, late: Duration) -> Tally {
         let traffic = self.nodes.iter().map(|node| (*node, self.wire.take_traffic(*node)));
-        Tally { late, lost_packets: 0, traffic: traffic.collect() }
+        Tally { late, traffic: traffic.collect(), ..Tally::default() }
     }
 }

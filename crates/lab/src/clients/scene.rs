@@ -1,0 +1,103 @@
+//! What one machine's clients and readers have in common: the cluster, the clock and the record.
+
+use std::io::{IsTerminal, stderr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidelog_client::{Client, Error, Options};
+use tidelog_core::{Committee, Slot, ValidatorId};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::tally::Tally;
+use super::traffic::Traffic;
+use super::{Access, Accesses};
+use crate::scenario::{Node, Scenario};
+
+/// Once the nodes have caught up, a follower of an honest node may go on for this long.
+const GRACE: Duration = Duration::from_secs(240);
+/// It stops sooner if it gets nothing for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Wipes the line of progress from a terminal.
+pub const CLEAR_LINE: &str = "\r\x1b[2K";
+
+/// A running cluster, as one machine's clients find it.
+pub struct Stage {
+    /// What is run.
+    pub scenario: Arc<Scenario>,
+    /// When the load starts.
+    pub start: Instant,
+    /// The validators' keys.
+    pub committee: Arc<Committee>,
+    /// How this machine's clients get to them.
+    pub accesses: Accesses,
+    /// The validators on this machine.
+    pub local: Vec<Node>,
+}
+
+/// What all of this machine's clients and readers share.
+pub struct Scene {
+    pub stage: Stage,
+    pub traffic: Arc<Traffic>,
+    pub tally: Mutex<Tally>,
+}
+
+impl Scene {
+    pub fn now_ms(&self) -> u32 {
+        self.stage.start.elapsed().as_millis() as u32
+    }
+
+    pub async fn sleep_until(&self, ms: u32) {
+        tokio::time::sleep_until(self.stage.start + Duration::from_millis(ms.into())).await;
+    }
+
+    /// The end of settling.
+    pub fn deadline(&self) -> Instant {
+        self.stage.start + self.stage.scenario.length + self.stage.scenario.settle
+    }
+
+    pub fn honest_here(&self) -> impl Iterator<Item = Node> {
+        self.stage.local.iter().copied().filter(|node| !self.stage.scenario.liars.contains(node))
+    }
+
+    pub fn client(&self, access: &Access, home: Node, options: Options) -> Result<Client, Error> {
+        access.client(&self.stage.committee, Options { home: ValidatorId(home), ..options })
+    }
+
+    pub fn fail(&self, failure: String) {
+        self.say(&failure);
+        self.tally.lock().seen.failures.push(failure);
+    }
+
+    pub fn reader_failed(&self, node: Node, error: &Error) {
+        if !self.stage.scenario.liars.contains(&node) {
+            self.fail(format!("a reader of node {node}: {error}"));
+        }
+    }
+
+    /// Prints a line that stays.
+    pub fn say(&self, news: &str) {
+        let clear = if stderr().is_terminal() { CLEAR_LINE } else { "" };
+        eprintln!("{clear}{:>4} s  {news}", self.now_ms() / 1000);
+    }
+
+    /// Returns once the log's `end` is known, and a reader of `node` has `reached` it or had its time.
+    pub async fn finished(
+        &self,
+        node: Node,
+        mut end: watch::Receiver<Option<Slot>>,
+        mut reached: watch::Receiver<Slot>,
+    ) {
+        let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
+        if let Some(end) = end.filter(|_| !self.stage.scenario.liars.contains(&node)) {
+            // If it does not get there, the report says how much was covered.
+            let latest = Instant::now() + GRACE;
+            while *reached.borrow_and_update() < end
+                && Instant::now() < latest
+                && let Ok(Ok(())) = timeout(STALL_TIMEOUT, reached.changed()).await
+            {}
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! How the lab names a validator.
+
+/// A validator's index.
+pub type Node = u16;
