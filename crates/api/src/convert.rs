@@ -6,10 +6,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_core::{self as core, BlockNumber, Digest, Generation, Height, Slot, ValidatorId};
 
+use crate::header::Part;
 use crate::slot_proof::Body;
 use crate::{
     Ack, Block, ChainLink, ChainProof, CheckpointProof, Checkpointed, Chunk, Chunks, Contents,
-    Header, Numbers, OrderProof, PageProof, SlotProof,
+    Header, Mark, Numbers, OrderProof, PageProof, PayerPart, SlotProof,
 };
 
 /// A message lacks a part, or has one of the wrong size.
@@ -45,10 +46,27 @@ fn validator(number: u32) -> Result<ValidatorId, Malformed> {
     number.try_into().map(ValidatorId).map_err(|_| Malformed("validator"))
 }
 
+fn signature(bytes: &[u8]) -> Result<core::Signature, Malformed> {
+    bytes.try_into().map(core::Signature).map_err(|_| Malformed("signature"))
+}
+
+/// Reads an account's number.
+pub fn account(number: u32) -> Result<core::Account, Malformed> {
+    number.try_into().map(core::Account).map_err(|_| Malformed("account"))
+}
+
+fn key_number(number: u32) -> Result<core::KeyNumber, Malformed> {
+    number.try_into().map(core::KeyNumber).map_err(|_| Malformed("key number"))
+}
+
+/// Reads a slot's kind.
+pub fn kind(number: u32) -> Result<core::SlotKind, Malformed> {
+    core::SlotKind::from_number(number).ok_or(Malformed("kind"))
+}
+
 pub(crate) fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
     let read = |ack: Ack| {
-        let signature = ack.signature[..].try_into().map_err(|_| Malformed("signature"))?;
-        Ok(core::Ack { signer: validator(ack.signer)?, signature: core::Signature(signature) })
+        Ok(core::Ack { signer: validator(ack.signer)?, signature: signature(&ack.signature)? })
     };
     acks.into_iter().map(read).collect()
 }
@@ -68,6 +86,35 @@ impl Numbers {
     }
 }
 
+impl From<&core::PayerPart> for PayerPart {
+    fn from(part: &core::PayerPart) -> Self {
+        Self {
+            account: part.account.0.into(),
+            key: part.term.key.0.into(),
+            counter: part.term.counter,
+            previous: bytes(&part.previous),
+            elapsed: part.elapsed,
+            topics: bytes(&part.topics),
+            signature: Bytes::copy_from_slice(&part.signature.0),
+        }
+    }
+}
+
+impl TryFrom<PayerPart> for core::PayerPart {
+    type Error = Malformed;
+
+    fn try_from(part: PayerPart) -> Result<Self, Malformed> {
+        Ok(Self {
+            account: account(part.account)?,
+            term: core::Term { key: key_number(part.key)?, counter: part.counter },
+            previous: digest(&part.previous)?,
+            elapsed: part.elapsed,
+            topics: digest(&part.topics)?,
+            signature: signature(&part.signature)?,
+        })
+    }
+}
+
 impl From<&core::Header> for Header {
     fn from(header: &core::Header) -> Self {
         Self {
@@ -80,6 +127,10 @@ impl From<&core::Header> for Header {
             root: bytes(&header.root),
             prints: bytes(&header.prints),
             nonce: bytes(&header.nonce),
+            part: header.part.as_ref().map(|part| match part {
+                core::HeaderPart::Payer(part) => Part::Payer(part.into()),
+                core::HeaderPart::Charter(hash) => Part::Charter(bytes(hash)),
+            }),
         }
     }
 }
@@ -98,6 +149,11 @@ impl TryFrom<Header> for core::Header {
             root: digest(&header.root)?,
             prints: digest(&header.prints)?,
             nonce: digest(&header.nonce)?,
+            part: match header.part {
+                None => None,
+                Some(Part::Payer(part)) => Some(core::HeaderPart::Payer(part.try_into()?)),
+                Some(Part::Charter(hash)) => Some(core::HeaderPart::Charter(digest(&hash)?)),
+            },
         })
     }
 }
@@ -112,6 +168,7 @@ impl From<&core::Block> for Block {
             slots_root: bytes(&block.slots_root),
             tips_root: bytes(&block.tips_root),
             cut: bytes(&block.cut),
+            accounts_root: block.accounts_root.as_ref().map(bytes),
         }
     }
 }
@@ -128,6 +185,7 @@ impl TryFrom<Block> for core::Block {
             slots_root: digest(&block.slots_root)?,
             tips_root: digest(&block.tips_root)?,
             cut: digest(&block.cut)?,
+            accounts_root: block.accounts_root.as_deref().map(digest).transpose()?,
         })
     }
 }
@@ -140,6 +198,7 @@ impl From<&core::OrderProof> for OrderProof {
             slot: proof.slot.0,
             header: Some((&proof.header).into()),
             path: path(&proof.path),
+            before: proof.before.as_ref().map(bytes),
         }
     }
 }
@@ -154,6 +213,7 @@ impl TryFrom<OrderProof> for core::OrderProof {
             slot: Slot(proof.slot),
             header: present(proof.header, "header")?.try_into()?,
             path: digests(&proof.path)?,
+            before: proof.before.as_deref().map(digest).transpose()?,
         })
     }
 }
@@ -187,6 +247,7 @@ impl From<&core::CheckpointProof> for CheckpointProof {
             slot: proof.leaf.slot.0,
             header: bytes(&proof.leaf.header),
             contents: proof.leaf.contents.map(contents),
+            kind: proof.leaf.kind.number(),
             path: path(&proof.path),
         }
     }
@@ -213,10 +274,22 @@ impl TryFrom<CheckpointProof> for core::CheckpointProof {
                 slot: Slot(proof.slot),
                 header: digest(&proof.header)?,
                 contents: proof.contents.map(contents).transpose()?,
+                kind: kind(proof.kind)?,
             },
             path: digests(&proof.path)?,
         })
     }
+}
+
+fn write_mark((&index, mark): (&u32, &core::Mark)) -> Mark {
+    let (account, key) = (mark.account.0.into(), mark.key.0.into());
+    Mark { index, before: bytes(&mark.before), account, key, topics: bytes(&mark.topics) }
+}
+
+fn read_mark(mark: Mark) -> Result<(u32, core::Mark), Malformed> {
+    let (before, topics) = (digest(&mark.before)?, digest(&mark.topics)?);
+    let (account, key) = (account(mark.account)?, key_number(mark.key)?);
+    Ok((mark.index, core::Mark { before, account, key, topics }))
 }
 
 impl From<&core::ChainProof> for ChainProof {
@@ -224,6 +297,7 @@ impl From<&core::ChainProof> for ChainProof {
         let link = |link: &core::ChainLink| ChainLink {
             block: Some((&link.block).into()),
             headers: path(&link.headers),
+            marks: link.marks.iter().map(write_mark).collect(),
         };
         Self { links: chain.links.iter().map(link).collect(), acks: write_acks(&chain.acks) }
     }
@@ -235,7 +309,8 @@ impl TryFrom<ChainProof> for core::ChainProof {
     fn try_from(chain: ChainProof) -> Result<Self, Malformed> {
         let link = |link: ChainLink| {
             let block = present(link.block, "block")?.try_into()?;
-            Ok(core::ChainLink { block, headers: digests(&link.headers)? })
+            let marks = link.marks.into_iter().map(read_mark).collect::<Result<_, _>>()?;
+            Ok(core::ChainLink { block, headers: digests(&link.headers)?, marks })
         };
         let links = chain.links.into_iter().map(link).collect::<Result<_, _>>()?;
         Ok(Self { links, acks: read_acks(chain.acks)? })

@@ -12,7 +12,7 @@ mod generated {
     tonic::include_proto!("tidelog.v1");
 }
 
-pub use convert::{Malformed, digest, digests, path, present};
+pub use convert::{Malformed, account, digest, digests, kind, path, present};
 pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
 

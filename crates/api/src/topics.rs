@@ -4,7 +4,7 @@ use tidelog_core::{self as core, Slot};
 
 use crate::convert::{bytes, read_acks, write_acks};
 use crate::{
-    Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot, digest, digests, path,
+    Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot, digest, digests, kind, path,
 };
 
 impl From<core::TopicPage> for TopicPage {
@@ -34,9 +34,9 @@ impl TryFrom<TopicPage> for core::TopicPage {
 }
 
 fn write_slot(slot: core::TopicSlot) -> TopicSlot {
-    let header = bytes(&slot.header);
+    let (header, kind) = (bytes(&slot.header), slot.kind.number());
     let Some(core::TopicContents { count, root, topic }) = slot.contents else {
-        return TopicSlot { header, ..TopicSlot::default() };
+        return TopicSlot { header, kind, ..TopicSlot::default() };
     };
     let listed = |core::Listed { index, transaction }| Listed { index, transaction };
     let leaf = |core::TopicLeaf { topic, list }| TopicLeaf { topic, list: bytes(&list) };
@@ -47,12 +47,14 @@ fn write_slot(slot: core::TopicSlot) -> TopicSlot {
         first: topic.first,
         path: path(&topic.path),
     };
-    TopicSlot { header, count, root: bytes(&root), topic: Some(topic) }
+    TopicSlot { header, count, root: bytes(&root), topic: Some(topic), kind }
 }
 
 fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
-    let header = digest(&slot.header)?;
-    let Some(topic) = slot.topic else { return Ok(core::TopicSlot { header, contents: None }) };
+    let (header, kind) = (digest(&slot.header)?, kind(slot.kind)?);
+    let Some(topic) = slot.topic else {
+        return Ok(core::TopicSlot { header, contents: None, kind });
+    };
     let listed = |Listed { index, transaction }| core::Listed { index, transaction };
     let leaf = |TopicLeaf { topic, list }| Ok(core::TopicLeaf { topic, list: digest(&list)? });
     let topic = core::TopicProof {
@@ -63,5 +65,5 @@ fn read_slot(slot: TopicSlot) -> Result<core::TopicSlot, Malformed> {
         path: digests(&topic.path)?,
     };
     let contents = core::TopicContents { count: slot.count, root: digest(&slot.root)?, topic };
-    Ok(core::TopicSlot { header, contents: Some(contents) })
+    Ok(core::TopicSlot { header, contents: Some(contents), kind })
 }

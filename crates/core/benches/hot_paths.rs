@@ -1,6 +1,7 @@
 //! What every batch costs at n = 128: `cargo bench -p tidelog-core`.
 
 use std::sync::Arc;
+use tidelog_core::SlotKind;
 
 use divan::Bencher;
 use divan::counter::ItemsCount;
@@ -61,7 +62,7 @@ fn verify_page_proof(bencher: Bencher, count: u32) {
 #[divan::bench(args = SIZES)]
 fn hash_transactions(bencher: Bencher, bytes: usize) {
     let (_, batch, _) = batch(bytes);
-    bencher.bench(|| Contents::of(&batch));
+    bencher.bench(|| Contents::of(&batch, SlotKind::Legacy));
 }
 
 /// All that a validator does with a liar's batch: verify k chunks, a new choice each time, decode

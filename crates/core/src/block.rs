@@ -1,17 +1,20 @@
 //! Blocks (rule F9): what agreement adds to the log, with no byte of any batch in it.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::mark::slot_leaf;
 use crate::merkle::{self, Tree};
 use crate::{
-    Ack, BlockNumber, Digest, Fences, Hasher, Header, ProofError, Slot, Statement, Thresholds, Tip,
-    Verifier, verify_acks,
+    Accounts, Ack, BlockNumber, Counting, Digest, Fences, Hasher, Header, Mark, ProofError, Slot,
+    SlotKind, Statement, Thresholds, Tip, Verifier, verify_acks,
 };
 
 /// What an order ack signs the hash of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Block {
     /// Its place among the blocks.
     pub number: BlockNumber,
@@ -21,26 +24,29 @@ pub struct Block {
     pub first_slot: Slot,
     /// How many batches it adds, which may be none.
     pub slot_count: u32,
-    /// The Merkle root of their header digests.
+    /// The Merkle root of their header digests, with a mark on each signed batch that counts.
     pub slots_root: Digest,
     /// The hash of every lane's ordered tip and every validator's fence after it.
     pub tips_root: Digest,
     /// The digest of the cut that was decided.
     pub cut: Digest,
+    /// The hash of the table of accounts after it. Blocks have one from the cut-over on (rule X17).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accounts_root: Option<Digest>,
 }
 
 impl Block {
     /// The hash of every field.
     pub fn hash(&self) -> Digest {
-        Hasher::new(b"tidelog/block/")
+        let hasher = Hasher::new(b"tidelog/block/")
             .number(self.number.0)
             .digest(&self.parent)
             .number(self.first_slot.0)
             .number(self.slot_count)
             .digest(&self.slots_root)
             .digest(&self.tips_root)
-            .digest(&self.cut)
-            .finish()
+            .digest(&self.cut);
+        self.accounts_root.iter().fold(hasher, Hasher::digest).finish()
     }
 
     /// What its order acks sign.
@@ -61,6 +67,7 @@ impl Block {
 
 /// A block with all that its roots commit to, as validators keep and exchange it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct FullBlock {
     /// The part that is signed.
     pub block: Block,
@@ -73,6 +80,10 @@ pub struct FullBlock {
     /// Agreement's proof of the decision, in agreement's own encoding. The hash does not cover it,
     /// and it is empty in a block that was learned from acks alone.
     pub decision: Bytes,
+    /// The end of every account's chain after it.
+    pub accounts: Accounts,
+    /// The signed batches that count, by their place in `headers`, each with the chain hash before it.
+    pub counted: BTreeMap<u32, Digest>,
 }
 
 impl FullBlock {
@@ -85,16 +96,20 @@ impl FullBlock {
             parent: Digest::ZERO,
             first_slot: Slot(0),
             slot_count: 0,
-            slots_root: slots_tree(&[]).root(),
+            slots_root: Tree::new(Vec::new()).root(),
             tips_root: tips_root(&tips, &fences),
             cut: Digest::ZERO,
+            accounts_root: None,
         };
-        Self { block, headers: Vec::new(), tips, fences, decision: Bytes::new() }
+        let (headers, decision, accounts, counted) = Default::default();
+        Self { block, headers, tips, fences, decision, accounts, counted }
     }
 
     /// The block after this one that gives `headers` the next slots and leaves the lanes at `tips`.
+    /// It verifies the signature of each signed batch that would extend its account's chain.
     pub fn child(
         &self,
+        counting: &Counting,
         cut: Digest,
         headers: Vec<Header>,
         tips: Vec<Tip>,
@@ -102,22 +117,37 @@ impl FullBlock {
     ) -> Self {
         let number = self.block.number.next();
         let fences = self.fences.after(number, &self.tips, &tips);
+        let (first_slot, mut accounts) = (self.block.end_slot(), self.accounts.clone());
+        let count = |(offset, header): (u32, &Header)| {
+            let before = accounts.count(counting, first_slot.plus(offset.into()), &header.payer()?);
+            Some((offset, before?))
+        };
+        let counted = (0..).zip(&headers).filter_map(count).collect();
+        let has_table = counting.is_signed_only || !accounts.is_empty();
         let block = Block {
             number,
             parent: self.block.hash(),
-            first_slot: self.block.end_slot(),
+            first_slot,
             slot_count: headers.len() as u32,
-            slots_root: slots_tree(&headers).root(),
+            slots_root: slots_tree(&headers, &counted).root(),
             tips_root: tips_root(&tips, &fences),
             cut,
+            accounts_root: has_table.then(|| accounts.root()),
         };
-        Self { block, headers, tips, fences, decision }
+        Self { block, headers, tips, fences, decision, accounts, counted }
     }
 
-    /// Whether the headers, tips and fences are the ones that `block` commits to.
+    /// Whether the headers, marks, tips, fences and accounts are the ones that `block` commits to.
     pub fn is_consistent(&self) -> bool {
+        let is_signed = |at: &u32| self.headers.get(*at as usize).and_then(Header::payer).is_some();
+        let has_its_table = match self.block.accounts_root {
+            Some(root) => root == self.accounts.root(),
+            None => self.accounts.is_empty() && self.counted.is_empty(),
+        };
         self.headers.len() == self.block.slot_count as usize
-            && slots_tree(&self.headers).root() == self.block.slots_root
+            && has_its_table
+            && self.counted.keys().all(is_signed)
+            && slots_tree(&self.headers, &self.counted).root() == self.block.slots_root
             && tips_root(&self.tips, &self.fences) == self.block.tips_root
     }
 
@@ -131,11 +161,23 @@ impl FullBlock {
         self.headers.get(self.offset(slot)?)
     }
 
+    /// The mark at `slot`, if that is one of its own and holds a signed batch that counts.
+    pub fn mark(&self, slot: Slot) -> Option<Mark> {
+        let before = self.counted.get(&self.offset(slot)?.try_into().ok()?)?;
+        Mark::of(self.header(slot)?, *before)
+    }
+
+    /// What it says of the batch at `slot`, if that is one of its own.
+    pub fn kind(&self, slot: Slot) -> Option<SlotKind> {
+        Some(SlotKind::of(&self.block, self.header(slot)?, self.mark(slot).is_some()))
+    }
+
     /// The proof of what is at `slot`, given order acks on this block.
     pub fn prove(&self, slot: Slot, acks: Vec<Ack>) -> Option<OrderProof> {
         let header = *self.header(slot)?;
-        let path = slots_tree(&self.headers).path(self.offset(slot)?);
-        Some(OrderProof { block: self.block, acks, slot, header, path })
+        let path = slots_tree(&self.headers, &self.counted).path(self.offset(slot)?);
+        let before = self.mark(slot).map(|mark| mark.before);
+        Some(OrderProof { block: self.block, acks, slot, header, path, before })
     }
 
     fn offset(&self, slot: Slot) -> Option<usize> {
@@ -143,8 +185,12 @@ impl FullBlock {
     }
 }
 
-fn slots_tree(headers: &[Header]) -> Tree {
-    Tree::new(headers.iter().map(|header| merkle::leaf(&header.digest().0)).collect())
+fn slots_tree(headers: &[Header], counted: &BTreeMap<u32, Digest>) -> Tree {
+    let leaf = |(offset, header): (u32, &Header)| {
+        let mark = counted.get(&offset).and_then(|before| Mark::of(header, *before));
+        slot_leaf(&header.digest(), mark)
+    };
+    Tree::new((0..).zip(headers).map(leaf).collect())
 }
 
 fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
@@ -156,7 +202,7 @@ fn tips_root(tips: &[Tip], fences: &Fences) -> Digest {
 /// That a header has a slot for good. It says nothing about any transaction, since the batch may
 /// turn out invalid: that takes a [`PageProof`](crate::PageProof) as well.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct OrderProof {
     /// The block that gave it the slot.
     pub block: Block,
@@ -168,9 +214,17 @@ pub struct OrderProof {
     pub header: Header,
     /// The header's path to the block's `slots_root`.
     pub path: Vec<Digest>,
+    /// If the header is a signed batch's that counts: its account's chain hash before it (rule X5).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<Digest>,
 }
 
 impl OrderProof {
+    /// What it says of the batch. Only [`SlotKind::Counted`] shows that a signed batch has paid.
+    pub fn kind(&self) -> SlotKind {
+        SlotKind::of(&self.block, &self.header, self.before.is_some())
+    }
+
     /// Checks the path and the acks.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         self.verify_path()?;
@@ -179,7 +233,9 @@ impl OrderProof {
 
     /// Checks the path alone, for a caller that has already verified acks on this very block.
     pub fn verify_path(&self) -> Result<(), ProofError> {
-        let leaf = merkle::leaf(&self.header.digest().0);
+        let mark =
+            self.before.map(|it| Mark::of(&self.header, it).ok_or(ProofError::Path("header")));
+        let leaf = slot_leaf(&self.header.digest(), mark.transpose()?);
         let root = self.slot.0.checked_sub(self.block.first_slot.0).and_then(|index| {
             merkle::root_from_path(leaf, index, self.block.slot_count.into(), &self.path)
         });

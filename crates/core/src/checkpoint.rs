@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Digest, Header, ProofError, Slot, Statement, TopicIndex, Verdict, Verifier, merkle,
-    verify_acks,
+    Ack, Batch, Digest, Header, ProofError, Slot, SlotKind, Statement, TopicIndex, Verdict,
+    Verifier, merkle, verify_acks,
 };
 
 /// What a valid batch holds.
@@ -20,14 +20,14 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Hashes every transaction of `batch`.
-    pub fn of(batch: &Batch) -> Self {
-        Self::with_index(batch).0
+    /// Hashes every transaction of `batch`, which is in a slot of that `kind`.
+    pub fn of(batch: &Batch, kind: SlotKind) -> Self {
+        Self::with_index(batch, kind).0
     }
 
-    fn with_index(batch: &Batch) -> (Self, TopicIndex) {
+    fn with_index(batch: &Batch, kind: SlotKind) -> (Self, TopicIndex) {
         let leaves = batch.leaves();
-        let index = TopicIndex::with_leaves(batch, &leaves);
+        let index = TopicIndex::with_leaves(batch, kind, &leaves);
         let root = merkle::Tree::new(leaves).root();
         (Self { count: batch.count(), root, topics: index.root() }, index)
     }
@@ -48,7 +48,7 @@ impl Contents {
 
 /// One slot of the log, once it is retrieved and judged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Leaf {
     /// The slot, which is also the leaf's index.
     pub slot: Slot,
@@ -56,25 +56,31 @@ pub struct Leaf {
     pub header: Digest,
     /// What the batch holds, or `None` if it is invalid.
     pub contents: Option<Contents>,
+    /// What the slot's block says of the batch.
+    #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
+    pub kind: SlotKind,
 }
 
 impl Leaf {
     /// The leaf of a judged batch.
-    pub fn new(slot: Slot, header: &Header, verdict: &Verdict) -> Self {
-        Self::with_index(slot, header, verdict).0
+    pub fn new(slot: Slot, header: &Header, kind: SlotKind, verdict: &Verdict) -> Self {
+        Self::with_index(slot, header, kind, verdict).0
     }
 
     /// The same, with the batch's topic index, which then takes no more hashing.
     pub fn with_index(
         slot: Slot,
         header: &Header,
+        kind: SlotKind,
         verdict: &Verdict,
     ) -> (Self, Option<TopicIndex>) {
-        let (contents, index) = verdict.as_ref().ok().map(Contents::with_index).unzip();
-        (Self { slot, header: header.digest(), contents }, index)
+        let (contents, index) =
+            verdict.as_ref().ok().map(|it| Contents::with_index(it, kind)).unzip();
+        (Self { slot, header: header.digest(), contents, kind }, index)
     }
 
-    /// Its hash in the log's tree.
+    /// Its hash in the log's tree. Unless it is a legacy slot's, that covers a label and its kind too,
+    /// so a verifier that knows no signed batches accepts nothing after the cut-over (rule X17).
     pub fn hash(&self) -> Digest {
         let Contents { count, root, topics } = self.contents.unwrap_or(Contents {
             count: 0,
@@ -83,7 +89,12 @@ impl Leaf {
         });
         let valid = u64::from(self.contents.is_some());
         let [slot, valid, count] = [self.slot.0, valid, count.into()].map(u64::to_be_bytes);
-        merkle::leaf(&[&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat())
+        let fields = [&slot[..], &self.header.0, &valid, &count, &root.0, &topics.0].concat();
+        if self.kind.is_legacy() {
+            return merkle::leaf(&fields);
+        }
+        let kind = u64::from(self.kind.number()).to_be_bytes();
+        merkle::leaf(&[&b"tidelog/slot/"[..], &kind, &fields].concat())
     }
 }
 

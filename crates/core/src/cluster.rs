@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
 use crate::{
-    Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Quota, Rules,
-    ValidatorId, read_toml,
+    Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Payer, Payers,
+    Protocol, Quota, Rules, ValidatorId, read_toml,
 };
 
 const VERSION: u32 = 2;
@@ -64,6 +64,12 @@ pub fn is_host_and_port(address: &str) -> bool {
         })
 }
 
+/// Whether `name` may be a validator's or a payer's: 1 to 40 ASCII letters, digits, `-` and `_`.
+pub fn is_name(name: &str) -> bool {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+    (1..=40).contains(&name.len()) && name.chars().all(is_plain)
+}
+
 /// Who runs a validator, for the people who run the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Operator {
@@ -77,8 +83,7 @@ impl Operator {
     /// Names the key that is malformed, and what it should look like. Both come from another firm,
     /// and are printed to terminals.
     pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
-        if !(1..=40).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
+        if !is_name(&self.name) {
             Err(("name", "use 1 to 40 letters, digits, - and _"))
         } else if self.contact.chars().count() > 200 || self.contact.contains(char::is_control) {
             Err(("contact", "write one line of at most 200 characters"))
@@ -114,12 +119,16 @@ struct ClusterFile {
     coin_key: Bytes,
     rules: SharedRules,
     validator: Vec<Entry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    payer: Vec<Payer>,
 }
 
 /// The rules, without the rates that the file lists with each validator.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SharedRules {
+    #[serde(default, skip_serializing_if = "Protocol::is_default")]
+    protocol: Protocol,
     window: u8,
     leader_views: u8,
     quota: Quota,
@@ -152,11 +161,13 @@ impl Cluster {
             let problem = format!("`version` is {version}, and this program reads {VERSION}");
             return Err(FileError::new(path, problem, "use the release that wrote the file"));
         }
-        let ClusterFile { fingerprint, epoch, coin_key, rules, validator, .. } =
+        let ClusterFile { fingerprint, epoch, coin_key, rules, validator, payer, .. } =
             read_toml(path, IF_MISSING)?;
 
-        let SharedRules { window, leader_views, quota: default_quota } = rules;
-        let mut rules = Rules { window, leader_views, default_quota, lane_rates: BTreeMap::new() };
+        let SharedRules { protocol, window, leader_views, quota: default_quota } = rules;
+        let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;
+        let lane_rates = BTreeMap::new();
+        let mut rules = Rules { protocol, window, leader_views, default_quota, lane_rates, payers };
         let (mut members, mut addresses, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for (place, entry) in validator.into_iter().enumerate() {
             let Entry {
@@ -192,7 +203,9 @@ impl Cluster {
         let committee = Committee::new(Charter { epoch, rules, members, coin_key });
         let committee = committee.map_err(|error| {
             let remedy = match error {
-                CommitteeError::Rule { key: "window" | "leader_views", .. } => FRESH_COPY,
+                CommitteeError::Rule { key: "protocol" | "window" | "leader_views", .. } => {
+                    FRESH_COPY
+                }
                 CommitteeError::Rule { .. } | CommitteeError::LaneRate { .. } => {
                     "set it so in every copy of this file"
                 }
@@ -201,8 +214,8 @@ impl Cluster {
             FileError::new(path, error, remedy)
         })?;
         if committee.id() != fingerprint {
-            let problem = "`fingerprint` does not match: `epoch`, `window`, `leader_views` or a key \
-                           has been changed";
+            let problem = "`fingerprint` does not match: `epoch`, `protocol`, `window`, \
+                           `leader_views` or a key has been changed";
             return Err(FileError::new(path, problem, FRESH_COPY));
         }
         Ok(Self { committee: Arc::new(committee), addresses, operators })
@@ -211,8 +224,9 @@ impl Cluster {
     /// The text of its cluster file.
     pub fn to_toml(&self) -> String {
         let Charter { epoch, rules, members, coin_key } = self.committee.charter().clone();
-        let Rules { window, leader_views, default_quota: quota, lane_rates } = rules;
-        let rules = SharedRules { window, leader_views, quota };
+        let Rules { protocol, window, leader_views, default_quota: quota, lane_rates, payers } =
+            rules;
+        let rules = SharedRules { protocol, window, leader_views, quota };
         let entry = |(id, Member { signing_key, voting_key, possession }): (usize, Member)| {
             let Addresses { peer, client } = self.addresses[id].clone();
             let Operator { name, contact } = self.operators[id].clone();
@@ -221,7 +235,8 @@ impl Cluster {
         };
         let validator = members.into_iter().enumerate().map(entry).collect();
         let fingerprint = self.committee.id();
-        let file = ClusterFile { version: VERSION, fingerprint, epoch, coin_key, rules, validator };
+        let (version, payer) = (VERSION, payers.into());
+        let file = ClusterFile { version, fingerprint, epoch, coin_key, rules, validator, payer };
         format!(
             "# A Tidelog cluster. It holds no secret. Only names, contacts, addresses and quotas may be edited.\n\n{}",
             toml::to_string(&file).expect("the file is made of strings, numbers and tables")

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{blob, fixed};
 #[cfg(feature = "validator")]
 use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
-use crate::{Digest, Hasher, Rules, Signature, Statement, Thresholds, ValidatorId, Verifier};
+use crate::{
+    Digest, Hasher, Protocol, Rules, Signature, Statement, Thresholds, ValidatorId, Verifier,
+};
 
 /// One validator's public keys.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +141,7 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
         true => Ok(()),
         false => Err(CommitteeError::Rule { key, expected }),
     };
+    require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 or 2")?;
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
     require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
     rules
@@ -160,10 +163,18 @@ fn identity(charter: &Charter) -> Digest {
     let add = |hasher: Hasher, member: &Member| {
         hasher.bytes(&member.signing_key).bytes(&member.voting_key)
     };
-    charter.members.iter().fold(start, add).bytes(&charter.coin_key).finish()
+    let identity = charter.members.iter().fold(start, add).bytes(&charter.coin_key).finish();
+    match charter.rules.protocol {
+        Protocol::UNSIGNED => identity,
+        later => Hasher::new(b"tidelog/founding/").number(later.0).digest(&identity).finish(),
+    }
 }
 
 impl Verifier for Committee {
+    fn cluster(&self) -> Digest {
+        self.id
+    }
+
     fn thresholds(&self) -> Thresholds {
         Thresholds::of(self.keys.len())
     }

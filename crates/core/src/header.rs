@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, ValidatorId};
+use crate::{
+    Batch, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, PayerHeader, PayerPart, ValidatorId,
+};
 
 /// A batch's place in its lane. Generations order before heights.
 #[derive(
@@ -29,9 +31,39 @@ impl Commitment {
     pub const EMPTY: Self = Self { root: Digest::ZERO, prints: Digest::ZERO };
 }
 
+/// What only some headers have (rule J4).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum HeaderPart {
+    /// A payer made and signed the batch (rule X2).
+    Payer(PayerPart),
+    /// The batch is empty, and proposes the charter with this hash (rule H3). Voters refuse it so far.
+    Charter(Digest),
+}
+
+impl HeaderPart {
+    /// The signature is covered too, or an owner could show validators different ones and split them.
+    fn hash_into(&self, hasher: Hasher) -> Hasher {
+        match self {
+            Self::Payer(PayerPart { account, term, previous, elapsed, topics, signature }) => {
+                hasher
+                    .number(1u8)
+                    .number(account.0)
+                    .number(term.key.0)
+                    .number(term.counter)
+                    .digest(previous)
+                    .number(*elapsed)
+                    .digest(topics)
+                    .bytes(&signature.0)
+            }
+            Self::Charter(hash) => hasher.number(2u8).digest(hash),
+        }
+    }
+}
+
 /// All that agreement needs to know about a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Header {
     /// Its owner.
     pub lane: ValidatorId,
@@ -51,6 +83,9 @@ pub struct Header {
     pub prints: Digest,
     /// A barrier's challenge, or else random, so that a new batch is never taken for an old one.
     pub nonce: Digest,
+    /// What it has beyond that, unless its owner made the batch from plain transactions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<HeaderPart>,
 }
 
 impl Header {
@@ -66,6 +101,7 @@ impl Header {
             root: Digest::ZERO,
             prints: Digest::ZERO,
             nonce: Digest::ZERO,
+            part: None,
         }
     }
 
@@ -81,7 +117,22 @@ impl Header {
             root: commitment.root,
             prints: commitment.prints,
             nonce,
+            part: None,
         }
+    }
+
+    /// The header that carries the signed batch of `payer` after `parent`.
+    pub fn carrying(parent: &Tip, payer: &PayerHeader, nonce: Digest) -> Self {
+        let PayerHeader { length, count, part, .. } = *payer;
+        let empty = Self::after(parent, &Batch::default(), payer.commitment(), nonce);
+        Self { length, count, part: Some(HeaderPart::Payer(part)), ..empty }
+    }
+
+    /// What a payer has fixed of it, if it is a signed batch's. The signature may be false.
+    pub fn payer(&self) -> Option<PayerHeader> {
+        let Some(HeaderPart::Payer(part)) = self.part else { return None };
+        let Self { length, count, root, prints, .. } = *self;
+        Some(PayerHeader { length, count, root, prints, part })
     }
 
     /// Whether its sizes are possible, so that it may get a vote (rule P6). The bound on `count` keeps
@@ -94,7 +145,7 @@ impl Header {
 
     /// The hash of every field.
     pub fn digest(&self) -> Digest {
-        Hasher::new(b"tidelog/header/")
+        let hasher = Hasher::new(b"tidelog/header/")
             .number(self.lane.0)
             .number(self.generation.0)
             .number(self.height.0)
@@ -103,8 +154,8 @@ impl Header {
             .number(self.count)
             .digest(&self.root)
             .digest(&self.prints)
-            .digest(&self.nonce)
-            .finish()
+            .digest(&self.nonce);
+        self.part.iter().fold(hasher, |hasher, part| part.hash_into(hasher)).finish()
     }
 
     /// Its place in its lane.

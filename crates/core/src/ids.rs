@@ -62,6 +62,14 @@ number! {
     /// One attempt of an agreement instance to decide, from 0.
     View(u32)
 }
+number! {
+    /// One chain of signed batches, in which each idempotency key counts once. It belongs to one payer for good.
+    Account(u16)
+}
+number! {
+    /// The rank of a signing key among those of its account.
+    KeyNumber(u16)
+}
 
 impl ValidatorId {
     /// For tables with one entry a validator.

@@ -6,7 +6,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{MAX_TRANSACTION_BYTES, Slot};
+use crate::topic_list::TopicList;
+use crate::{Envelope, MAX_TRANSACTION_BYTES, Slot};
 
 /// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
 const MAGIC: &[u8; 8] = b"\xfftidepay";
@@ -75,11 +76,11 @@ pub struct Payment {
 
 impl Payment {
     /// The longest key.
-    pub const MAX_KEY_BYTES: usize = 1024;
+    pub const MAX_KEY_BYTES: usize = Envelope::MAX_KEY_BYTES;
     /// The most topics.
-    pub const MAX_TOPICS: usize = 8;
+    pub const MAX_TOPICS: usize = Envelope::MAX_TOPICS;
     /// The longest topic.
-    pub const MAX_TOPIC_BYTES: usize = 64;
+    pub const MAX_TOPIC_BYTES: usize = Envelope::MAX_TOPIC_BYTES;
 
     /// Puts `data` in an envelope. The `key` tells it from other payments of the same data, so it
     /// should name the payer too. The order of `topics` and repeats among them make no difference.
@@ -90,21 +91,13 @@ impl Payment {
         data: &[u8],
     ) -> Result<Self, PaymentError> {
         let given = Vec::from_iter(topics);
-        let mut topics: Vec<&[u8]> = given.iter().map(T::as_ref).collect();
-        topics.sort_unstable();
-        topics.dedup();
         if !validity.contains(validity.expiry) {
             return Err(PaymentError::Lifetime(validity.lifetime));
         }
-        if !(1..=Self::MAX_KEY_BYTES).contains(&key.len()) {
-            return Err(PaymentError::Key(key.len()));
-        }
-        if topics.len() > Self::MAX_TOPICS {
-            return Err(PaymentError::Topics(topics.len()));
-        }
-        topics.iter().try_for_each(|topic| Self::check_topic(topic))?;
+        Envelope::check_key(key)?;
+        let topics = TopicList::sorted(&given)?;
         let key_end = KEY_START + key.len();
-        let data_start = key_end + 1 + topics.iter().map(|topic| 1 + topic.len()).sum::<usize>();
+        let data_start = key_end + TopicList::length(&topics);
         if data_start + data.len() > MAX_TRANSACTION_BYTES {
             return Err(PaymentError::Size(data_start + data.len()));
         }
@@ -115,11 +108,7 @@ impl Payment {
         bytes.put_u16(validity.lifetime);
         bytes.put_u16(key.len() as u16);
         bytes.put_slice(key);
-        bytes.put_u8(topics.len() as u8);
-        for topic in topics {
-            bytes.put_u8(topic.len() as u8);
-            bytes.put_slice(topic);
-        }
+        TopicList::write(&topics, &mut bytes);
         bytes.put_slice(data);
         Ok(Self { bytes: bytes.into(), validity, key_end, data_start })
     }
@@ -130,21 +119,15 @@ impl Payment {
         let expiry = Slot(rest.try_get_u64().ok()?);
         let validity = Validity { expiry, lifetime: rest.try_get_u16().ok()? };
         let key_bytes = usize::from(rest.try_get_u16().ok()?);
-        rest.split_off(..key_bytes).filter(|_| (1..=Self::MAX_KEY_BYTES).contains(&key_bytes))?;
-        let count = rest.try_get_u8().ok().filter(|it| usize::from(*it) <= Self::MAX_TOPICS)?;
-        let mut last: &[u8] = &[];
-        for _ in 0..count {
-            last =
-                take_topic(&mut rest).filter(|it| *it > last && Self::check_topic(it).is_ok())?;
-        }
+        Envelope::check_key(rest.split_off(..key_bytes)?).ok()?;
+        TopicList::skip(&mut rest)?;
         let (key_end, data_start) = (KEY_START + key_bytes, transaction.len() - rest.len());
         Some(Self { bytes: transaction, validity, key_end, data_start })
     }
 
     /// Succeeds if a payment can have `topic`.
     pub fn check_topic(topic: &[u8]) -> Result<(), PaymentError> {
-        let fits = (1..=Self::MAX_TOPIC_BYTES).contains(&topic.len());
-        fits.then_some(()).ok_or(PaymentError::Topic(topic.len()))
+        Envelope::check_topic(topic)
     }
 
     /// The whole envelope, which is the transaction to submit.
@@ -164,22 +147,16 @@ impl Payment {
 
     /// Its topics, rising.
     pub fn topics(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.bytes[self.key_end + 1..self.data_start];
-        std::iter::from_fn(move || take_topic(&mut rest))
+        TopicList(&self.bytes[self.key_end..self.data_start]).iter()
     }
 
     /// The topics by which a read finds it: its own, or the empty one if it has none.
     pub fn listed_under(&self) -> impl Iterator<Item = &[u8]> {
-        self.topics().chain(self.topics().next().is_none().then_some(&[][..]))
+        TopicList(&self.bytes[self.key_end..self.data_start]).or_empty()
     }
 
     /// The application's bytes.
     pub fn data(&self) -> Bytes {
         self.bytes.slice(self.data_start..)
     }
-}
-
-fn take_topic<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = rest.try_get_u8().ok()?;
-    rest.split_off(..length.into())
 }

@@ -2,14 +2,17 @@
 //! the batch against that header itself. So no validator but the one that serves it need have
 //! downloaded anything.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
-use crate::merkle::{self, Tree};
+use crate::mark::slot_leaf;
+use crate::merkle::Tree;
 use crate::{
-    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, ProofError,
-    Slot, Statement, Thresholds, ValidatorId, check, mend, rebuild,
+    Ack, Batch, Block, CheckpointProof, Chunk, Contents, Digest, FullBlock, Header, Mark,
+    ProofError, Slot, SlotKind, Statement, Thresholds, ValidatorId, check, mend, rebuild,
 };
 
 /// What one slot of a read holds, and why.
@@ -58,8 +61,8 @@ impl Body {
             Self::Checkpoint { log, batch } => {
                 log.verify_path()?;
                 let batch = log.leaf.contents.map(|_| Batch::framed(header, batch)).transpose()?;
-                let holds =
-                    log.leaf.slot == slot && log.leaf.contents == batch.as_ref().map(Contents::of);
+                let contents = batch.as_ref().map(|batch| Contents::of(batch, log.leaf.kind));
+                let holds = log.leaf.slot == slot && log.leaf.contents == contents;
                 holds.then_some(batch).ok_or(ProofError::Elsewhere)
             }
         }
@@ -103,21 +106,31 @@ pub struct ChainLink {
     pub block: Block,
     /// The digest of the header at each of its slots.
     pub headers: Vec<Digest>,
+    /// The marks of the signed batches that count, by their place in `headers`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub marks: BTreeMap<u32, Mark>,
 }
 
 impl ChainLink {
     /// The link of `full`.
     pub fn of(full: &FullBlock) -> Self {
-        Self { block: full.block, headers: full.headers.iter().map(Header::digest).collect() }
+        let mark = |at: &u32| Some((*at, full.mark(full.block.first_slot.plus((*at).into()))?));
+        let marks = full.counted.keys().filter_map(mark).collect();
+        Self {
+            block: full.block,
+            headers: full.headers.iter().map(Header::digest).collect(),
+            marks,
+        }
     }
 }
 
 impl ChainProof {
     /// Checks all but the acks, and returns the statement that they must sign.
     pub fn verify_links(&self) -> Result<Statement, ProofError> {
-        for ChainLink { block, headers } in &self.links {
-            let leaves = headers.iter().map(|header| merkle::leaf(&header.0));
-            if Tree::new(leaves.collect()).root() != block.slots_root {
+        for ChainLink { block, headers, marks } in &self.links {
+            let leaves = (0..).zip(headers).map(|(at, it)| slot_leaf(it, marks.get(&at).copied()));
+            let has_stray_mark = marks.keys().any(|at| *at as usize >= headers.len());
+            if has_stray_mark || Tree::new(leaves.collect()).root() != block.slots_root {
                 return Err(ProofError::Path("header"));
             }
         }
@@ -128,8 +141,20 @@ impl ChainProof {
 
     /// The digest of the header that it lists at `slot`.
     pub fn header(&self, slot: Slot) -> Option<Digest> {
-        let place = self.links.partition_point(|link| link.block.end_slot() <= slot);
-        let ChainLink { block, headers } = self.links.get(place)?;
-        headers.get(usize::try_from(slot.0.checked_sub(block.first_slot.0)?).ok()?).copied()
+        let (link, at) = self.locate(slot)?;
+        link.headers.get(at as usize).copied()
+    }
+
+    /// What it says of the batch at `slot`, or `None` unless it lists `header` there.
+    pub fn kind(&self, slot: Slot, header: &Header) -> Option<SlotKind> {
+        let (link, at) =
+            self.locate(slot).filter(|_| self.header(slot) == Some(header.digest()))?;
+        Some(SlotKind::of(&link.block, header, link.marks.contains_key(&at)))
+    }
+
+    /// The link that would hold `slot`, and the slot's place in it.
+    fn locate(&self, slot: Slot) -> Option<(&ChainLink, u32)> {
+        let link = self.links.get(self.links.partition_point(|it| it.block.end_slot() <= slot))?;
+        Some((link, slot.0.checked_sub(link.block.first_slot.0)?.try_into().ok()?))
     }
 }

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    CheckpointProof, Digest, Invalid, OrderProof, PageProof, Position, Slot, ValidatorId, Verifier,
+    CheckpointProof, Digest, Envelope, Invalid, OrderProof, PageProof, Payment, Position, Slot,
+    SlotKind, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -27,7 +28,6 @@ pub struct Receipt {
 /// third: a liar can make such a path into a batch that later turns out invalid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
-#[allow(clippy::large_enum_variant, reason = "a receipt holds kilobytes on the heap anyway")]
 pub enum Proof {
     /// The verifier checks a few pages against the header, so no validator need have downloaded it.
     Pages {
@@ -77,6 +77,9 @@ pub enum ProofError {
     /// The proof is about something else.
     #[error("the proof is for another position or other bytes")]
     Elsewhere,
+    /// The bytes are at that position, but no reader takes them for what they claim to be.
+    #[error("the transaction does not count there: its batch is stale, or is not one that can pay")]
+    Uncounted,
 }
 
 impl Receipt {
@@ -93,7 +96,16 @@ impl Receipt {
         }
     }
 
-    /// Succeeds only if the transaction is at the position in the verifier's cluster.
+    /// What it says of the transaction's batch. A payment's payer is the account of that.
+    pub fn kind(&self) -> SlotKind {
+        match &self.proof {
+            Proof::Pages { order, .. } => order.kind(),
+            Proof::Compact { log, .. } => log.leaf.kind,
+        }
+    }
+
+    /// Succeeds only if the transaction is at the position in the verifier's cluster. If it has the form
+    /// of a payment, its slot must also be of the kind in which such a payment counts (rules X5 and X17).
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let holds = match &self.proof {
             Proof::Pages { order, pages } => {
@@ -109,6 +121,15 @@ impl Receipt {
                 log.leaf.slot == self.slot
             }
         };
-        holds.then_some(()).ok_or(ProofError::Elsewhere)
+        holds.then_some(()).ok_or(ProofError::Elsewhere)?;
+        let is_envelope = Envelope::parse(self.transaction.clone()).is_some();
+        let is_unsigned_payment = Payment::parse(self.transaction.clone()).is_some();
+        let counts = match self.kind() {
+            SlotKind::Legacy => !is_envelope,
+            SlotKind::Plain => !is_envelope && !is_unsigned_payment,
+            SlotKind::Stale => false,
+            SlotKind::Counted(_) => !is_unsigned_payment,
+        };
+        counts.then_some(()).ok_or(ProofError::Uncounted)
     }
 }

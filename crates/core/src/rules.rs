@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Hasher, LaneRates, Quota, ValidatorId, View};
+use crate::{Digest, Hasher, LaneRates, Payers, Quota, ValidatorId, View};
 
 /// What follows from the number of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,10 +40,43 @@ impl Thresholds {
     }
 }
 
+/// The version of all that is hashed, signed or voted on (rule J3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Protocol(pub u16);
+
+impl Protocol {
+    /// Unsigned payments count until the first signed batch does (rule X17). A file that names no
+    /// version has this one.
+    pub const UNSIGNED: Self = Self(1);
+    /// Only signed batches pay.
+    pub const SIGNED: Self = Self(2);
+    /// The versions that this release speaks.
+    pub const KNOWN: std::ops::RangeInclusive<Self> = Self::UNSIGNED..=Self::SIGNED;
+
+    /// Whether no unsigned payment is valid under it.
+    pub fn is_signed_only(&self) -> bool {
+        *self >= Self::SIGNED
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for Protocol {
+    fn default() -> Self {
+        Self::UNSIGNED
+    }
+}
+
 /// The settings in the cluster file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
+    /// The protocol's version. Part of the cluster's identity.
+    #[serde(default, skip_serializing_if = "Protocol::is_default")]
+    pub protocol: Protocol,
     /// W: how many agreement instances may be open at once. Part of the cluster's identity,
     /// because safety after a lost disk rests on everybody using the same one.
     pub window: u8,
@@ -57,6 +90,10 @@ pub struct Rules {
     /// The lanes that have rates of their own.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lane_rates: BTreeMap<ValidatorId, LaneRates>,
+    /// Who may pay. The list has a fingerprint of its own, so that a cluster can be given one after
+    /// its founding.
+    #[serde(default, skip_serializing_if = "Payers::is_empty")]
+    pub payers: Payers,
 }
 
 impl Rules {
@@ -68,7 +105,8 @@ impl Rules {
     /// The defaults for `n` validators.
     pub fn for_size(n: usize) -> Self {
         let (default_quota, lane_rates) = (Quota::for_size(n), BTreeMap::new());
-        Self { window: 4, leader_views: 3, default_quota, lane_rates }
+        let (protocol, payers) = (Protocol::UNSIGNED, Payers::NONE);
+        Self { protocol, window: 4, leader_views: 3, default_quota, lane_rates, payers }
     }
 
     /// What `lane` may ask of the others.

@@ -98,7 +98,7 @@ impl TopicOutline {
         read: impl FnMut(Range<usize>) -> Option<Bytes>,
     ) -> Option<TopicSlot> {
         let Some(contents) = leaf.contents else {
-            return Some(TopicSlot { header: leaf.header, contents: None });
+            return Some(TopicSlot { header: leaf.header, contents: None, kind: leaf.kind });
         };
         let found = self.topics.binary_search_by_key(&topic, |(it, _)| &it.topic);
         let leaves = proven_leaves(found, self.topics.len());
@@ -116,7 +116,11 @@ impl TopicOutline {
         let proof = TopicProof { payments, neighbours, size, first, path: tree.range_path(leaves) };
         let holds = proof.root(topic).ok()? == contents.topics;
         let contents = TopicContents { count: contents.count, root: contents.root, topic: proof };
-        holds.then_some(TopicSlot { header: leaf.header, contents: Some(contents) })
+        holds.then_some(TopicSlot {
+            header: leaf.header,
+            contents: Some(contents),
+            kind: leaf.kind,
+        })
     }
 
     /// The payments of the topic at place `at`.

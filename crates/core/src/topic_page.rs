@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::Branch;
 use crate::{
-    Ack, Checkpoint, CheckpointProof, Contents, Digest, Leaf, Position, ProofError, Slot,
+    Ack, Checkpoint, CheckpointProof, Contents, Digest, Leaf, Position, ProofError, Slot, SlotKind,
     TopicIndex, TopicProof,
 };
 
@@ -35,6 +35,9 @@ pub struct TopicSlot {
     pub header: Digest,
     /// `None` if the batch is invalid.
     pub contents: Option<TopicContents>,
+    /// What the slot's block says of the batch, and so who pays in it.
+    #[serde(default, skip_serializing_if = "SlotKind::is_legacy")]
+    pub kind: SlotKind,
 }
 
 /// What a valid batch holds of one topic.
@@ -54,7 +57,7 @@ impl TopicSlot {
     pub fn new(leaf: &Leaf, index: &TopicIndex, topic: &[u8]) -> Self {
         let narrow =
             |Contents { count, root, .. }| TopicContents { count, root, topic: index.prove(topic) };
-        Self { header: leaf.header, contents: leaf.contents.map(narrow) }
+        Self { header: leaf.header, contents: leaf.contents.map(narrow), kind: leaf.kind }
     }
 
     /// Its payments with their positions, if it is at `slot`.
@@ -68,7 +71,7 @@ impl TopicSlot {
             of.topic.root(topic).map(|topics| Contents { count: of.count, root: of.root, topics })
         };
         let contents = self.contents.as_ref().map(widen).transpose()?;
-        Ok(Leaf { slot, header: self.header, contents })
+        Ok(Leaf { slot, header: self.header, contents, kind: self.kind })
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::merkle::{self, Branch, Tree};
-use crate::{Batch, Digest, Hasher, Payment, ProofError};
+use crate::{Batch, Digest, Envelope, Hasher, Payment, ProofError, SlotKind};
 
 /// A transaction that is listed under a topic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,19 +93,27 @@ pub struct TopicIndex {
 }
 
 impl TopicIndex {
-    /// Hashes every payment of `batch`.
-    pub fn of(batch: &Batch) -> Self {
-        Self::with_leaves(batch, &batch.leaves())
+    /// Hashes every payment of `batch`. The `kind` of its slot says which transactions are payments.
+    pub fn of(batch: &Batch, kind: SlotKind) -> Self {
+        Self::with_leaves(batch, kind, &batch.leaves())
     }
 
     /// The same, given the leaf hash of each of the batch's transactions.
-    pub(crate) fn with_leaves(batch: &Batch, leaves: &[Digest]) -> Self {
+    pub(crate) fn with_leaves(batch: &Batch, kind: SlotKind, leaves: &[Digest]) -> Self {
         let (bytes, mut listings) = (batch.bytes(), Vec::new());
         for (index, transaction) in (0..).zip(batch.transactions()) {
-            let Some(payment) = Payment::parse(bytes.slice_ref(transaction)) else { continue };
+            let shared = bytes.slice_ref(transaction);
             let transaction = Span::of(bytes, transaction);
-            let list = |topic| Listing { topic: Span::of(bytes, topic), index, transaction };
-            listings.extend(payment.listed_under().map(list));
+            let list = |topic: &[u8]| Listing { topic: Span::of(bytes, topic), index, transaction };
+            match kind {
+                SlotKind::Counted(_) => listings.extend(
+                    Envelope::parse(shared).iter().flat_map(Envelope::listed_under).map(list),
+                ),
+                SlotKind::Legacy => listings.extend(
+                    Payment::parse(shared).iter().flat_map(Payment::listed_under).map(list),
+                ),
+                SlotKind::Plain | SlotKind::Stale => break,
+            }
         }
         let topic = |listing: &Listing| &bytes[listing.topic.range()];
         listings.sort_by_key(topic);

@@ -189,7 +189,7 @@ impl Audit {
     pub fn on_entry(&mut self, entry: &Entry) {
         let (slot, lane) = (entry.slot(), entry.header.lane);
         let verdict = entry.batch.clone().ok_or(tidelog_core::Invalid::Root);
-        let leaf = Leaf::new(slot, &entry.header, &verdict);
+        let leaf = Leaf::new(slot, &entry.header, entry.leaf.kind, &verdict);
         assert_eq!(leaf, entry.leaf, "same bytes: an entry is not what its leaf says");
         assert!(
             verdict.is_ok() && entry.recoding.is_none() || self.liars.contains(lane),

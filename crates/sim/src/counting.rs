@@ -118,7 +118,8 @@ fn serve(leaf: &Leaf, batch: &Batch, topic: Option<&str>) -> Vec<(u32, Payment)>
         let transactions = batch.transactions().map(|bytes| batch.bytes().slice_ref(bytes));
         return (0..).zip(transactions).filter_map(parse).collect();
     };
-    let (proof, root) = (TopicIndex::of(batch).prove(topic), leaf.contents.map(|it| it.topics));
+    let (proof, root) =
+        (TopicIndex::of(batch, leaf.kind).prove(topic), leaf.contents.map(|it| it.topics));
     assert_eq!(proof.root(topic).ok(), root, "topics: a true proof fails at slot {}", leaf.slot);
     let mut thinned = proof.clone();
     assert!(

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Aggregate, AggregateSignature, BlockNumber, Coin, CoinShare, Keyring, Mac, Rules, Signature,
-    Signer, Statement, Thresholds, ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
+    Aggregate, AggregateSignature, BlockNumber, Coin, CoinShare, Digest, Keyring, Mac, Rules,
+    Signature, Signer, Statement, Thresholds, ValidatorId, ValidatorSet, Verifier, View, Vote,
+    deal,
 };
 
 /// Which signatures a cluster uses.
@@ -117,6 +118,10 @@ impl Model {
 }
 
 impl Verifier for Model {
+    fn cluster(&self) -> Digest {
+        Digest::of(b"a simulated cluster")
+    }
+
     fn thresholds(&self) -> Thresholds {
         self.thresholds
     }

@@ -8,8 +8,8 @@ use std::{error::Error, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Digest, Encoding, FullBlock, Generation, Header, Leaf, Slot, Thresholds, Tip,
-    ValidatorId,
+    Batch, Counting, Digest, Encoding, FullBlock, Generation, Header, Leaf, Slot, SlotKind,
+    Thresholds, Tip, ValidatorId,
 };
 use tidelog_store::{Commit, FolderArchive, FolderDisk, LogEntry, Maintenance, Settings, Store};
 
@@ -61,12 +61,13 @@ fn live(store: &Store, settings: &Settings) -> Result<(), Box<dyn Error>> {
     for _ in 0..BLOCKS_AT_ONCE {
         let headers: Vec<_> = newest.tips.iter().map(next).collect();
         let tips = headers.iter().map(Header::tip).collect();
-        newest = Arc::new(newest.child(Digest::ZERO, headers, tips, Bytes::new()));
+        newest =
+            Arc::new(newest.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
         commit.put_block(newest.clone());
         for (slot, &header) in newest.slots() {
             commit.put_chunk(header, encoding.chunk(settings.me));
             commit.put_record(header.lane.0.to_be_bytes(), header.digest().0.to_vec());
-            let leaf = Leaf::new(slot, &header, &Ok(batch.clone()));
+            let leaf = Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone()));
             entries.push(LogEntry {
                 leaf,
                 recoding: None,

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
+use tidelog_core::Counting;
+use tidelog_core::SlotKind;
 
 use bytes::Bytes;
 use ed25519_dalek::{Signer as _, SigningKey};
@@ -50,10 +52,13 @@ pub fn batch(slot: usize) -> Batch {
 
 /// The proof that the last slot of the long log has nothing of any topic.
 pub fn end_of_long_log() -> api::TopicPage {
-    let leaf = |slot| Leaf { slot: Slot(slot), header: Digest::ZERO, contents: None }.hash();
+    let leaf = |slot| {
+        Leaf { slot: Slot(slot), header: Digest::ZERO, contents: None, kind: SlotKind::Legacy }
+            .hash()
+    };
     let tree = Tree::new((0..LONG).map(leaf).collect());
     let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
-    let slots = vec![TopicSlot { header: Digest::ZERO, contents: None }];
+    let slots = vec![TopicSlot { header: Digest::ZERO, contents: None, kind: SlotKind::Legacy }];
     let (path, acks) = (tree.path(LONG as usize - 1), acks(checkpoint.statement()));
     TopicPage { slots, path, checkpoint, acks }.into()
 }
@@ -75,14 +80,14 @@ pub fn page_of_topic(batch: &Batch, topic: &[u8], slots: usize) -> api::TopicPag
     let tree = Tree::new((0..LONG).map(|slot| Leaf { slot: Slot(slot), ..leaf }.hash()).collect());
     let checkpoint = Checkpoint { slots: Slot(LONG), root: tree.root() };
     let (path, acks) = (tree.range_path(0..slots), acks(checkpoint.statement()));
-    let slots = vec![TopicSlot::new(&leaf, &TopicIndex::of(batch), topic); slots];
+    let slots = vec![TopicSlot::new(&leaf, &TopicIndex::of(batch, SlotKind::Legacy), topic); slots];
     TopicPage { slots, path, checkpoint, acks }.into()
 }
 
 fn leaf_of(slot: Slot, batch: &Batch) -> Leaf {
     let commitment = Encoding::of(COMMITTEE.thresholds(), batch.bytes()).commitment();
     let header = Header::after(&Tip::none(ValidatorId(0)), batch, commitment, Digest::ZERO);
-    Leaf::new(slot, &header, &Ok(batch.clone()))
+    Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone()))
 }
 
 pub struct Log {
@@ -105,7 +110,7 @@ impl Log {
         let mut head = FullBlock::genesis(COMMITTEE.thresholds());
         let child = |slots: Range<usize>| {
             let (headers, tips) = (self.headers[slots].to_vec(), head.tips.clone());
-            head = head.child(Digest::ZERO, headers, tips, Bytes::new());
+            head = head.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new());
             head.clone()
         };
         BLOCKS.map(child).into()
@@ -127,7 +132,7 @@ impl Log {
     pub fn checkpoint_proof(&self, slot: usize, slots: usize) -> api::CheckpointProof {
         let leaf = |slot| {
             let verdict = if slot == INVALID { Err(Invalid::Root) } else { Ok(batch(slot)) };
-            Leaf::new(Slot(slot as u64), &self.headers[slot], &verdict)
+            Leaf::new(Slot(slot as u64), &self.headers[slot], SlotKind::Legacy, &verdict)
         };
         let tree = Tree::new((0..slots).map(|slot| leaf(slot).hash()).collect());
         let checkpoint = Checkpoint { slots: Slot(slots as u64), root: tree.root() };

@@ -5,6 +5,7 @@ use proptest::prelude::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidelog_core::SlotKind;
 use tidelog_core::merkle::{self, Tree};
 use tidelog_core::*;
 
@@ -141,7 +142,7 @@ fn an_impossible_length_empties_its_own_index_and_spoils_no_other() {
     assert_eq!(Vec::from_iter(batch.transactions()), [&b"ab"[..], b"", b"c", b""]);
     assert_eq!(Batch::parse(bytes.clone()), None);
 
-    let (contents, tree) = (Contents::of(&batch), batch.tree());
+    let (contents, tree) = (Contents::of(&batch, SlotKind::Legacy), batch.tree());
     assert_eq!(contents.verify(2, b"c", &tree.path(2)), Ok(()));
     assert_eq!(contents.verify(1, b"", &tree.path(1)), Err(ProofError::Path("transaction")));
     assert_eq!(check(thresholds, &Header { count: 5, ..header }, bytes), Err(Invalid::Header));

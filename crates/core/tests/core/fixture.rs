@@ -1,6 +1,8 @@
 //! A small log, made by hand, with both kinds of receipt for one of its transactions.
 
 use std::sync::Arc;
+use tidelog_core::Counting;
+use tidelog_core::SlotKind;
 
 use bytes::Bytes;
 use rand::SeedableRng;
@@ -43,7 +45,13 @@ pub fn log() -> Log {
     let genesis = FullBlock::genesis(thresholds);
     let mut tips = genesis.tips.clone();
     tips[2] = header.tip();
-    let block = genesis.child(Digest::of(b"cut"), vec![opening, header], tips, Bytes::new());
+    let block = genesis.child(
+        &Counting::NO_PAYERS,
+        Digest::of(b"cut"),
+        vec![opening, header],
+        tips,
+        Bytes::new(),
+    );
 
     let acks = |statement| -> Vec<_> {
         keys[..2]
@@ -55,8 +63,8 @@ pub fn log() -> Log {
         |proof| Receipt { slot: Slot(1), index: 1, transaction: "pay bob 20".into(), proof };
     let order = block.prove(Slot(1), acks(block.block.statement())).unwrap();
     let leaves = [
-        Leaf::new(Slot(0), &opening, &Ok(Batch::default())),
-        Leaf::new(Slot(1), &header, &Ok(batch.clone())),
+        Leaf::new(Slot(0), &opening, SlotKind::Legacy, &Ok(Batch::default())),
+        Leaf::new(Slot(1), &header, SlotKind::Legacy, &Ok(batch.clone())),
     ];
     let tree = Tree::new(leaves.iter().map(Leaf::hash).collect());
     let checkpoint = Checkpoint { slots: Slot(2), root: tree.root() };

@@ -2,6 +2,7 @@
 //! `docs/vectors.json`. Run with `UPDATE_VECTORS=1` to write it anew.
 
 use serde_json::json;
+use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use crate::{fixture, payments, reads, topics};
@@ -77,7 +78,7 @@ fn the_formats_are_those_of_the_published_vectors() {
         "counting_rule": Vec::from_iter(payments::story().into_iter().map(counted)),
         "batch_with_topics": {
             "batch": hex::encode(topics::batch().bytes()),
-            "contents": Contents::of(&topics::batch()),
+            "contents": Contents::of(&topics::batch(), SlotKind::Legacy),
         },
         "topic_pages": (["", "bob", "carol", "zoe"].map(topic_page)),
     });

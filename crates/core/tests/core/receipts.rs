@@ -1,5 +1,6 @@
 //! Rule F11: a receipt proves its bytes at its position in its cluster, and nothing else.
 
+use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use crate::fixture;
@@ -45,6 +46,6 @@ fn one_validator_cannot_ack_twice_and_f_are_too_few() {
 #[test]
 fn the_leaf_of_an_invalid_batch_is_not_that_of_an_empty_one() {
     let header = Header::opening(ValidatorId(0), Generation(1));
-    let leaf = |verdict| Leaf::new(Slot(0), &header, &verdict).hash();
+    let leaf = |verdict| Leaf::new(Slot(0), &header, SlotKind::Legacy, &verdict).hash();
     assert_ne!(leaf(Ok(Batch::default())), leaf(Err(Invalid::Root)));
 }

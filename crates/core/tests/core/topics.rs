@@ -1,5 +1,6 @@
 //! Topic indexes and reads by topic (E5 to E7).
 
+use tidelog_core::SlotKind;
 use tidelog_core::merkle::{self, Tree};
 use tidelog_core::*;
 
@@ -28,7 +29,10 @@ pub fn page(topic: &str) -> TopicPage {
     let judged = (0..).zip(verdicts).map(|(slot, verdict)| {
         let batch = verdict.clone().unwrap_or_default();
         let (header, _) = fixture::header_of(committee.thresholds(), &batch);
-        (Leaf::new(Slot(slot), &header, &verdict), TopicIndex::of(&batch))
+        (
+            Leaf::new(Slot(slot), &header, SlotKind::Legacy, &verdict),
+            TopicIndex::of(&batch, SlotKind::Legacy),
+        )
     });
     let judged: Vec<_> = judged.collect();
     let tree = Tree::new(judged.iter().map(|(leaf, _)| leaf.hash()).collect());
@@ -87,7 +91,7 @@ fn nothing_can_be_left_out_added_or_moved() {
 fn no_true_leaves_prove_a_topic_absent_that_is_there() {
     let topics = ["alice", "bob", "carol", "dave", "erin"];
     let pay = |topic| payment(20, 20, "k", &[topic], "").bytes().clone();
-    let index = TopicIndex::of(&Batch::of(topics.map(pay)).unwrap());
+    let index = TopicIndex::of(&Batch::of(topics.map(pay)).unwrap(), SlotKind::Legacy);
     let leaf = |topic: &str| index.prove(format!("{topic}!").as_bytes()).neighbours[0].clone();
     let leaves = topics.map(leaf);
     let hash = |leaf: &TopicLeaf| merkle::leaf(&[&leaf.list.0[..], &leaf.topic].concat());
@@ -131,6 +135,6 @@ fn the_index_of_a_liars_batch_with_as_many_topics_as_fit_takes_a_bounded_multipl
         Payment::new(validity, b"k", topics, b"").unwrap().bytes().clone()
     };
     let batch = Batch::of((0..10_000).map(payment)).unwrap();
-    let times = TopicIndex::of(&batch).bytes() / batch.bytes().len();
+    let times = TopicIndex::of(&batch, SlotKind::Legacy).bytes() / batch.bytes().len();
     assert!(times < 18, "{times}");
 }

@@ -77,6 +77,7 @@ impl Sizes {
     fn of(Thresholds { n, .. }: Thresholds) -> Self {
         let (zero, block) = (Digest::ZERO, BlockNumber(OLD));
         let header = Header {
+            part: None,
             lane: ValidatorId(n as u16 - 1),
             generation: Generation(1000),
             height: Height(OLD),

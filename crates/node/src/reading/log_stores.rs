@@ -281,10 +281,13 @@ impl LogStores {
     /// If even the leaf is damaged it asks the log's tree, which takes many reads (rule R8).
     fn has_judged_invalid(&self, slot: Slot, header: &Header) -> bool {
         let (log, size) = (self.store.log(), slot.next());
-        let invalid = Leaf { slot, header: header.digest(), contents: None };
         if let Some(leaf) = or_later(log.leaf(slot)) {
-            return leaf == invalid;
+            return leaf.header == header.digest() && leaf.contents.is_none();
         }
+        let Some(kind) = self.block_of(slot).and_then(|block| block.kind(slot)) else {
+            return false;
+        };
+        let invalid = Leaf { slot, header: header.digest(), contents: None, kind };
         or_later(log.path(slot, size)).zip(or_later(log.root(size))).is_some_and(|(path, root)| {
             merkle::root_from_path(invalid.hash(), slot.0, size.0, &path) == Some(root)
         })

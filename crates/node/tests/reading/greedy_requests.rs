@@ -11,8 +11,8 @@ use parking_lot::RwLock;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Batch, BlockNumber, Committee, Digest, Encoding, FullBlock, Header, Keyring, Leaf, Rules, Slot,
-    Thresholds, ValidatorId, deal,
+    Batch, BlockNumber, Committee, Counting, Digest, Encoding, FullBlock, Header, Keyring, Leaf,
+    Rules, Slot, SlotKind, Thresholds, ValidatorId, deal,
 };
 use tidelog_net::{Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel};
 use tidelog_node::reading::{self, Reading};
@@ -79,7 +79,8 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
     for slot in (0..4 * SEGMENTS).map(Slot) {
         let (commitment, batch) = &coded[usize::from(slot.0 % 4 != 1)];
         let header = Header::after(&tips[15], batch, *commitment, Digest::ZERO);
-        let (leaf, bytes) = (Leaf::new(slot, &header, &Ok(batch.clone())), batch.bytes().clone());
+        let (leaf, bytes) =
+            (Leaf::new(slot, &header, SlotKind::Legacy, &Ok(batch.clone())), batch.bytes().clone());
         let entry = LogEntry {
             leaf,
             recoding: None,
@@ -92,7 +93,7 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
         tips[15] = header.tip();
         headers.push(header);
     }
-    let block = genesis.child(Digest::ZERO, headers, tips, Bytes::new());
+    let block = genesis.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new());
     let mut commit = Commit::default();
     commit.put_block(block.into());
     store.commit(&commit).unwrap();
@@ -232,7 +233,13 @@ fn a_bucket_that_hangs_in_a_listing_stops_only_those_who_need_it() {
     let mut tips = genesis.tips.clone();
     let header = Header::after(&tips[0], &batch, commitment, Digest::ZERO);
     tips[0] = header.tip();
-    let block = Arc::new(genesis.child(Digest::ZERO, vec![header], tips, Bytes::new()));
+    let block = Arc::new(genesis.child(
+        &Counting::NO_PAYERS,
+        Digest::ZERO,
+        vec![header],
+        tips,
+        Bytes::new(),
+    ));
     store.blocks().backfill(std::slice::from_ref(&block)).unwrap();
 
     let chunk = || Question::Batches { form: Form::Chunk, slots: vec![Slot(0)], bytes: 10_000 };

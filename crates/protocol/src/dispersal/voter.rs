@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{
-    BatchId, BlockNumber, FingerprintedChunk, Header, Height, Quota, Statement, Thresholds, Tip,
-    Vote, chunk_size,
+    BatchId, BlockNumber, FingerprintedChunk, Header, HeaderPart, Height, Quota, Statement,
+    Thresholds, Tip, Vote, chunk_size,
 };
 
 use crate::context::Context;
@@ -155,6 +155,14 @@ impl Voter {
         let Some(chunk) = chunk else {
             return cx.env.ignore(lane, "a false offer");
         };
+        // The owner may be honest, and have another list of payers. So this earns it no ban.
+        let is_allowed = header.part.is_none_or(|part| match part {
+            HeaderPart::Payer(it) => cx.rules().payers.key(it.account, it.term.key).is_some(),
+            HeaderPart::Charter(_) => false,
+        });
+        if !is_allowed {
+            return;
+        }
         self.waiting
             .retain(|it| it.signed != signed && it.signed.header.generation >= header.generation);
         if self.waiting.len() >= MOST_WAITING {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BatchId, BlockNumber, FullBlock, Header, OrderProof, Slot, Tip, ValidatorId, ValidatorSet,
+    Ack, BatchId, BlockNumber, Counting, FullBlock, Header, OrderProof, Slot, Tip, ValidatorId,
+    ValidatorSet,
 };
 
 use super::acks::Acks;
@@ -335,7 +336,7 @@ impl Ledger {
             if let Some(cut) = agreement.cut(next, &ballot.cut) {
                 pending.offer_cut(cut);
             }
-            let assembly = pending.assemble(&head, lanes);
+            let assembly = pending.assemble(&Counting::of(&*cx.verifier), &head, lanes);
             let ask = |request| {
                 if let Some(sources) = sources(&mut cx.env, pending.cut.is_some()) {
                     cx.send_now(sources.into_iter().chain([ballot.proposer]), request);

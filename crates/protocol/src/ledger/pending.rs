@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidelog_core::{FullBlock, Header, Tip, codec};
+use tidelog_core::{Counting, FullBlock, Header, Tip, codec};
 
 use crate::context::Context;
 use crate::dispersal::Lanes;
@@ -65,6 +65,7 @@ impl Pending {
     /// The block after `head`, or else the request for what is missing.
     pub fn assemble(
         &mut self,
+        counting: &Counting,
         head: &FullBlock,
         lanes: &Lanes,
     ) -> Result<FullBlock, LedgerMessage> {
@@ -72,7 +73,7 @@ impl Pending {
         assert_eq!(ballot.instance, head.block.number.next(), "blocks are made in order (rule O1)");
         let missing = self.gather(head, |tip| lanes.header(tip));
         match &self.cut {
-            Some(cut) if missing.is_empty() => Ok(self.block(head, cut)),
+            Some(cut) if missing.is_empty() => Ok(self.block(counting, head, cut)),
             Some(_) => Err(LedgerMessage::WantHeaders(ballot.instance, missing)),
             None => Err(LedgerMessage::WantCut(ballot.instance, ballot.cut)),
         }
@@ -80,7 +81,7 @@ impl Pending {
 
     /// Each lane moves to the cut's tip if that is higher. The new batches take their slots lane
     /// after lane, and the first lane rotates so that none is always first.
-    fn block(&self, head: &FullBlock, cut: &Cut) -> FullBlock {
+    fn block(&self, counting: &Counting, head: &FullBlock, cut: &Cut) -> FullBlock {
         let first = (head.block.number.next().0 % head.tips.len() as u64) as usize;
         let (last_lanes, first_lanes) =
             cut.tips.split_at(cut.tips.partition_point(|it| it.lane.index() < first));
@@ -95,7 +96,7 @@ impl Pending {
             tips[tip.lane.index()] = *tip;
         }
         let decision = codec::encode(&Decision { proof: self.proof.clone(), cut: cut.clone() });
-        head.child(self.proof.ballot().cut, headers, tips, decision)
+        head.child(counting, self.proof.ballot().cut, headers, tips, decision)
     }
 }
 

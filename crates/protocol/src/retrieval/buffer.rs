@@ -16,7 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot, Thresholds};
+use tidelog_core::{FullBlock, Header, Slot, SlotKind, Thresholds};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
@@ -74,6 +74,7 @@ pub enum Purpose {
 
 struct Buffered {
     header: Header,
+    kind: SlotKind,
     claim: Claim,
     stage: Stage,
 }
@@ -256,12 +257,15 @@ impl DownloadBuffer {
             if !self.block.as_ref().is_some_and(|block| block.block.contains(slot)) {
                 self.block = storage.block_of(slot);
             }
-            let header = self.block.as_ref().and_then(|block| block.header(slot)).copied();
-            let Some(header) = header.filter(|header| used + self.charge(header) <= room) else {
+            let found =
+                self.block.as_ref().and_then(|it| it.header(slot).copied().zip(it.kind(slot)));
+            let Some((header, kind)) =
+                found.filter(|(header, _)| used + self.charge(header) <= room)
+            else {
                 break;
             };
             let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, claim, stage });
+            self.slots.insert(slot, Buffered { header, kind, claim, stage });
             if header.length == 0 {
                 self.gather(slot, Material::Chunks(Vec::new()));
             }
@@ -292,7 +296,8 @@ impl DownloadBuffer {
             && matches!(buffered.stage, Stage::Gathering(_))
         {
             buffered.stage = Stage::Gathered;
-            self.gathered.push(Gathered { slot, header: buffered.header, material });
+            let Buffered { header, kind, .. } = *buffered;
+            self.gathered.push(Gathered { slot, header, kind, material });
         }
     }
 

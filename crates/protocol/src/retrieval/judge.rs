@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
     Batch, Body, Chunk, Digest, FingerprintedChunk, Header, Invalid, Leaf, Recoding, Slot,
-    Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
+    SlotKind, Thresholds, TopicOutline, ValidatorId, Verdict, VerifiedChunk, check, mend, rebuild,
 };
 
 /// One slot of the log, judged.
@@ -83,6 +83,7 @@ impl Evidence {
 pub struct Gathered {
     pub(super) slot: Slot,
     pub(super) header: Header,
+    pub(super) kind: SlotKind,
     pub(super) material: Material,
 }
 
@@ -151,7 +152,13 @@ impl Material {
         length * (chunks - usize::from(has_own)) / chunks.max(1)
     }
 
-    fn read(self, thresholds: Thresholds, slot: Slot, header: &Header) -> Result<Found, Failure> {
+    fn read(
+        self,
+        thresholds: Thresholds,
+        slot: Slot,
+        header: &Header,
+        kind: SlotKind,
+    ) -> Result<Found, Failure> {
         let clean = |verdict: Option<Verdict>| verdict.and_then(Result::ok).ok_or(Failure::Unclean);
         Ok(match self {
             Self::Whole(bytes, source) => Found::Clean(
@@ -170,7 +177,8 @@ impl Material {
             }
             Self::Recoded(claim, chunks) => {
                 let verdict = rebuild(thresholds, &Header { root: claim.root, ..*header }, &chunks);
-                let gives_leaf = |it: &Verdict| Leaf::new(slot, header, it).hash() == claim.leaf;
+                let gives_leaf =
+                    |it: &Verdict| Leaf::new(slot, header, kind, it).hash() == claim.leaf;
                 let verdict = verdict.filter(|it| it.is_ok() && gives_leaf(it));
                 Found::Unclean(verdict.ok_or(Failure::FalseRecoding(claim))?, None)
             }
@@ -187,9 +195,9 @@ impl Gathered {
     }
 
     fn into_entry(self, me: ValidatorId, thresholds: Thresholds) -> Result<Entry, Failure> {
-        let Self { slot, header, material } = self;
+        let Self { slot, header, kind, material } = self;
         let downloaded = material.bytes_from_peers(me, &header);
-        let (verdict, is_clean, chunks) = match material.read(thresholds, slot, &header)? {
+        let (verdict, is_clean, chunks) = match material.read(thresholds, slot, &header, kind)? {
             Found::Clean(batch) => (Ok(batch), true, None),
             Found::Unclean(verdict, chunks) => (verdict, false, chunks),
         };
@@ -197,7 +205,7 @@ impl Gathered {
             let chunks = chunks.into_iter().map(|it| (it.verified().holder(), it.into_chunk()));
             Evidence { slot, header, chunks: chunks.collect() }
         });
-        let (leaf, index) = Leaf::with_index(slot, &header, &verdict);
+        let (leaf, index) = Leaf::with_index(slot, &header, kind, &verdict);
         let outline = index.as_ref().map(TopicOutline::encode).unwrap_or_default();
         let batch = verdict.ok();
         let mended = batch.as_ref().filter(|_| !is_clean);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
+    BlockNumber, Counting, Digest, FullBlock, Generation, Header, Slot, Thresholds, ValidatorId,
 };
 
 use super::buffer::{BUFFER_BYTES, DownloadBuffer, Purpose};
@@ -59,7 +59,13 @@ impl OneBlock {
 
     fn with(headers: Vec<Header>) -> Self {
         let genesis = FullBlock::genesis(thresholds());
-        let block = genesis.child(Digest::ZERO, headers, genesis.tips.clone(), Bytes::new());
+        let block = genesis.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            headers,
+            genesis.tips.clone(),
+            Bytes::new(),
+        );
         Self { block: Arc::new(block), is_vote_only: false }
     }
 }

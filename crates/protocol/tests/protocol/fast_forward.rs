@@ -1,6 +1,6 @@
 //! Getting to a recent block without the blocks before it (rule O5).
 
-use tidelog_core::{BlockNumber, FullBlock, Rules, codec};
+use tidelog_core::{BlockNumber, Counting, FullBlock, Rules, codec};
 use tidelog_protocol::Event;
 use tidelog_protocol::wire::{Decision, LedgerMessage};
 
@@ -14,7 +14,13 @@ fn recent_blocks(kept: &Decision) -> [FullBlock; 2] {
     let mut parent = FullBlock::genesis(THRESHOLDS);
     parent.block.number = TARGET.minus(2);
     let child = |parent: &FullBlock, decision: &Decision| {
-        parent.child(cut(1).digest(), Vec::new(), parent.tips.clone(), codec::encode(decision))
+        parent.child(
+            &Counting::NO_PAYERS,
+            cut(1).digest(),
+            Vec::new(),
+            parent.tips.clone(),
+            codec::encode(decision),
+        )
     };
     let first = child(&parent, kept);
     let last = child(&first, &decision(100, &cut(1)));
@@ -112,7 +118,13 @@ fn a_recent_block_with_a_true_decision_needs_acks_on_its_contents() {
     let mut parent = FullBlock::genesis(THRESHOLDS);
     parent.block.number = TARGET.minus(1);
     let [real, made_up] = [Vec::new(), vec![opening(1, 1)]].map(|headers| {
-        parent.child(cut(1).digest(), headers, parent.tips.clone(), codec::encode(&decision))
+        parent.child(
+            &Counting::NO_PAYERS,
+            cut(1).digest(),
+            headers,
+            parent.tips.clone(),
+            codec::encode(&decision),
+        )
     });
 
     // Validator 0 tries again when a fast-forward fails.
@@ -147,6 +159,7 @@ fn an_own_batch_that_a_skipped_block_may_hold_is_sealed_again_only_if_that_block
             let mut tips = parent.tips.clone();
             tips[0] = headers.last().map_or(tips[0], |it| it.tip());
             blocks.push(parent.child(
+                &Counting::NO_PAYERS,
                 cut(1).digest(),
                 headers,
                 tips,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, ValidatorId};
+use tidelog_core::{BlockNumber, Counting, Digest, FullBlock, Slot, ValidatorId};
 use tidelog_protocol::retrieval::{Entry, Outcome, Storage, Task};
 use tidelog_protocol::{Retriever, Retrieving};
 
@@ -26,7 +26,13 @@ struct Log {
 fn repairs(damaged: &[u64], time: Duration, disk: impl Fn(&mut VecDeque<Slot>)) -> Vec<u64> {
     let genesis = FullBlock::genesis(THRESHOLDS);
     let headers = (1..=SLOTS).map(|generation| opening(1, generation as _)).collect();
-    let block = Arc::new(genesis.child(Digest::ZERO, headers, genesis.tips.clone(), Bytes::new()));
+    let block = Arc::new(genesis.child(
+        &Counting::NO_PAYERS,
+        Digest::ZERO,
+        headers,
+        genesis.tips.clone(),
+        Bytes::new(),
+    ));
     let mut log = Log { block, damaged: damaged.iter().copied().map(Slot).collect() };
     let mut retriever = Retriever::new(verifier(with_leaders()), signer(0), Slot(SLOTS));
 

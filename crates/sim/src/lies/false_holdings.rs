@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::{Batch, Chunk, Header, Leaf, Recoding, Slot, Thresholds, ValidatorId};
+use tidelog_core::{Batch, Chunk, Header, Leaf, Recoding, Slot, SlotKind, Thresholds, ValidatorId};
 use tidelog_protocol::retrieval::{Job, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Form, Holding, Question, Recoded};
 
@@ -66,7 +66,12 @@ impl FalseHoldings {
                 _ => {
                     let zeros = vec![0; header.length as usize];
                     let recoding = Recoding::of(self.thresholds, &zeros, self.me);
-                    let leaf = Leaf::new(slot, &header, &Batch::framed(&header, zeros.into()));
+                    let leaf = Leaf::new(
+                        slot,
+                        &header,
+                        SlotKind::Legacy,
+                        &Batch::framed(&header, zeros.into()),
+                    );
                     Holding::Mended(None, Some(Box::new(Recoded { leaf: leaf.hash(), recoding })))
                 }
             };

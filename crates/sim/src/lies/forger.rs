@@ -6,8 +6,8 @@
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
-    Aggregate, Ballot, Block, BlockNumber, Coin, Digest, FullBlock, Generation, Header, Height,
-    Statement, Thresholds, Tip, ValidatorId, Verifier, View,
+    Aggregate, Ballot, Block, BlockNumber, Coin, Counting, Digest, FullBlock, Generation, Header,
+    Height, Statement, Thresholds, Tip, ValidatorId, Verifier, View,
 };
 use tidelog_protocol::wire::{
     AvailabilityCertificate, Cut, ElectedCertificate, QuorumCertificate, ViewChangeCertificate,
@@ -253,7 +253,7 @@ pub(super) fn made_up_block(real: &FullBlock) -> FullBlock {
     }
     let before = Block { number: number.minus(1), first_slot, slot_count: 0, ..real.block };
     let before = FullBlock { block: before, ..real.clone() };
-    let mut made_up = before.child(cut, headers, tips, real.decision.clone());
+    let mut made_up = before.child(&Counting::NO_PAYERS, cut, headers, tips, real.decision.clone());
     made_up.block.parent = parent;
     made_up
 }

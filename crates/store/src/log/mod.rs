@@ -74,7 +74,7 @@ impl LogEntry {
         let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
         let batch =
             leaf.contents.and_then(|_| check(thresholds, &Header { root, ..header }, bytes).ok());
-        leaf.contents == batch.as_ref().map(Contents::of)
+        leaf.contents == batch.as_ref().map(|batch| Contents::of(batch, leaf.kind))
             && recoding.is_none_or(|it| it.verify(thresholds, &header, me).is_some())
             && (chunks.is_empty()
                 || Body::Chunks(chunks).judge(thresholds, leaf.slot, &header) == Ok(batch))
@@ -136,7 +136,7 @@ impl Row {
     }
 }
 
-/// Wide enough for any slot below 2⁶³.
+/// Wide enough for any slot below 2⁶³, since a batch has fewer than 2²¹ indices.
 type Rows = Table<Row, 129>;
 
 fn rows(files: &Files) -> Rows {

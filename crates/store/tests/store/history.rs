@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Chunk, Digest, Encoding, Fingerprinter, FullBlock, Generation, Header, Invalid, Layout,
-    Leaf, Recoding, Slot, Thresholds, Tip, ValidatorId, chunk_tree, merkle::Tree, row_tree,
+    Batch, Chunk, Counting, Digest, Encoding, Fingerprinter, FullBlock, Generation, Header,
+    Invalid, Layout, Leaf, Recoding, Slot, SlotKind, Thresholds, Tip, ValidatorId, chunk_tree,
+    merkle::Tree, row_tree,
 };
 use tidelog_store::{ArchiveKey, Commit, Judged, LogEntry, Settings};
 
@@ -114,7 +115,8 @@ impl History {
         let headers: Vec<_> = batches.iter().map(|batch| batch.header).collect();
         let mut tips = parent.tips.clone();
         headers.iter().for_each(|header| tips[header.lane.index()] = header.tip());
-        let block = Arc::new(parent.child(Digest::ZERO, headers, tips, Bytes::new()));
+        let block =
+            Arc::new(parent.child(&Counting::NO_PAYERS, Digest::ZERO, headers, tips, Bytes::new()));
         self.blocks.push(block.clone());
         self.slots.extend_from_slice(batches);
         block
@@ -128,7 +130,7 @@ impl History {
             Judged::Invalid => Err(Invalid::Prints),
             _ => Batch::framed(&header, bytes),
         };
-        let leaf = Leaf::new(Slot(slot), &header, &verdict);
+        let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, &verdict);
         LogEntry {
             leaf,
             recoding,

@@ -1,7 +1,8 @@
 //! Reading one topic of a slot by its outline.
 
 use tidelog_core::{
-    Batch, Generation, Header, Leaf, Payment, Slot, TopicIndex, TopicOutline, TopicSlot, Validity,
+    Batch, Generation, Header, Leaf, Payment, Slot, SlotKind, TopicIndex, TopicOutline, TopicSlot,
+    Validity,
 };
 use tidelog_store::{Disk, Held, LogEntry};
 
@@ -19,14 +20,14 @@ fn batch(topics: impl Iterator<Item = Vec<String>>, bytes: usize) -> Batch {
 
 fn entry(slot: u64, batch: &Batch) -> LogEntry {
     let header = Header::opening(ME, Generation(1));
-    let leaf = Leaf::new(Slot(slot), &header, &Ok(batch.clone()));
-    let outline = TopicOutline::encode(&TopicIndex::of(batch));
+    let leaf = Leaf::new(Slot(slot), &header, SlotKind::Legacy, &Ok(batch.clone()));
+    let outline = TopicOutline::encode(&TopicIndex::of(batch, SlotKind::Legacy));
     let (bytes, chunks) = (batch.bytes().clone(), Vec::new());
     LogEntry { leaf, recoding: None, header, bytes, chunks, outline }
 }
 
 fn expected(entry: &LogEntry, batch: &Batch, topic: &str) -> TopicSlot {
-    TopicSlot::new(&entry.leaf, &TopicIndex::of(batch), topic.as_bytes())
+    TopicSlot::new(&entry.leaf, &TopicIndex::of(batch, SlotKind::Legacy), topic.as_bytes())
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! A log of two blocks, with a slot for each thing that a batch can be.
 
 use std::sync::Arc;
+use tidelog_core::Counting;
+use tidelog_core::SlotKind;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
@@ -63,7 +65,13 @@ impl Log {
         let genesis = FullBlock::genesis(thresholds);
         let child = |parent: &FullBlock, slots: &[Stored]| {
             let headers = slots.iter().map(|it| it.header).collect();
-            parent.child(Digest::of(b"cut"), headers, genesis.tips.clone(), Bytes::new())
+            parent.child(
+                &Counting::NO_PAYERS,
+                Digest::of(b"cut"),
+                headers,
+                genesis.tips.clone(),
+                Bytes::new(),
+            )
         };
         let first = child(&genesis, &slots[..LARGE]);
         let second = child(&first, &slots[LARGE..]);
@@ -71,7 +79,9 @@ impl Log {
         let leaf = |(slot, stored): (usize, &Stored)| Leaf {
             slot: Slot(slot as u64),
             header: stored.header.digest(),
-            contents: (![INVALID, ILL_FORMED].contains(&slot)).then(|| Contents::of(&stored.batch)),
+            kind: SlotKind::Legacy,
+            contents: (![INVALID, ILL_FORMED].contains(&slot))
+                .then(|| Contents::of(&stored.batch, SlotKind::Legacy)),
         };
         let leaves: Vec<_> = slots.iter().enumerate().map(leaf).collect();
         let tree = Tree::new(leaves.iter().map(Leaf::hash).collect());

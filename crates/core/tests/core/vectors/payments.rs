@@ -1,6 +1,7 @@
 //! Proofs that a payment counts or never will (rule E4), reads by topic (E7), and heads (O6).
 
 use std::ops::Range;
+use tidelog_core::SlotKind;
 
 use serde_json::{Value, json};
 use tidelog_core::merkle::{self, Tree};
@@ -38,7 +39,7 @@ pub fn receipts(log: &Log, cases: &mut Cases) {
 
 fn page(log: &Log, topic: &str, slots: Range<usize>) -> TopicPage {
     let narrow = |slot: usize| {
-        let index = TopicIndex::of(&log.slots[slot].batch);
+        let index = TopicIndex::of(&log.slots[slot].batch, SlotKind::Legacy);
         TopicSlot::new(&log.checkpointed(slot).leaf, &index, topic.as_bytes())
     };
     TopicPage {

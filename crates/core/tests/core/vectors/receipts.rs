@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::{Value, json};
+use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use super::log::*;
@@ -134,7 +135,7 @@ pub fn compact(log: &Log, cases: &mut Cases) {
     base.forged("an invalid batch", "", |it| *it = compact_receipt(log, INVALID, 1));
     base.forged("contents for an invalid batch", "", |it| {
         *it = compact_receipt(log, INVALID, 1);
-        let contents = Contents::of(&log.slots[INVALID].batch);
+        let contents = Contents::of(&log.slots[INVALID].batch, SlotKind::Legacy);
         it["proof"]["compact"]["log"]["leaf"]["contents"] = json!(contents);
     });
     base.forged("an inner node as its transaction", "", |it| {

@@ -9,8 +9,8 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::{Page, ReadRequest, SubmitRequest, SubmitResponse};
 use tidelog_client::Receipts;
 use tidelog_core::{
-    Ack, Digest, FullBlock, Header, Keyring, Proof, Rules, Signer, Slot, Thresholds, ValidatorId,
-    deal,
+    Ack, Counting, Digest, FullBlock, Header, Keyring, Proof, Rules, Signer, Slot, Thresholds,
+    ValidatorId, deal,
 };
 use tidelog_node::port::{PortConfig, Tamper};
 
@@ -92,7 +92,13 @@ impl Tamper for Proposer {
         let mut header: Header = saved.order.take().unwrap().header.unwrap().try_into().unwrap();
         (self.change)(&mut header);
         let genesis = FullBlock::genesis(Thresholds::of(4));
-        let full = genesis.child(Digest::ZERO, vec![header], genesis.tips.clone(), "".into());
+        let full = genesis.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            vec![header],
+            genesis.tips.clone(),
+            "".into(),
+        );
         let ack = |keys: &Keyring| Ack {
             signer: keys.id(),
             signature: keys.sign(&full.block.statement()),

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Counting, Digest, FullBlock, Slot, Thresholds, ValidatorId};
 
 use super::{INTERVALS, SECOND, at, only, thresholds};
 use crate::retrieval::backfill::Backfill;
@@ -26,7 +26,13 @@ impl Gap {
 
 fn block(number: u64) -> FullBlock {
     let child = |parent: FullBlock, _| {
-        parent.child(Digest::ZERO, Vec::new(), parent.tips.clone(), "a decision".into())
+        parent.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            Vec::new(),
+            parent.tips.clone(),
+            "a decision".into(),
+        )
     };
     (0..number).fold(FullBlock::genesis(thresholds()), child)
 }

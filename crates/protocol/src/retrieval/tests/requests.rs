@@ -78,7 +78,10 @@ fn an_answer_is_taken_only_if_its_kind_and_its_count_fit_the_question() {
     let (number, slot) = (BlockNumber(1), Slot(0));
     let holdings = |count| Answer::Holdings(vec![Holding::Missing; count]);
     let blocks = |count| Answer::Blocks(vec![FullBlock::genesis(Thresholds::of(4)); count]);
-    let leaf = Answer::Leaf(Leaf { slot, header: Digest::ZERO, contents: None }, Vec::new());
+    let leaf = Answer::Leaf(
+        Leaf { slot, header: Digest::ZERO, contents: None, kind: Default::default() },
+        Vec::new(),
+    );
     let fitting = [
         (about(0), holdings(1)),
         (Question::Blocks { first: BlockNumber(0), last: number }, blocks(2)),

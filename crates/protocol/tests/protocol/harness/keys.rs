@@ -74,6 +74,10 @@ fn count(checks: usize) {
 }
 
 impl Verifier for WithRules {
+    fn cluster(&self) -> tidelog_core::Digest {
+        KEYS.committee.cluster()
+    }
+
     fn thresholds(&self) -> Thresholds {
         KEYS.committee.thresholds()
     }

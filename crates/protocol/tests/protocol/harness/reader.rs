@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{
-    Batch, BlockNumber, Chunk, Digest, Encoding, Fingerprinter, FullBlock, Header, Layout, Leaf,
-    Slot, ValidatorId, chunk_tree, codec, row_tree,
+    Batch, BlockNumber, Chunk, Counting, Digest, Encoding, Fingerprinter, FullBlock, Header,
+    Layout, Leaf, Slot, SlotKind, ValidatorId, chunk_tree, codec, row_tree,
 };
 use tidelog_protocol::retrieval::{Entry, Event, Input, Outcome, Storage, Task};
 use tidelog_protocol::wire::retrieval::{Answer, Envelope, Form, Holding, Message, Part, Question};
@@ -74,7 +74,7 @@ impl Stored {
 
     /// The leaf that says that it is valid.
     pub fn leaf(&self) -> Leaf {
-        Leaf::new(Slot(0), &self.header, &Ok(self.batch.clone()))
+        Leaf::new(Slot(0), &self.header, SlotKind::Legacy, &Ok(self.batch.clone()))
     }
 }
 
@@ -110,7 +110,13 @@ impl Reader {
     /// It has just learned that `header` is ordered at slot 0.
     pub fn new(header: Header) -> Self {
         let genesis = FullBlock::genesis(THRESHOLDS);
-        let block = genesis.child(Digest::ZERO, vec![header], genesis.tips.clone(), Bytes::new());
+        let block = genesis.child(
+            &Counting::NO_PAYERS,
+            Digest::ZERO,
+            vec![header],
+            genesis.tips.clone(),
+            Bytes::new(),
+        );
         let log = Log { block: Arc::new(block), entries: Vec::new() };
         let mut retriever = Retriever::new(verifier(with_leaders()), signer(0), Slot(0));
         retriever.handle(Duration::ZERO, Input::Block(log.block.clone()));

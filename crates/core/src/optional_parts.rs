@@ -1,0 +1,197 @@
+//! The binary forms of the types that have an optional part.
+//!
+//! Headers, blocks, leaves and proofs are stored for good, and archives are never rewritten. So a value
+//! without the part has the bytes that it had before the part existed. The part is announced in a bit
+//! that a number's own type cannot reach: postcard writes a number alike in every width.
+//!
+//! In JSON the part is a field that may be left out, which each type derives for itself.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{
+    Accounts, Ack, Block, BlockNumber, Contents, Digest, Fences, FullBlock, Generation, Header,
+    HeaderPart, Height, Leaf, OrderProof, Slot, SlotKind, Tip, ValidatorId,
+};
+
+/// Writes `head`, and then `tail` if there is one.
+fn write<S: Serializer>(
+    serializer: S,
+    head: impl Serialize,
+    tail: Option<impl Serialize>,
+) -> Result<S::Ok, S::Error> {
+    let mut tuple = serializer.serialize_tuple(1 + usize::from(tail.is_some()))?;
+    tuple.serialize_element(&head)?;
+    tail.map(|tail| tuple.serialize_element(&tail)).transpose()?;
+    tuple.end()
+}
+
+/// Reads a head, and then a tail if the head says that there is one.
+fn read<'de, D: Deserializer<'de>, H: Deserialize<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+    has_tail: fn(&H) -> bool,
+) -> Result<(H, Option<T>), D::Error> {
+    struct Parts<H, T>(fn(&H) -> bool, PhantomData<T>);
+
+    impl<'de, H: Deserialize<'de>, T: Deserialize<'de>> Visitor<'de> for Parts<H, T> {
+        type Value = (H, Option<T>);
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a value, and the part that it announces")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut seq: A) -> Result<Self::Value, A::Error> {
+            let head = seq.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
+            if !self.0(&head) {
+                return Ok((head, None));
+            }
+            let tail = seq.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
+            Ok((head, Some(tail)))
+        }
+    }
+
+    deserializer.deserialize_tuple(2, Parts(has_tail, PhantomData))
+}
+
+/// A number of type `N`, with a flag in the bit just above that type.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(transparent, bound = "")]
+struct Flagged<N>(u64, #[serde(skip)] PhantomData<N>);
+
+impl<N: Into<u64> + TryFrom<u64>> Flagged<N> {
+    const FLAG: u64 = 1 << (8 * size_of::<N>());
+
+    fn new(number: N, flag: bool) -> Self {
+        Self(number.into() | if flag { Self::FLAG } else { 0 }, PhantomData)
+    }
+
+    fn flag(&self) -> bool {
+        self.0 & Self::FLAG != 0
+    }
+
+    fn number<E: Error>(&self) -> Result<N, E> {
+        N::try_from(self.0 & !Self::FLAG).map_err(|_| E::custom("a number is out of range"))
+    }
+}
+
+/// Gives `$type` the form that it derives in text, and that of its `write` and `read` otherwise.
+macro_rules! two_forms {
+    ($($type:ty),*) => {$(
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match serializer.is_human_readable() {
+                    true => Self::serialize(self, serializer),
+                    false => self.write(serializer),
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                match deserializer.is_human_readable() {
+                    true => Self::deserialize(deserializer),
+                    false => Self::read(deserializer),
+                }
+            }
+        }
+    )*};
+}
+
+two_forms!(Header, Block, FullBlock, OrderProof, Leaf);
+
+impl Header {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { lane, generation, height, parent, length, count, root, prints, nonce, part } =
+            self;
+        let lane = Flagged::new(lane.0, part.is_some());
+        let head = (lane, generation, height, parent, length, count, root, prints, nonce);
+        write(serializer, head, part.as_ref())
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        type Head = (Flagged<u16>, Generation, Height, Digest, u32, u32, Digest, Digest, Digest);
+        let (head, part) = read::<_, Head, HeaderPart>(deserializer, |head| head.0.flag())?;
+        let (lane, generation, height, parent, length, count, root, prints, nonce) = head;
+        let lane = ValidatorId(lane.number()?);
+        Ok(Self { lane, generation, height, parent, length, count, root, prints, nonce, part })
+    }
+}
+
+impl Block {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { number, parent, first_slot, slots_root, tips_root, cut, .. } = self;
+        let slot_count = Flagged::new(self.slot_count, self.accounts_root.is_some());
+        let head = (number, parent, first_slot, slot_count, slots_root, tips_root, cut);
+        write(serializer, head, self.accounts_root)
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        type Head = (BlockNumber, Digest, Slot, Flagged<u32>, Digest, Digest, Digest);
+        let (head, accounts_root) = read::<_, Head, _>(deserializer, |head| head.3.flag())?;
+        let (number, parent, first_slot, slot_count, slots_root, tips_root, cut) = head;
+        let slot_count = slot_count.number()?;
+        Ok(Self {
+            number,
+            parent,
+            first_slot,
+            slot_count,
+            slots_root,
+            tips_root,
+            cut,
+            accounts_root,
+        })
+    }
+}
+
+impl FullBlock {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { block, headers, tips, fences, decision, accounts, counted } = self;
+        let tail = block.accounts_root.map(|_| (accounts, counted));
+        write(serializer, (block, headers, tips, fences, decision), tail)
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        type Head = (Block, Vec<Header>, Vec<Tip>, Fences, Bytes);
+        type Tail = (Accounts, BTreeMap<u32, Digest>);
+        let (head, tail) =
+            read::<_, Head, Tail>(deserializer, |head| head.0.accounts_root.is_some())?;
+        let ((block, headers, tips, fences, decision), (accounts, counted)) =
+            (head, tail.unwrap_or_default());
+        Ok(Self { block, headers, tips, fences, decision, accounts, counted })
+    }
+}
+
+impl OrderProof {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { block, acks, slot, header, path, before } = self;
+        write(serializer, (block, acks, slot, header, path), header.payer().map(|_| before))
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        type Head = (Block, Vec<Ack>, Slot, Header, Vec<Digest>);
+        let ((block, acks, slot, header, path), before) =
+            read::<_, Head, Option<Digest>>(deserializer, |head| head.3.payer().is_some())?;
+        Ok(Self { block, acks, slot, header, path, before: before.flatten() })
+    }
+}
+
+/// A leaf's kind shares a number with the byte that says whether it has contents.
+impl Leaf {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let tag = self.kind.number() << 1 | u32::from(self.contents.is_some());
+        write(serializer, (self.slot, self.header, tag), self.contents)
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ((slot, header, tag), contents) =
+            read::<_, (Slot, Digest, u32), Contents>(deserializer, |head| head.2 & 1 == 1)?;
+        let kind = SlotKind::from_number(tag >> 1).ok_or_else(|| Error::custom("no such kind"))?;
+        Ok(Self { slot, header, contents, kind })
+    }
+}

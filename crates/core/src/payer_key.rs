@@ -1,0 +1,101 @@
+//! A payer's secret key, and signing batches with it (rule X2).
+
+use std::fmt;
+
+use ed25519_dalek::{Signer as _, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::fixed;
+use crate::{
+    Account, Batch, Counting, Digest, Encoding, KeyNumber, PayerHeader, PayerPart, PayerPublicKey,
+    Signature, SignedBatch, SlotKind, Term, TopicIndex,
+};
+
+/// A payer's secret as it is written down. The cluster file says whose it is. `Debug` does not show it.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PayerKey {
+    /// The seed of its Ed25519 key.
+    #[serde(with = "fixed", rename = "payer_secret")]
+    pub secret: [u8; 32],
+}
+
+impl PayerKey {
+    /// The half that the cluster file lists.
+    pub fn public(&self) -> PayerPublicKey {
+        PayerPublicKey(SigningKey::from_bytes(&self.secret).verifying_key().to_bytes())
+    }
+}
+
+impl fmt::Debug for PayerKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PayerKey(hidden)")
+    }
+}
+
+/// A payer's secret that a cluster is known to list.
+#[derive(Clone)]
+pub struct PayerSigner {
+    key: SigningKey,
+    account: Account,
+    number: KeyNumber,
+}
+
+impl PayerSigner {
+    /// Finds the account of `key`, or `None` if the cluster does not list it.
+    pub fn new(counting: &Counting, key: &PayerKey) -> Option<Self> {
+        let (account, number) = counting.payers.find(&key.public())?;
+        Some(Self { key: SigningKey::from_bytes(&key.secret), account, number })
+    }
+
+    /// The account that it pays from.
+    pub fn account(&self) -> Account {
+        self.account
+    }
+
+    /// Its number among that account's keys.
+    pub fn number(&self) -> KeyNumber {
+        self.number
+    }
+
+    /// Codes and signs `batch`, to extend the chain hash `previous` in the term with this `counter`.
+    /// An empty batch with a higher term and a random `previous` is a takeover (rule X4).
+    pub fn sign(
+        &self,
+        counting: &Counting,
+        counter: u64,
+        previous: Digest,
+        elapsed: u64,
+        batch: &Batch,
+    ) -> SignedBatch {
+        let commitment = Encoding::of(counting.thresholds, batch.bytes()).commitment();
+        let part = PayerPart {
+            account: self.account,
+            term: Term { key: self.number, counter },
+            previous,
+            elapsed,
+            topics: TopicIndex::of(batch, SlotKind::Counted(self.account)).root(),
+            signature: Signature([0; 64]),
+        };
+        let header = PayerHeader {
+            length: batch.bytes().len() as u32,
+            count: batch.count(),
+            root: commitment.root,
+            prints: commitment.prints,
+            part,
+        };
+        SignedBatch { header: self.sign_header(counting, header), bytes: batch.bytes().clone() }
+    }
+
+    /// `header` with this key's signature, whatever its other fields say.
+    pub fn sign_header(&self, counting: &Counting, mut header: PayerHeader) -> PayerHeader {
+        header.part.signature = Signature(self.key.sign(&header.digest(counting).0).to_bytes());
+        header
+    }
+}
+
+impl fmt::Debug for PayerSigner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "key {} of account {}", self.number, self.account)
+    }
+}
