@@ -138,9 +138,14 @@ impl Auditor {
 
     fn order(&mut self, proof: Option<api::OrderProof>) -> Result<OrderProof, Lie> {
         let mut proof = OrderProof::try_from(present(proof, "order proof")?)?;
-        proof.verify_path()?;
-        self.acks(proof.block.statement(), &mut proof.acks)?;
+        self.verify_order(&mut proof)?;
         Ok(proof)
+    }
+
+    /// Leaves verified acks in `proof`, or fails.
+    pub fn verify_order(&mut self, proof: &mut OrderProof) -> Result<(), ProofError> {
+        proof.verify_path()?;
+        self.acks(proof.block.statement(), &mut proof.acks)
     }
 
     fn checkpoint(&mut self, proof: Option<api::CheckpointProof>) -> Result<CheckpointProof, Lie> {

@@ -12,6 +12,7 @@ use tidelog_api::{
 use tidelog_core::{Committee, Payment, Position, Proof, Receipt, Slot, ValidatorId, Verifier};
 use tokio::time::{Instant, timeout};
 
+use crate::chains::Chains;
 use crate::connection::Connection;
 use crate::head::Head;
 use crate::page_timer::{Interruption, PageTimer};
@@ -165,6 +166,11 @@ impl Client {
     /// The same, but with failover it prefers validator `first` to home.
     pub fn pipeline_at(&self, first: ValidatorId) -> (Sender, Saves) {
         pipeline::start(self.validators.clone(), first)
+    }
+
+    /// The calls with which a payer has its signed batches carried, and reads its chain.
+    pub fn chains(&self) -> Chains {
+        Chains::new(self.validators.clone())
     }
 
     /// Any validator but `failed` that this client may use. Without failover that is home all the same.

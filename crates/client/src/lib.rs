@@ -31,6 +31,8 @@
 //! its default, or else Graviola, which needs a 64-bit ARM or x86 processor of about 2014 or later.
 
 mod audit;
+mod carrier;
+mod chains;
 mod client;
 mod connection;
 mod counting;
@@ -61,6 +63,8 @@ mod trust;
 mod unsent;
 mod validators;
 
+pub use carrier::Carrier;
+pub use chains::{Chains, JudgedBatch};
 pub use client::{Client, Right};
 pub use connection::{Credentials, Traffic};
 pub use entries::{CROWDED_ENTRIES, Entries, Entry, EntryReader, Select};

@@ -4,8 +4,9 @@ use futures::stream::BoxStream;
 use serde_json::json;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
-    BarrierProof, HeadRequest, Member, Overview, Page, ReadRequest, Receipt, ReceiptRequest, State,
-    Status, StatusRequest, SubmitRequest, SubmitResponse,
+    BarrierProof, BatchRequest, CarryRequest, CarryResponse, ChainPage, ChainRequest, HeadRequest,
+    Member, OrderedBatch, Overview, Page, ReadRequest, Receipt, ReceiptRequest, State, Status,
+    StatusRequest, SubmitRequest, SubmitResponse,
 };
 use tokio::runtime::Runtime;
 use tonic::transport::Server;
@@ -31,6 +32,7 @@ fn refuse<T>() -> Result<T> {
 #[tonic::async_trait]
 impl Tidelog for Liar {
     type SubmitStream = BoxStream<'static, Result<SubmitResponse>>;
+    type CarryStream = BoxStream<'static, Result<CarryResponse>>;
     type ReadStream = BoxStream<'static, Result<Page>>;
 
     async fn submit(
@@ -41,6 +43,21 @@ impl Tidelog for Liar {
     }
 
     async fn read(&self, _: Request<ReadRequest>) -> Result<Response<Self::ReadStream>> {
+        refuse()
+    }
+
+    async fn carry(
+        &self,
+        _: Request<Streaming<CarryRequest>>,
+    ) -> Result<Response<Self::CarryStream>> {
+        refuse()
+    }
+
+    async fn get_chain(&self, _: Request<ChainRequest>) -> Result<Response<ChainPage>> {
+        refuse()
+    }
+
+    async fn get_batch(&self, _: Request<BatchRequest>) -> Result<Response<OrderedBatch>> {
         refuse()
     }
 

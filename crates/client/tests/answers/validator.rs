@@ -7,8 +7,9 @@ use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
 use tidelog_api::{
-    BarrierProof, HeadRequest, Page, ReadRequest, Receipt, ReceiptRequest, Status, StatusRequest,
-    SubmitRequest, SubmitResponse, Window,
+    BarrierProof, BatchRequest, CarryRequest, CarryResponse, ChainPage, ChainRequest, HeadRequest,
+    OrderedBatch, Page, ReadRequest, Receipt, ReceiptRequest, Status, StatusRequest, SubmitRequest,
+    SubmitResponse, Window,
 };
 use tidelog_client::{Client, Options};
 use tonic::transport::Server;
@@ -58,6 +59,7 @@ impl Script {
 #[tonic::async_trait]
 impl Tidelog for Script {
     type SubmitStream = BoxStream<'static, Result<SubmitResponse>>;
+    type CarryStream = BoxStream<'static, Result<CarryResponse>>;
     type ReadStream = BoxStream<'static, Result<Page>>;
 
     async fn submit(
@@ -96,6 +98,21 @@ impl Tidelog for Script {
         // An error that is ready together with the pages before it could overtake them.
         let pages = pages.then(|page| async { (tokio::task::yield_now().await, page).1 });
         Ok(Response::new(pages.boxed()))
+    }
+
+    async fn carry(
+        &self,
+        _: Request<Streaming<CarryRequest>>,
+    ) -> Result<Response<Self::CarryStream>> {
+        Err(unscripted())
+    }
+
+    async fn get_chain(&self, _: Request<ChainRequest>) -> Result<Response<ChainPage>> {
+        Err(unscripted())
+    }
+
+    async fn get_batch(&self, _: Request<BatchRequest>) -> Result<Response<OrderedBatch>> {
+        Err(unscripted())
     }
 
     async fn get_receipt(&self, _: Request<ReceiptRequest>) -> Result<Response<Receipt>> {

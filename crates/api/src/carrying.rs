@@ -1,0 +1,170 @@
+//! The messages of `Carry` and `GetChain`, to and from the types of `tidelog-core`.
+
+use std::time::Duration;
+
+use tidelog_core::{self as core, CarryEvent, Slot};
+
+use crate::carry_response::Event;
+use crate::convert::{Malformed, account, bytes, digest, present};
+use crate::{
+    Advice, CarryRequest, CarryResponse, ChainPage, ChainRequest, CountedBatch, DropReason,
+    Dropped, PayerHeader,
+};
+
+/// A batch is sent in pieces of this size, so that its progress shows.
+const PIECE_BYTES: usize = 32 << 10;
+
+impl CarryRequest {
+    /// The messages that send `batch`.
+    pub fn pieces(batch: core::SignedBatch) -> impl Iterator<Item = Self> {
+        let (mut header, mut rest) = (Some((&batch.header).into()), batch.bytes);
+        std::iter::from_fn(move || {
+            let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+            (header.is_some() || !piece.is_empty()).then(|| Self { header: header.take(), piece })
+        })
+    }
+}
+
+impl From<&core::PayerHeader> for PayerHeader {
+    fn from(header: &core::PayerHeader) -> Self {
+        let core::PayerHeader { length, count, root, prints, part } = header;
+        let (root, prints, part) = (bytes(root), bytes(prints), Some(part.into()));
+        Self { length: *length, count: *count, root, prints, part }
+    }
+}
+
+impl TryFrom<PayerHeader> for core::PayerHeader {
+    type Error = Malformed;
+
+    fn try_from(header: PayerHeader) -> Result<Self, Malformed> {
+        Ok(Self {
+            length: header.length,
+            count: header.count,
+            root: digest(&header.root)?,
+            prints: digest(&header.prints)?,
+            part: present(header.part, "payer's part")?.try_into()?,
+        })
+    }
+}
+
+impl From<core::DropReason> for DropReason {
+    fn from(reason: core::DropReason) -> Self {
+        match reason {
+            core::DropReason::Invalid => Self::Invalid,
+            core::DropReason::TooLarge => Self::TooLarge,
+            core::DropReason::Unavailable => Self::Unavailable,
+            core::DropReason::Void => Self::Void,
+            core::DropReason::Behind => Self::Behind,
+        }
+    }
+}
+
+impl From<DropReason> for core::DropReason {
+    fn from(reason: DropReason) -> Self {
+        match reason {
+            DropReason::Invalid => Self::Invalid,
+            DropReason::TooLarge => Self::TooLarge,
+            DropReason::Unavailable => Self::Unavailable,
+            DropReason::Void => Self::Void,
+            DropReason::Behind => Self::Behind,
+        }
+    }
+}
+
+impl From<CarryEvent> for CarryResponse {
+    fn from(event: CarryEvent) -> Self {
+        let event = match event {
+            CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes }) => {
+                let interval_us = interval.as_micros().try_into().unwrap_or(u32::MAX);
+                Event::Advice(Advice { interval_us, bytes, count, largest_bytes })
+            }
+            CarryEvent::Received(bytes) => Event::Received(bytes),
+            CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
+            CarryEvent::Ordered(_, proof) => Event::Ordered((&*proof).into()),
+            CarryEvent::Dropped(batch, reason) => Event::Dropped(Dropped {
+                batch: bytes(&batch),
+                reason: DropReason::from(reason).into(),
+                detail: reason.to_string(),
+            }),
+        };
+        Self { event: Some(event) }
+    }
+}
+
+impl CarryResponse {
+    /// What this claims to tell. It is not verified.
+    pub fn event(self, counting: &core::Counting) -> Result<CarryEvent, Malformed> {
+        Ok(match present(self.event, "event")? {
+            Event::Advice(Advice { interval_us, bytes, count, largest_bytes }) => {
+                let interval = Duration::from_micros(interval_us.into());
+                CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes })
+            }
+            Event::Received(bytes) => CarryEvent::Received(bytes),
+            Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),
+            Event::Ordered(proof) => {
+                let proof = core::OrderProof::try_from(proof)?;
+                let batch = present(proof.header.payer(), "payer's part")?.digest(counting);
+                CarryEvent::Ordered(batch, Box::new(proof))
+            }
+            Event::Dropped(it) => CarryEvent::Dropped(digest(&it.batch)?, it.reason().into()),
+        })
+    }
+}
+
+impl From<&core::ChainQuery> for ChainRequest {
+    fn from(query: &core::ChainQuery) -> Self {
+        Self {
+            account: query.account.0.into(),
+            below: query.below.map(|slot| slot.0),
+            known: bytes(&query.known),
+            limit: query.limit,
+        }
+    }
+}
+
+impl TryFrom<ChainRequest> for core::ChainQuery {
+    type Error = Malformed;
+
+    fn try_from(request: ChainRequest) -> Result<Self, Malformed> {
+        let ChainRequest { below, known, limit, .. } = request;
+        let most = core::ChainPage::MAX_BATCHES;
+        Ok(Self {
+            account: account(request.account)?,
+            below: below.map(Slot),
+            known: if known.is_empty() { core::Digest::ZERO } else { digest(&known)? },
+            limit: if limit == 0 { most } else { limit.min(most) },
+        })
+    }
+}
+
+impl From<Option<core::ChainPage>> for ChainPage {
+    fn from(page: Option<core::ChainPage>) -> Self {
+        let write = |batch: &core::CountedBatch| CountedBatch {
+            slot: batch.slot.0,
+            header: Some((&batch.header).into()),
+            before: bytes(&batch.before),
+        };
+        page.map_or_else(Self::default, |page| Self {
+            newest: Some((&page.newest).into()),
+            earlier: page.earlier.iter().map(write).collect(),
+        })
+    }
+}
+
+impl TryFrom<ChainPage> for Option<core::ChainPage> {
+    type Error = Malformed;
+
+    fn try_from(page: ChainPage) -> Result<Self, Malformed> {
+        let read = |batch: CountedBatch| {
+            let header = present(batch.header, "header")?.try_into()?;
+            Ok(core::CountedBatch {
+                slot: Slot(batch.slot),
+                header,
+                before: digest(&batch.before)?,
+            })
+        };
+        let Some(newest) = page.newest else { return Ok(None) };
+        let earlier = page.earlier.into_iter().map(read).collect::<Result<_, _>>()?;
+        Ok(Some(core::ChainPage { newest: newest.try_into()?, earlier }))
+    }
+}

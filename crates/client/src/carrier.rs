@@ -1,0 +1,99 @@
+//! One stream of signed batches to one validator (rule X6). It resends nothing and never moves: that is for
+//! whoever owns the chain to decide (rule X7).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, channel::mpsc, stream};
+use tidelog_api::{CarryRequest, CarryResponse, MAX_SMALL_RESPONSE_BYTES};
+use tidelog_core::{CarryEvent, Committee, Counting, Digest, SignedBatch, ValidatorId};
+
+use crate::Error;
+use crate::audit::Auditor;
+use crate::connection::Stub;
+use crate::error::Lie;
+
+/// A stream of signed batches, on a connection of its own. Dropping it closes that, and the validator
+/// then drops the batches that it has not sealed.
+pub struct Carrier {
+    validator: ValidatorId,
+    committee: Arc<Committee>,
+    auditor: Auditor,
+    batches: mpsc::UnboundedSender<SignedBatch>,
+    answers: BoxStream<'static, tonic::Result<CarryResponse>>,
+    /// How many sendings of each batch are unanswered.
+    unanswered: BTreeMap<Digest, usize>,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl Carrier {
+    pub(crate) fn new(validator: ValidatorId, committee: Arc<Committee>, stub: Stub) -> Self {
+        let (batches, queue) = mpsc::unbounded();
+        let pieces = queue.flat_map(|batch| stream::iter(CarryRequest::pieces(batch)));
+        let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
+        let call = async move { stub.carry(pieces).await.map(tonic::Response::into_inner) };
+        Self {
+            validator,
+            auditor: Auditor::new(committee.clone()),
+            committee,
+            batches,
+            answers: stream::once(call).try_flatten().boxed(),
+            unanswered: BTreeMap::new(),
+            sent_bytes: 0,
+            received_bytes: 0,
+        }
+    }
+
+    /// Who carries.
+    pub fn validator(&self) -> ValidatorId {
+        self.validator
+    }
+
+    /// Sends `batch` after those before it. This never waits, so the caller bounds what is unanswered.
+    pub fn send(&mut self, batch: SignedBatch) {
+        let digest = batch.header.digest(&Counting::of(&*self.committee));
+        *self.unanswered.entry(digest).or_default() += 1;
+        self.sent_bytes += batch.bytes.len() as u64;
+        // If the stream has broken, `next` says why.
+        let _ = self.batches.unbounded_send(batch);
+    }
+
+    /// The next news. An order proof is verified, and all news is about a batch that is unanswered on this
+    /// stream. The first call connects. It has no time limit, and may be cancelled without loss.
+    ///
+    /// After an error the stream is of no more use, and the outcome of its unanswered batches is unknown.
+    pub async fn next(&mut self) -> Result<CarryEvent, Error> {
+        let validator = self.validator;
+        let answer = self.answers.next().await;
+        let answer = answer.ok_or_else(|| Error::unavailable(validator, "it ended the stream"))?;
+        let answer = answer.map_err(|status| Error::from_status(validator, &status))?;
+        self.verify(answer).map_err(|lie| lie.by(validator))
+    }
+
+    fn verify(&mut self, answer: CarryResponse) -> Result<CarryEvent, Lie> {
+        let mut event = answer.event(&Counting::of(&*self.committee))?;
+        let is_owed = match &mut event {
+            CarryEvent::Advice(_) => true,
+            CarryEvent::Received(bytes) => {
+                let before = std::mem::replace(&mut self.received_bytes, *bytes);
+                before < *bytes && *bytes <= self.sent_bytes
+            }
+            CarryEvent::Dispersed(batch) => self.unanswered.contains_key(batch),
+            CarryEvent::Ordered(batch, proof) => {
+                self.auditor.verify_order(proof)?;
+                self.answer(batch)
+            }
+            CarryEvent::Dropped(batch, _) => self.answer(batch),
+        };
+        is_owed.then_some(event).ok_or(Lie::Unasked)
+    }
+
+    /// Notes that one sending of `batch` is answered. False if none was open.
+    fn answer(&mut self, batch: &Digest) -> bool {
+        let Some(open) = self.unanswered.remove(batch) else { return false };
+        self.unanswered.extend((open > 1).then_some((*batch, open - 1)));
+        true
+    }
+}

@@ -1,0 +1,56 @@
+//! What a validator tells a client whose signed batches it carries (rule X6). Only an order proof is
+//! evidence. All else is the validator's word.
+
+use std::time::Duration;
+
+use crate::{Digest, OrderProof};
+
+/// News of one stream of signed batches. A batch is named by its [`digest`](crate::PayerHeader::digest).
+///
+/// Each batch ends with one `Ordered` or one `Dropped`, unless the stream breaks first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CarryEvent {
+    /// How to send. It comes at once, and then four times a second.
+    Advice(Advice),
+    /// The validator has this many bytes of the stream's batches, in all. It comes while that number grows.
+    Received(u64),
+    /// A quorum has been sent its chunks, so the batch is no longer uploading (rule X7).
+    Dispersed(Digest),
+    /// The batch has a slot. It has paid only if the proof is marked, which it is if it has `before`.
+    Ordered(Digest, Box<OrderProof>),
+    /// This sending will not get the batch a slot.
+    Dropped(Digest, DropReason),
+}
+
+/// How often a client's turn comes, and how much it should send for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Advice {
+    /// The time between two of its batches, if the lane is shared equally among its busy clients.
+    pub interval: Duration,
+    /// The bytes that a batch should have at most. A larger one is taken too, and uses up more turns.
+    pub bytes: u32,
+    /// The same for its number of transactions.
+    pub count: u32,
+    /// A batch with more bytes than this is dropped.
+    pub largest_bytes: u32,
+}
+
+/// Why a validator has dropped a signed batch. It may be a lie, so the batch can still be ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DropReason {
+    /// The validator does not list the key, or the signature, the framing or the roots are wrong.
+    #[error("its key, signature, framing or roots do not hold in the validator's cluster")]
+    Invalid,
+    /// It is larger than the lane's quota allows.
+    #[error("it is larger than the lane's quota allows; take over, and send smaller batches")]
+    TooLarge,
+    /// The validator is not voting.
+    #[error("the validator cannot carry it now; send it again, or to another validator")]
+    Unavailable,
+    /// It was sealed, and the lane has since begun a new generation without it (rule L1).
+    #[error("its place in the lane has become void; send it again")]
+    Void,
+    /// It was waiting behind a batch that was dropped, without which it would be stale.
+    #[error("an earlier batch of the stream was dropped; send them again in order")]
+    Behind,
+}
