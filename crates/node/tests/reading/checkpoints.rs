@@ -95,3 +95,15 @@ fn an_idle_cluster_falls_silent() {
     let before = cluster.network.messages;
     assert_eq!(cluster.run_for(seconds(60)).network.messages, before);
 }
+
+#[test]
+fn only_a_prefix_that_ends_with_a_block_is_signed() {
+    let mut cluster = Cluster::new(4);
+    cluster.grow(2, 1000).run_for(seconds(10));
+    for (slots, acks) in [(0, 0), (3, 0), (4, 1), (5, 0), (8, 1)] {
+        let (before, slots) = (cluster[0].acks_sent, Slot(slots));
+        let envelope = Message::WantAck { slots, oldest: slots }.into();
+        cluster.tell(0, Input::Message { from: ValidatorId(1), envelope }).run_for(seconds(1));
+        assert_eq!(cluster[0].acks_sent - before, acks, "for {slots} slots");
+    }
+}

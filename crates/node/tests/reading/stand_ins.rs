@@ -167,3 +167,28 @@ fn so_is_one_that_needs_the_ack_of_another_that_only_votes() {
     (0..90).for_each(|_| _ = cluster.run_for(seconds(1)));
     assert_eq!(cluster[3].store().health().lost_spilled, 0, "known issue: only two can sign");
 }
+
+#[test]
+fn a_release_that_ends_inside_a_block_is_refused_though_q_have_signed_it() {
+    let mut cluster = Cluster::new(4);
+    cluster.disperse_garbage(2);
+    cluster.disperse(1, 100);
+    cluster.order();
+    cluster.run_for(seconds(10))[0].wipe();
+    cluster[0].store().owe_chunks_below(Slot(2));
+    for index in 1..4 {
+        cluster[index].manner = Manner::Lying(withhold_unclean_chunks);
+        cluster[index].signs = false;
+    }
+    cluster.bring_back(0);
+
+    for (slots, released) in [(Slot(1), Slot(0)), (Slot(2), Slot(2))] {
+        (0..10).for_each(|_| _ = cluster.run_for(seconds(1)));
+        let root = cluster[1].store().log().root(slots).unwrap().unwrap();
+        let checkpoint = Checkpoint { slots, root };
+        let acks = (1..4).map(|index| cluster[index].ack(checkpoint)).collect();
+        let envelope = Message::Released(checkpoint, acks).into();
+        cluster.tell(0, Input::Message { from: ValidatorId(1), envelope }).run_for(seconds(1));
+        assert_eq!(cluster[0].store().released(), released);
+    }
+}

@@ -48,6 +48,7 @@ impl Holdings {
             Holding::Whole(_) => form != Form::Whole,
             // Whoever gives another's chunk is asked again, so a liar could give the same for ever.
             Holding::StandIn(..) => !matches!(form, Form::StandIn(_)),
+            Holding::Mended(_, Some(_)) => form != Form::Unclean,
             // A stand-in is asked for k times, and k verdicts of each liar would end the search.
             _ => matches!(form, Form::StandIn(_)),
         };

@@ -20,12 +20,14 @@ pub struct Releases {
     last_asked: ValidatorId,
     /// The first slot from which it wants to be released.
     wanted: Slot,
+    /// The releases that peers have given, until they are held against the blocks. Each question buys one.
+    given: Vec<Certified>,
 }
 
 impl Releases {
     pub fn new(me: ValidatorId, verifier: Arc<dyn Verifier>) -> Self {
         let (askers, asked) = Default::default();
-        Self { me, verifier, askers, asked, last_asked: me, wanted: Slot(0) }
+        Self { me, verifier, askers, asked, last_asked: me, wanted: Slot(0), given: Vec::new() }
     }
 
     /// Asks the next peer in turn for its release, in the hope that it covers `slot`.
@@ -42,7 +44,7 @@ impl Releases {
         self.askers.insert(from);
     }
 
-    pub fn handle_release(&mut self, from: ValidatorId, release: Certified, step: &mut Step) {
+    pub fn handle_release(&mut self, from: ValidatorId, release: Certified) {
         let was_asked = self.asked.contains(from);
         self.asked.remove(from);
         let Certified { checkpoint, acks } = &release;
@@ -51,8 +53,15 @@ impl Releases {
             && acks.len() == self.verifier.thresholds().q
             && verify_acks(&*self.verifier, &checkpoint.statement(), acks).is_ok()
         {
-            step.events.push(Event::Released(release));
+            self.given.push(release);
         }
+    }
+
+    /// Takes those that end with a block. Proofs ask for acks on nothing else (rule C5), so the signers of
+    /// another prefix might never prove the slots whose chunks it releases.
+    pub fn poll(&mut self, storage: &dyn Storage, step: &mut Step) {
+        let releases = self.given.drain(..).filter(|it| storage.ends_block(it.checkpoint.slots));
+        step.events.extend(releases.map(Event::Released));
     }
 
     /// Answers those that have asked. An answer is far longer than its question, so call this seldom.

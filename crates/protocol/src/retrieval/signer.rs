@@ -61,7 +61,8 @@ impl CheckpointSigner {
                 *spent_until = timer.now.max(*spent_until) + SPACING;
                 let ack = self.signed.get(&slots).copied().or_else(|| {
                     assert!(slots <= retrieved, "only a retrieved prefix may be signed (rule C1)");
-                    let checkpoint = Checkpoint { slots, root: storage.root(slots)? };
+                    let root = storage.ends_block(slots).then(|| storage.root(slots))??;
+                    let checkpoint = Checkpoint { slots, root };
                     Some((checkpoint, self.signer.sign(&checkpoint.statement())))
                 });
                 if let Some((checkpoint, signature)) = ack {

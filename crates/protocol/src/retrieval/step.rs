@@ -186,6 +186,11 @@ pub trait Storage {
     /// The block that gave out `slot`.
     fn block_of(&self, slot: Slot) -> Option<Arc<FullBlock>>;
 
+    /// Whether a block is known to end with the first `slots` slots, as every checkpoint must (rule C2).
+    fn ends_block(&self, slots: Slot) -> bool {
+        self.block_of(slots.minus(1)).is_some_and(|full| full.block.end_slot() == slots)
+    }
+
     /// The oldest run of blocks that is missing before the newest.
     fn first_gap(&self) -> Option<Range<BlockNumber>>;
 

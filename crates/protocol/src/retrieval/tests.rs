@@ -79,6 +79,10 @@ impl Storage for OneBlock {
         Some(self.block.clone())
     }
 
+    fn ends_block(&self, _: Slot) -> bool {
+        true
+    }
+
     fn first_gap(&self) -> Option<Range<BlockNumber>> {
         None
     }

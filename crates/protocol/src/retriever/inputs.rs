@@ -80,7 +80,7 @@ impl Retriever {
             Message::Progress => {}
             Message::WantReleased => self.releases.handle_request(from),
             Message::Released(checkpoint, acks) => {
-                self.releases.handle_release(from, Certified { checkpoint, acks }, &mut self.step)
+                self.releases.handle_release(from, Certified { checkpoint, acks })
             }
             Message::WantAck { slots, oldest } => self.signer.handle_request(from, slots, oldest),
             Message::Ack(checkpoint, signature) => {

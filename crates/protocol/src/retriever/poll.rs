@@ -179,6 +179,7 @@ impl Retriever {
             self.step.send(asker, Message::Ack(checkpoint, signature));
         }
         self.checkpoints.poll(ordered, retrieved, timer, &mut self.step);
+        self.releases.poll(storage, &mut self.step);
         self.proofs.cover(ordered, storage, &self.checkpoints);
         self.policy.fetch_leaves(self.proofs.leaves(), timer);
         self.act();

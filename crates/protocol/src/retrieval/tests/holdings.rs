@@ -1,6 +1,8 @@
 //! Rule R2: an answer must be of the shape that was asked for, and false bytes name their sender.
 
-use tidelog_core::{Batch, Chunk, Digest, Encoding, Generation, Header, Slot, ValidatorId};
+use tidelog_core::{
+    Batch, Chunk, Digest, Encoding, Generation, Header, Recoding, Slot, ValidatorId,
+};
 
 use super::{ME, OneBlock, buffer, judge, only, poll, thresholds};
 use crate::retrieval::buffer::DownloadBuffer;
@@ -8,7 +10,7 @@ use crate::retrieval::holdings::Holdings;
 use crate::retrieval::judge::{Failure, Material};
 use crate::retrieval::requests::Check;
 use crate::retrieval::step::{Step, Task};
-use crate::wire::retrieval::{Answer, Form, Holding};
+use crate::wire::retrieval::{Answer, Form, Holding, Recoded};
 
 const PEER: ValidatorId = ValidatorId(2);
 
@@ -22,10 +24,12 @@ fn answer(form: Form, holdings: Vec<Holding>) -> (Check, DownloadBuffer) {
 
 #[test]
 fn an_answer_of_another_number_form_or_length_is_false() {
+    let recoded = Recoded { leaf: Digest::ZERO, recoding: Recoding::of(thresholds(), b"a", PEER) };
     for (form, holdings) in [
         (Form::Chunk, vec![Holding::Missing; 2]),
         (Form::Chunk, vec![Holding::Whole("a".into())]),
         (Form::Whole, vec![Holding::Whole("ab".into())]),
+        (Form::Chunk, vec![Holding::Mended(None, Some(Box::new(recoded)))]),
     ] {
         assert!(matches!(answer(form, holdings).0, Check::Failed));
     }
