@@ -1,7 +1,6 @@
 //! What every batch costs at n = 128: `cargo bench -p tidelog-core`.
 
 use std::sync::Arc;
-use tidelog_core::SlotKind;
 
 use divan::Bencher;
 use divan::counter::ItemsCount;

@@ -68,6 +68,19 @@ pub enum PayersError {
     RepeatedKey(Account, KeyNumber),
 }
 
+impl PayersError {
+    /// The account that it is about.
+    pub fn account(&self) -> Account {
+        let (Self::Number(account)
+        | Self::RepeatedAccount(account)
+        | Self::Name(account)
+        | Self::Keys(account)
+        | Self::UnsoundKey(account, _)
+        | Self::RepeatedKey(account, _)) = self;
+        *account
+    }
+}
+
 /// A checked list of payers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Payer>", into = "Vec<Payer>")]

@@ -1,6 +1,5 @@
 //! Rules F9 and L10: what a block commits to, and whose votes it stops counting.
 
-use tidelog_core::Counting;
 use tidelog_core::*;
 
 use crate::fixture;

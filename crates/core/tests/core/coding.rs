@@ -5,7 +5,6 @@ use proptest::prelude::*;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidelog_core::SlotKind;
 use tidelog_core::merkle::{self, Tree};
 use tidelog_core::*;
 

@@ -1,8 +1,6 @@
 //! A small log, made by hand, with both kinds of receipt for one of its transactions.
 
 use std::sync::Arc;
-use tidelog_core::Counting;
-use tidelog_core::SlotKind;
 
 use bytes::Bytes;
 use rand::SeedableRng;

@@ -2,7 +2,6 @@
 //! `docs/vectors.json`. Run with `UPDATE_VECTORS=1` to write it anew.
 
 use serde_json::json;
-use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use crate::{fixture, payments, reads, topics};

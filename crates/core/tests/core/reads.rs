@@ -1,7 +1,6 @@
 //! What a reader makes of the body of a slot (rule O7), whatever the batch's owner has done.
 
 use bytes::Bytes;
-use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use crate::fixture;

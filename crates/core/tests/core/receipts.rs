@@ -1,6 +1,5 @@
 //! Rule F11: a receipt proves its bytes at its position in its cluster, and nothing else.
 
-use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use crate::fixture;

@@ -1,6 +1,5 @@
 //! Topic indexes and reads by topic (E5 to E7).
 
-use tidelog_core::SlotKind;
 use tidelog_core::merkle::{self, Tree};
 use tidelog_core::*;
 

@@ -1,8 +1,6 @@
 //! A log of two blocks, with a slot for each thing that a batch can be.
 
 use std::sync::Arc;
-use tidelog_core::Counting;
-use tidelog_core::SlotKind;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};

@@ -1,7 +1,6 @@
 //! Proofs that a payment counts or never will (rule E4), reads by topic (E7), and heads (O6).
 
 use std::ops::Range;
-use tidelog_core::SlotKind;
 
 use serde_json::{Value, json};
 use tidelog_core::merkle::{self, Tree};

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use serde_json::{Value, json};
-use tidelog_core::SlotKind;
 use tidelog_core::*;
 
 use super::log::*;
