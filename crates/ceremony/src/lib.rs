@@ -12,9 +12,11 @@
 //! | [`Founder::close`] | `NAME.transcript` | the approvals of its dealing |
 //! | [`Founder::finish`] | the validator's own folder | the sum of q sound dealings |
 //!
+//! Beside the first step, each payer writes a `NAME.payer` with [`enrol_payer`].
+//!
 //! Nothing in the exchange folder is secret, and every file is signed: all but the first together with
-//! the list of members. The firms end by comparing one fingerprint, which is equal only if they saw
-//! the same members and summed the same dealings.
+//! the lists of members and payers. The firms end by comparing one fingerprint, which is equal only if they saw
+//! the same members and payers, and summed the same dealings.
 //!
 //! A dealer answers a missing approval by disclosing that member's share of its dealing. Whoever
 //! carries the files must not be able to cause that, so a file that is missing or wrongly signed
@@ -22,10 +24,13 @@
 
 mod encryption;
 mod exchange;
+mod listing;
+mod payers;
 mod remark;
 mod roster;
 mod steps;
 
+pub use payers::{EnrolledPayer, enrol_payer, gather_payers};
 pub use remark::Remark;
 pub use roster::{Application, enrol};
 pub use steps::{Founded, Founder};

@@ -1,7 +1,6 @@
 //! Who takes part: a firm's own secrets, and everybody's `.member` files.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -13,11 +12,13 @@ use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Quota, SecretKeys,
+    Addresses, Digest, FileError, Hasher, LaneRates, Member, Operator, Payers, Quota, SecretKeys,
     Thresholds, read_toml,
 };
 
 use super::encryption;
+use super::listing::files_in;
+use super::payers::gather_payers;
 use tidelog_node::config::write_secret;
 use tidelog_node::found::{cannot_write, write_file};
 
@@ -206,22 +207,17 @@ impl Enrolled {
 /// All members, in the order of their signing keys, which is the order of their validator ids.
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
-    /// Covers every name, contact, address, quota and key, so that all members see the same.
+    pub payers: Payers,
+    /// Covers every name, contact, address, quota, payer and key, so that all members see the same.
     pub digest: Digest,
 }
 
 impl Roster {
     pub fn load(exchange: &Path) -> Result<Self, FileError> {
         let gather = "copy every member's .member file into this folder";
-        let unreadable =
-            |error| FileError::new(exchange, format!("cannot list it: {error}"), gather);
-        let mut members = Vec::new();
-        for entry in fs::read_dir(exchange).map_err(unreadable)? {
-            let path = entry.map_err(unreadable)?.path();
-            if path.extension().is_some_and(|extension| extension == "member") {
-                members.push(Enrolled::load(&path)?);
-            }
-        }
+        let paths = files_in(exchange, "member")?;
+        let mut members =
+            paths.iter().map(|it| Enrolled::load(it)).collect::<Result<Vec<_>, _>>()?;
         if !Thresholds::SIZES.contains(&members.len()) {
             let problem =
                 format!("it holds {} members, and a cluster has 4 to 1,000", members.len());
@@ -250,6 +246,7 @@ impl Roster {
             }
             hasher = hasher.bytes(&terms(application, keys, encryption_key));
         }
-        Ok(Self { digest: hasher.finish(), members })
+        let payers = gather_payers(exchange)?;
+        Ok(Self { digest: hasher.digest(&payers.fingerprint()).finish(), members, payers })
     }
 }

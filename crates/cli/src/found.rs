@@ -2,18 +2,19 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, HumanCount};
-use tidelog_ceremony::{Application, Founded, Founder, enrol};
-use tidelog_core::{Addresses, LaneRates, Operator, Thresholds};
+use tidelog_ceremony::{Application, Founded, Founder, enrol, enrol_payer, gather_payers};
+use tidelog_core::{Addresses, LaneRates, Operator, Payers, Thresholds};
+use tidelog_node::found::add_payers;
 
 const DAY_SECONDS: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// This validator's own folder, which holds its secrets
-    #[arg(long, global = true, default_value = "validator")]
-    dir: PathBuf,
+    /// This validator's or payer's own folder, which holds its secrets [default: validator, or payer]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
     /// The folder of files that members hand each other, which holds no secret
     #[arg(long, global = true, default_value = "exchange", value_name = "DIR")]
     exchange: PathBuf,
@@ -46,6 +47,17 @@ enum Step {
         #[arg(long, value_name = "URL")]
         client: String,
     },
+    /// Beside step 1: make a payer's keys
+    Payer {
+        /// The name that payees will see
+        name: String,
+        /// How many accounts it has. Each is served by gateways of its own
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
+        accounts: u16,
+        /// How many spare keys each account has, to keep offline
+        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..Payers::MAX_KEYS as i64))]
+        spares: u8,
+    },
     /// Step 2: deal every member an encrypted share
     Deal,
     /// Step 3: check and approve the shares dealt to this member
@@ -54,9 +66,16 @@ enum Step {
     Close,
     /// Step 5: write the cluster file and this validator's configuration
     Finish,
+    /// Add the enrolled payers to the file of a cluster that was founded with none
+    AddPayers {
+        /// The cluster file
+        cluster: PathBuf,
+    },
 }
 
 pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
+    let default = if matches!(step, Step::Payer { .. }) { "payer" } else { "validator" };
+    let dir = dir.unwrap_or_else(|| default.into());
     let founder = || Founder::open(&dir, &exchange, without.clone());
     match step {
         Step::Enrol { name, contact, tx_per_s, mb_per_s, peer, client } => {
@@ -67,6 +86,34 @@ pub fn run(Args { dir, exchange, without, step }: Args) -> Result<()> {
                 rates: LaneRates { transactions_per_s: tx_per_s, bytes_per_s, batches_per_s: None },
             };
             hand_over(&enrol(&dir, &exchange, application)?, "deal");
+        }
+        Step::Payer { name, accounts, spares } => {
+            let payer = enrol_payer(&dir, &exchange, &name, accounts, spares)?;
+            println!("{}", payer.file.display());
+            eprintln!(
+                "Give that file to every member. Move the spare keys in {} offline.",
+                dir.display()
+            );
+            for key in payer.keys {
+                eprintln!("An account pays through: tidelog gateway --payer-key {}", key.display());
+            }
+        }
+        Step::AddPayers { cluster } => {
+            let payers = gather_payers(&exchange)?;
+            ensure!(
+                !payers.is_empty(),
+                "{} holds no .payer file\nremedy: have each payer run `tidelog found payer NAME`, and \
+                 copy its file there",
+                exchange.display()
+            );
+            add_payers(&cluster, &payers)?;
+            list_payers(&payers);
+            eprintln!("The fingerprint of that list is:");
+            println!("{}", payers.fingerprint());
+            eprintln!(
+                "Compare it with every member, by another way than the files took. The list is final \
+                 once the validators have started with it."
+            );
         }
         Step::Deal => {
             let founder = founder()?;
@@ -105,6 +152,7 @@ fn introduce(founder: &Founder) {
         eprintln!("{}", row.trim_end());
         eprintln!("      {:width$}  peers {peer}, clients {client}", "");
     }
+    list_payers(&rules.payers);
     let bytes = rules.sum_of_f_largest(thresholds, |quota| quota.bytes_per_s);
     let transactions = rules.sum_of_f_largest(thresholds, |quota| quota.transactions_per_s);
     eprintln!(
@@ -123,6 +171,18 @@ fn introduce(founder: &Founder) {
              Have them enrol again with --tx-per-s and --mb-per-s, or agree on lower quotas in \
              cluster.toml before you start."
         );
+    }
+}
+
+fn list_payers(payers: &Payers) {
+    if payers.is_empty() {
+        return eprintln!(
+            "No payer has enrolled, so nobody can pay. See: tidelog found payer --help"
+        );
+    }
+    eprintln!("The accounts, with their payers and the keys that they will start with:");
+    for payer in payers.iter() {
+        eprintln!("{:>4}  {}  {}", payer.account.0, payer.keys[0].public, payer.name);
     }
 }
 

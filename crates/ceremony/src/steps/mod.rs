@@ -113,7 +113,8 @@ impl Founder {
     pub fn rules(&self) -> Rules {
         let lanes = (0..).map(ValidatorId).zip(self.applications().map(|it| it.rates));
         let lane_rates = lanes.filter(|(_, rates)| !rates.is_empty()).collect();
-        Rules { lane_rates, ..Rules::for_size(self.members().len()) }
+        let payers = self.exchange.roster.payers.clone();
+        Rules { lane_rates, payers, ..Rules::for_size(self.members().len()) }
     }
 
     /// The second step: deals a share of a fresh secret to each member. Returns the file's path.

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
-use tidelog_core::{Addresses, Cluster, Rules, ValidatorId, Verifier};
+use tidelog_core::{Addresses, Cluster, Payers, Rules, ValidatorId, Verifier};
 use tidelog_gateway::outbox::Outbox;
 use tidelog_node::Config;
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::Dealt;
+use tidelog_node::found::{Dealt, DealtPayers, add_payers};
 use tidelog_store::{Disk, FolderDisk, Store};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
@@ -27,6 +27,7 @@ use self::children::{Child, Children};
 use crate::access::DEFAULT_CLUSTER_FILE;
 
 const DEFAULT_NODES: u16 = 4;
+const DEFAULT_PAYERS: u16 = 2;
 const DEFAULT_BASE_PORT: u16 = 7400;
 
 #[derive(clap::Args)]
@@ -34,6 +35,9 @@ pub struct Args {
     /// How many validators [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(4..=1000))]
     nodes: Option<u16>,
+    /// How many payers, each with one account. The gateway pays as the first [default: 2]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=Payers::MAX_ACCOUNTS.into()))]
+    payers: Option<u16>,
     /// The folder for the cluster's files and data
     #[arg(long, default_value = ".tidelog")]
     dir: PathBuf,
@@ -55,6 +59,10 @@ impl Args {
 
     fn folder(&self, id: ValidatorId) -> PathBuf {
         self.dir.join(format!("node-{id}"))
+    }
+
+    fn payer_folder(&self, name: &str) -> PathBuf {
+        self.dir.join(name)
     }
 
     fn outbox(&self) -> PathBuf {
@@ -125,7 +133,8 @@ fn create(args: &Args) -> Result<Cluster> {
         peer: listen.peers.to_string(),
         client: format!("http://{}", listen.clients),
     });
-    let dealt = Dealt::new(addresses.collect(), Rules::for_size(n.into()), rand::random())?;
+    let rules = Rules { payers: create_payers(args)?, ..Rules::for_size(n.into()) };
+    let dealt = Dealt::new(addresses.collect(), rules, rand::random())?;
     for id in (0..n).map(ValidatorId) {
         dealt.create_node(id, &args.folder(id), &NodeFile::new(listen(id.0)))?;
     }
@@ -133,14 +142,35 @@ fn create(args: &Args) -> Result<Cluster> {
     Ok(dealt.cluster)
 }
 
+/// Writes the payers' keys, for a cluster that lists none yet.
+fn create_payers(args: &Args) -> Result<Payers> {
+    let dealt = DealtPayers::new(args.payers.unwrap_or(DEFAULT_PAYERS), rand::random())?;
+    let payers = dealt.list();
+    for payer in payers.iter() {
+        // A start that was killed may have left keys which no cluster file lists.
+        let folder = args.payer_folder(&payer.name);
+        if folder.try_exists()? {
+            std::fs::remove_dir_all(&folder)?;
+        }
+        dealt.write(payer.account, &folder)?;
+    }
+    Ok(payers)
+}
+
 fn reopen(args: &Args) -> Result<Cluster> {
-    let cluster = Cluster::load(&args.cluster_file())?;
+    let mut cluster = Cluster::load(&args.cluster_file())?;
+    if cluster.committee.rules().payers.is_empty() {
+        add_payers(&args.cluster_file(), &create_payers(args)?)?;
+        cluster = Cluster::load(&args.cluster_file())?;
+    }
+    let payers = cluster.committee.rules().payers.iter().count();
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     ensure!(
         args.nodes.is_none_or(|nodes| usize::from(nodes) == n)
+            && args.payers.is_none_or(|wanted| usize::from(wanted) == payers)
             && args.base_port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
-        "{} already holds a cluster of {n} validators, the first at {first}\n\
-         remedy: leave out --nodes and --base-port to reopen it, or choose another --dir",
+        "{} already holds a cluster of {n} validators, the first at {first}, and {payers} payers\n\
+         remedy: leave out --nodes, --payers and --base-port to reopen it, or choose another --dir",
         args.dir.display()
     );
     Ok(cluster)

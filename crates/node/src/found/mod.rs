@@ -2,6 +2,8 @@
 
 mod dealt;
 mod folder;
+mod payers;
 
 pub use dealt::Dealt;
 pub use folder::{NODE_FILE, cannot_write, create_validator, write_file};
+pub use payers::{AccountKeys, DealtPayers, PAYER_KEY_FILE, add_payers};

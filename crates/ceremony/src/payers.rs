@@ -1,0 +1,129 @@
+//! Who will pay (rule X1): each payer's keys, and everybody's `.payer` files.
+//!
+//! The first key of each account signs its payer's whole file. So whoever carries the file cannot rename
+//! it or slip in a spare of their own, and a file that was replaced outright no longer lists the key
+//! with which its payer's gateway starts.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_cryptography::ed25519::{PrivateKey, PublicKey, Signature};
+use commonware_cryptography::{Signer, Verifier};
+use serde::{Deserialize, Serialize};
+use tidelog_core::codec::{self, fixed};
+use tidelog_core::{Account, FileError, NumberedKey, Payer, Payers, is_name, read_toml};
+use tidelog_node::found::{AccountKeys, cannot_write, write_file};
+
+use crate::listing::files_in;
+
+/// Sets the signature of a `.payer` file apart from all else that its key signs.
+const NAMESPACE: &[u8] = b"tidelog/ceremony/1/payer";
+const ASK_AGAIN: &str = "ask that payer for a new file, or delete it to go on without them";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PayerFile {
+    account: Vec<AccountEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AccountEntry {
+    /// On the [`terms`], by the first of `key`.
+    #[serde(with = "fixed")]
+    signature: [u8; 64],
+    key: Vec<NumberedKey>,
+}
+
+/// All that a payer's file says, with the name that it has.
+fn terms(name: &str, accounts: &[Vec<NumberedKey>]) -> Bytes {
+    codec::encode(&(name, accounts))
+}
+
+/// What enrolling a payer has written.
+pub struct EnrolledPayer {
+    /// The public file, for all members.
+    pub file: PathBuf,
+    /// For each account, the key to pay with. Its spares lie beside it.
+    pub keys: Vec<PathBuf>,
+}
+
+/// Makes the keys of a payer in `folder`, and writes their public half to `exchange`. With several
+/// `accounts`, each has a folder of its own in there.
+pub fn enrol_payer(
+    folder: &Path,
+    exchange: &Path,
+    name: &str,
+    accounts: u16,
+    spares: u8,
+) -> Result<EnrolledPayer, FileError> {
+    if !is_name(name) {
+        let remedy = "use 1 to 40 letters, digits, - and _";
+        return Err(FileError::new(exchange, format!("{name:?} is no name for a payer"), remedy));
+    }
+    let file = exchange.join(format!("{name}.payer"));
+    if file.try_exists().map_err(|error| cannot_write(&file, error))? {
+        let remedy = "choose another name; one payer can have several --accounts";
+        return Err(FileError::new(&file, "that name is taken", remedy));
+    }
+    let secrets = Vec::from_iter((0..accounts).map(|_| AccountKeys::new(spares, &mut rand::rng())));
+    let write = |(place, keys): (usize, &AccountKeys)| match accounts {
+        1 => keys.write(folder),
+        _ => keys.write(&folder.join(format!("account-{place}"))),
+    };
+    let keys = secrets.iter().enumerate().map(write).collect::<Result<_, _>>()?;
+
+    let terms = terms(name, &Vec::from_iter(secrets.iter().map(AccountKeys::public)));
+    let entry = |keys: &AccountKeys| {
+        let signer = PrivateKey::decode(keys.first().secret.to_vec());
+        let signature = signer.expect("any 32 bytes are an Ed25519 seed").sign(NAMESPACE, &terms);
+        let signature = signature.encode()[..].try_into().expect("a signature is 64 bytes");
+        AccountEntry { signature, key: keys.public() }
+    };
+    let text = toml::to_string(&PayerFile { account: secrets.iter().map(entry).collect() });
+    write_file(&file, text.map_err(|error| cannot_write(&file, error))?)?;
+    Ok(EnrolledPayer { file, keys })
+}
+
+/// The payers whose files are in `exchange`. Accounts are numbered in the order of their payers' names,
+/// so all who have the same files get the same list.
+pub fn gather_payers(exchange: &Path) -> Result<Payers, FileError> {
+    let mut by_name = BTreeMap::new();
+    for path in files_in(exchange, "payer")? {
+        let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let accounts = load(&path, &name)?;
+        if let Some((twin, _)) = by_name.insert(name.to_ascii_lowercase(), (name, accounts)) {
+            let problem = format!("payees could take it for {twin}");
+            return Err(FileError::new(&path, problem, ASK_AGAIN));
+        }
+    }
+    let accounts = by_name
+        .into_values()
+        .flat_map(|(name, accounts)| accounts.into_iter().map(move |keys| (name.clone(), keys)));
+    let payer = |(number, (name, keys))| Payer { account: Account(number), name, keys };
+    let list = Vec::from_iter((0..=Payers::MAX_ACCOUNTS).zip(accounts).map(payer));
+    Payers::new(list.clone()).map_err(|error| {
+        let name = list.get(usize::from(error.account().0)).map_or("", |payer| &payer.name);
+        FileError::new(&exchange.join(format!("{name}.payer")), error, ASK_AGAIN)
+    })
+}
+
+/// The keys of each account in the file of the payer `name`, if it has signed them.
+fn load(path: &Path, name: &str) -> Result<Vec<Vec<NumberedKey>>, FileError> {
+    let PayerFile { account: entries } =
+        read_toml(path, ASK_AGAIN).map_err(|it| FileError { remedy: ASK_AGAIN.into(), ..it })?;
+    let accounts = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
+    let terms = terms(name, &accounts);
+    let is_signed = |entry: &AccountEntry| {
+        let key = entry.key.first().and_then(|key| PublicKey::decode(key.public.0.to_vec()).ok());
+        let signature = Signature::decode(entry.signature.to_vec()).ok();
+        key.zip(signature).is_some_and(|(key, it)| key.verify(NAMESPACE, &terms, &it))
+    };
+    if entries.is_empty() || !entries.iter().all(is_signed) {
+        let problem = "it is not signed by its own keys, or was changed or renamed since";
+        return Err(FileError::new(path, problem, ASK_AGAIN));
+    }
+    Ok(accounts)
+}

@@ -1,0 +1,111 @@
+//! Writing payers' keys, and giving a cluster file its list of payers (rule X1).
+
+use std::path::{Path, PathBuf};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use serde::Serialize;
+use tidelog_core::{
+    Account, Cluster, FileError, Hasher, KeyNumber, NumberedKey, Payer, PayerKey, Payers,
+    PayersError, Verifier, read_text,
+};
+
+use super::folder::{cannot_write, write_file};
+use crate::config::write_secret;
+
+/// The key that a payer's gateways use until it is lost or stolen.
+pub const PAYER_KEY_FILE: &str = "payer.key";
+
+/// The secret keys of one account, by rising number.
+pub struct AccountKeys(Vec<PayerKey>);
+
+impl AccountKeys {
+    /// A key to use, and `spares` more.
+    pub fn new(spares: u8, rng: &mut impl rand::CryptoRng) -> Self {
+        Self((0..=spares).map(|_| PayerKey { secret: rng.random() }).collect())
+    }
+
+    /// The one with number 0.
+    pub fn first(&self) -> &PayerKey {
+        &self.0[0]
+    }
+
+    /// Their public halves.
+    pub fn public(&self) -> Vec<NumberedKey> {
+        let public = |(number, key): (u16, &PayerKey)| NumberedKey {
+            number: KeyNumber(number),
+            public: key.public(),
+        };
+        (0..).zip(&self.0).map(public).collect()
+    }
+
+    /// Writes [`PAYER_KEY_FILE`], `spare-1.key` and so on, and returns the path of the first. It
+    /// replaces no file.
+    pub fn write(&self, folder: &Path) -> Result<PathBuf, FileError> {
+        let path = folder.join(PAYER_KEY_FILE);
+        write_secret(&path, self.first())?;
+        for (number, key) in self.0.iter().enumerate().skip(1) {
+            write_secret(&folder.join(format!("spare-{number}.key")), key)?;
+        }
+        Ok(path)
+    }
+}
+
+/// Payers whose keys were all made in one place: for trials, tests and the lab. Payer I is called
+/// `payer-I`, and has account I, with one spare key.
+pub struct DealtPayers {
+    keys: Vec<AccountKeys>,
+    list: Payers,
+}
+
+impl DealtPayers {
+    /// The keys follow from `seed` alone, so whoever knows it holds them all.
+    pub fn new(count: u16, seed: [u8; 32]) -> Result<Self, PayersError> {
+        // The same seed may deal the validators' keys.
+        let seed = Hasher::new(b"tidelog/dealt-payers/").bytes(&seed).finish();
+        let mut rng = ChaCha20Rng::from_seed(seed.0);
+        let keys = Vec::from_iter((0..count).map(|_| AccountKeys::new(1, &mut rng)));
+        let payer = |(number, keys): (u16, &AccountKeys)| Payer {
+            account: Account(number),
+            name: format!("payer-{number}"),
+            keys: keys.public(),
+        };
+        Ok(Self { list: Payers::new((0..).zip(&keys).map(payer))?, keys })
+    }
+
+    /// What the cluster's rules must list.
+    pub fn list(&self) -> Payers {
+        self.list.clone()
+    }
+
+    /// Writes the keys of `account` into `folder`, and returns the path of the one to pay with.
+    ///
+    /// # Panics
+    /// If that account was not dealt.
+    pub fn write(&self, account: Account, folder: &Path) -> Result<PathBuf, FileError> {
+        self.keys[usize::from(account.0)].write(folder)
+    }
+}
+
+/// Adds `payers` to the end of a cluster file that lists none. A file that already lists just those is
+/// left as it is. Any other list is final, since blocks depend on it.
+pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError> {
+    #[derive(Serialize)]
+    struct Addition<'a> {
+        payer: &'a Payers,
+    }
+
+    let cluster = Cluster::load(cluster_file)?;
+    let listed = &cluster.committee.rules().payers;
+    if listed == payers {
+        return Ok(());
+    }
+    if !listed.is_empty() {
+        let remedy = "use that list, or begin again from a copy of the file that has none";
+        return Err(FileError::new(cluster_file, "it already lists other payers", remedy));
+    }
+    let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;
+    let addition = toml::to_string(&Addition { payer: payers })
+        .map_err(|error| cannot_write(cluster_file, error))?;
+    write_file(cluster_file, format!("{text}\n{addition}"))
+}
