@@ -14,24 +14,42 @@ use std::net::SocketAddr;
 use pair::{DIALER, End, GENEROUS, LISTENER, config, key, listen};
 use tidelog_fuzz::{Edit, RUNTIME, bend};
 use tidelog_net::pacing::Stamp;
-use tidelog_net::{Event, Limits, MAX_BULLETIN_BYTES, WIRE_VERSION};
+use tidelog_net::{Event, Limits, MAX_BULLETIN_BYTES, WIRE_VERSIONS};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const LIMITS: Limits = Limits { message_bytes: 300, ..GENEROUS };
-/// The hello up to and including its channel. Any digest of quotas and process id may follow.
-const FIXED_BYTES: usize = 39;
-const HELLO_BYTES: usize = 79;
+
+fn hello() -> Vec<u8> {
+    let version = WIRE_VERSIONS.end().to_be_bytes();
+    [&b"TLOG"[..], &version, &[1; 32], &[0], &[0, 75], &version, &[0; 72], &[2]].concat()
+}
+
+/// The channel and the frames in `sent`, unless its hello is refused or has other payers.
+fn after_hello(sent: &[u8]) -> Option<(u8, &[u8])> {
+    let (fixed, _) = sent.split_first_chunk::<116>()?;
+    let number = |at: usize| u16::from_be_bytes([fixed[at], fixed[at + 1]]);
+    let (highest, channel, length, lowest) = (number(4), fixed[38], number(39), number(41));
+    let is_welcome = fixed[..4] == *b"TLOG"
+        && lowest.max(*WIRE_VERSIONS.start()) <= highest.min(*WIRE_VERSIONS.end())
+        && fixed[6..38] == [1; 32]
+        && channel < 3
+        && (75..=1024).contains(&length)
+        && (fixed[83..115] == [0; 32] || channel == 2)
+        && fixed[115] < 3;
+    Some((channel, sent.get(41 + usize::from(length)..)?)).filter(|_| is_welcome)
+}
 
 fn messages_in(channel: u8, mut rest: &[u8]) -> Vec<&[u8]> {
     let mut messages = Vec::new();
     while let Some((word, after)) = rest.split_first_chunk() {
         let word = u32::from_be_bytes(*word);
-        let length = (word << 2 >> 2) as usize;
-        let (is_message, fits) = match (word >> 30, channel) {
+        let length = (word << 3 >> 3) as usize;
+        let (is_message, fits) = match (word >> 29, channel) {
             (0, _) | (3, 2) => (true, length <= LIMITS.message_bytes),
             (1, 0) => (false, length == Stamp::BYTES),
             (2, _) => (false, length <= MAX_BULLETIN_BYTES),
+            (4, 0) => (false, length == 1 && after.first().is_some_and(|pin| *pin < 3)),
             _ => break,
         };
         let Some((body, after)) = after.split_at_checked(length).filter(|_| fits) else { break };
@@ -54,8 +72,7 @@ async fn say(address: SocketAddr, bytes: &[u8]) -> std::io::Result<()> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
-    let hello = [&b"TLOG"[..], &WIRE_VERSION.to_be_bytes(), &[1; 32], &[0], &[0; 40]].concat();
-    let sent = [&bend(&hello, input.0.as_slice()), input.1].concat();
+    let sent = [&bend(&hello(), input.0.as_slice()), input.1].concat();
     let End { mut ordering, mut bulk, .. } = RUNTIME.block_on(async {
         let (socket, address) = listen().await;
         let listener = End::on(socket, config(LISTENER, address, LIMITS));
@@ -68,10 +85,6 @@ libfuzzer_sys::fuzz_target!(|input: (Option<Edit>, &[u8])| {
         Event::Message { bytes, .. } => Some(bytes),
         Event::Connected { .. } | Event::Uploaded { .. } => None,
     });
-    let greeted = sent.starts_with(&hello[..FIXED_BYTES - 1])
-        && sent.len() >= HELLO_BYTES
-        && sent.get(FIXED_BYTES - 1).is_some_and(|channel| *channel < 3);
-    let expected =
-        if greeted { messages_in(sent[FIXED_BYTES - 1], &sent[HELLO_BYTES..]) } else { Vec::new() };
+    let expected = after_hello(&sent).map_or(Vec::new(), |(channel, rest)| messages_in(channel, rest));
     assert_eq!(Vec::from_iter(delivered), expected);
 });

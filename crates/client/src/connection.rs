@@ -6,12 +6,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http_body_util::BodyExt;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_core::ValidatorId;
-use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tonic::body::Body;
@@ -24,12 +23,13 @@ use tower::util::MapResponse;
 use tower::{BoxError, ServiceExt, service_fn};
 
 use crate::Error;
+use crate::dialer::Dialer;
 use crate::tls::{Identity, Tls, server_name};
 use crate::trust::Trust;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const PING_EVERY: Duration = Duration::from_secs(5);
-/// Long, because a ping queues behind receipts on a link that may have just collapsed.
+/// Long, because a ping queues behind receipts on a link that may have just collapsed. A TLS
+/// handshake gets as long.
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 /// Enough to fill 100 Mbps across an ocean.
 const WINDOW_BYTES: u32 = 4 << 20;
@@ -105,6 +105,7 @@ pub(crate) struct Connection {
     endpoint: Endpoint,
     /// Where to connect to, or why the address is of no use.
     uri: Result<Uri, String>,
+    dialer: Dialer,
     tls: Option<Tls>,
     bearer: Bearer,
     shared: OnceLock<Stub>,
@@ -172,8 +173,17 @@ impl Connection {
         }
         let token = token.map(|token| format!("Bearer {token}").parse());
         let token = token.transpose().map_err(|_| wrong(&"the token is not one line of ASCII"))?;
-        let (shared, sent_bytes, received_bytes) = Default::default();
-        Ok(Self { endpoint, uri, tls, bearer: Bearer(token), shared, sent_bytes, received_bytes })
+        let (dialer, shared, sent_bytes, received_bytes) = Default::default();
+        Ok(Self {
+            endpoint,
+            uri,
+            dialer,
+            tls,
+            bearer: Bearer(token),
+            shared,
+            sent_bytes,
+            received_bytes,
+        })
     }
 
     /// The same way, without the lasting connection. Its traffic is counted together with this one's.
@@ -201,23 +211,21 @@ impl Connection {
 
     /// A stub on a connection of its own, which closes with it.
     pub fn transient(&self) -> Stub {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let (sent, received) = (self.sent_bytes.clone(), self.received_bytes.clone());
-        let (uri, tls) = (self.uri.clone(), self.tls.clone());
-        let tcp = service_fn(move |_: Uri| {
-            let (tcp, uri) = (tcp.clone(), uri.clone());
-            async move { Ok::<_, BoxError>(tcp.oneshot(uri?).await?) }
-        });
-        let connector = tcp.and_then(move |socket: TokioIo<TcpStream>| async move {
-            let socket = InspectReader::new(socket.into_inner(), add_lengths_to(received));
-            let socket = InspectWriter::new(socket, add_lengths_to(sent));
-            Ok::<_, BoxError>(TokioIo::new(match tls {
-                Some(tls) => Either::Left(tls.connect(socket).await?),
-                None => Either::Right(socket),
-            }))
+        let way = (self.dialer.clone(), self.uri.clone(), self.tls.clone(), sent, received);
+        let connector = service_fn(move |_: Uri| {
+            let (dialer, uri, tls, sent, received) = way.clone();
+            async move {
+                let (socket, mut probation) = dialer.connect(uri?).await?;
+                let socket = InspectReader::new(socket, add_lengths_to(received));
+                let socket = InspectWriter::new(socket, add_lengths_to(sent));
+                let socket = match tls {
+                    Some(tls) => Either::Left(timeout(PING_TIMEOUT, tls.connect(socket)).await??),
+                    None => Either::Right(socket),
+                };
+                let socket = InspectReader::new(socket, move |it: &[u8]| probation.on_read(it));
+                Ok::<_, BoxError>(TokioIo::new(socket))
+            }
         });
         let channel =
             self.endpoint.connect_with_connector_lazy(connector).map_response(metered as Meter);

@@ -37,6 +37,7 @@ mod client;
 mod connection;
 mod counting;
 mod detour;
+mod dialer;
 mod driver;
 mod entries;
 mod error;

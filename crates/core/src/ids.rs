@@ -39,8 +39,12 @@ macro_rules! number {
 }
 
 number! {
-    /// A validator's place in the committee, from 0. It also names its lane and its chunk.
+    /// A seat: a place in the committee, from 0. It has one vote, one lane and one chunk of each batch.
     ValidatorId(u16)
+}
+number! {
+    /// A validator or a mirror, whichever seat and keys it has (rule J2). It is never reused.
+    NodeId(u16)
 }
 number! {
     /// A batch's place in the log, from 0.
@@ -75,6 +79,13 @@ impl ValidatorId {
     /// For tables with one entry a validator.
     pub fn index(self) -> usize {
         usize::from(self.0)
+    }
+}
+
+impl NodeId {
+    /// The node that holds `seat` when a cluster is founded.
+    pub fn founder(seat: ValidatorId) -> Self {
+        Self(seat.0)
     }
 }
 

@@ -24,8 +24,6 @@ pub struct Bulletin {
 
 #[derive(Default)]
 pub(crate) struct Bulletins {
-    /// The last that this validator posted, with which every new connection begins.
-    pub posted: Mutex<Option<Bytes>>,
     pub unsent: Mutex<Option<Bytes>>,
     pub newest: Mutex<Option<Bulletin>>,
 }

@@ -70,7 +70,7 @@ impl<T> Index<Channel> for PerChannel<T> {
 
 /// What one peer may cost on one channel. A peer that is over an inbound budget is not read from
 /// until it is within it again, so TCP makes it wait and nothing is lost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
     /// The largest message. A peer that announces a larger one is disconnected.
     pub message_bytes: usize,

@@ -17,7 +17,7 @@ use crate::handshake::Established;
 use crate::link::Link;
 use crate::pacing::Stamp;
 use crate::padding::{FRAMING, Padding};
-use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES};
+use crate::{Bulletin, Channel, Event, FlushFirst, MAX_BULLETIN_BYTES, Pin};
 
 /// A connection is dead after this many heartbeat intervals without a byte. A live one receives
 /// something in every two.
@@ -55,7 +55,9 @@ impl Drop for Connection<'_> {
 }
 
 /// Carries `link`'s messages over `stream` until it fails.
-pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Established) {
+pub(crate) async fn carry(link: &Link, established: Established) {
+    let Established { mut stream, hello, said, handshake, .. } = established;
+    link.on_hello(hello);
     *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
@@ -63,6 +65,7 @@ pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Es
         bulletin.is_outdated = true;
     }
     link.queue.open();
+    link.local.heard_news.notify_one();
     repeat_bulletin(link);
     let connection = Connection { link, paused: AtomicBool::new(false) };
     let (reader, writer) = tokio::io::split(stream);
@@ -70,6 +73,7 @@ pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Es
         Err(end) = connection.read(reader) => end,
         Err(end) = connection.write(FlushFirst(writer)) => end,
         end = connection.watch(handshake) => end,
+        never = announce_pins(link, said) => match never {},
         () = link.queue.abandoned() => End::Abandoned,
     };
     tracing::debug!(peer = %link.peer, channel = link.channel.name(), "connection ended: {end}");
@@ -78,14 +82,31 @@ pub(crate) async fn carry(link: &Link, Established { mut stream, handshake }: Es
 /// Two processes with one key take the connection from each other, and one of them may never hold it
 /// when a bulletin is posted. Only bulletins tell it of the other (rule M7).
 fn repeat_bulletin(link: &Link) {
-    if let Some(posted) = link.bulletins.posted.lock().clone() {
+    let posted = link.local.posted.lock().clone();
+    if let Some(posted) = posted.filter(|_| link.channel == Channel::Control) {
         *link.bulletins.unsent.lock() = Some(posted);
         link.queue.push_now(Kind::Message, Bytes::new());
     }
 }
 
+/// Tells the peer of each pin beyond the one that this node `said` in its hello. Ordering messages are
+/// dropped until the payers are in force, so both ends then treat the connection as new (rule M8).
+async fn announce_pins(link: &Link, mut said: Pin) -> Infallible {
+    let mut ours = link.local.hello.subscribe();
+    while link.channel == Channel::Control
+        && let Ok(pin) = ours.wait_for(|it| it.pin > said).await.map(|it| it.pin)
+    {
+        said = pin;
+        link.queue.push_now(Kind::Pin, vec![pin as u8].into());
+        if pin == Pin::InForce {
+            link.deliver(Event::Connected { peer: link.peer, channel: link.channel }, None);
+        }
+    }
+    std::future::pending().await
+}
+
 fn reset_pacing(link: &Link) {
-    link.pacer.with(|pacing, _| match link.channel {
+    link.local.pacer.with(|pacing, _| match link.channel {
         Channel::Control => pacing.reset_path(link.peer),
         Channel::Chunks => pacing.reset_chunks(link.peer),
         Channel::Bulk => pacing.reset_bulk(link.peer),
@@ -94,17 +115,19 @@ fn reset_pacing(link: &Link) {
 
 impl Connection<'_> {
     async fn read(&self, mut reader: impl AsyncRead + Unpin) -> Result<Infallible, End> {
-        let Link { peer, channel, ref pacer, .. } = *self.link;
+        let Link { peer, channel, ref local, .. } = *self.link;
+        let pacer = &local.pacer;
         let room = self.paused(self.link.admit(0, 0)).await?;
-        self.link.inbox.push(Event::Connected { peer, channel }, Some(room));
+        self.link.deliver(Event::Connected { peer, channel }, Some(room));
         let mut padding = Padding::new(self.received());
         loop {
-            let (kind, length) = Kind::parse(reader.read_u32().await?);
+            let (kind, length) = Kind::parse(reader.read_u32().await?).ok_or(End::Misplaced)?;
             let limit = match (kind, channel) {
                 (Kind::Message, _) | (Kind::Part, Channel::Bulk) => self.link.limits.message_bytes,
                 (Kind::Bulletin, _) => MAX_BULLETIN_BYTES,
                 (Kind::Stamp, Channel::Control) => Stamp::BYTES,
-                (Kind::Stamp | Kind::Part, _) => return Err(End::Misplaced),
+                (Kind::Pin, Channel::Control) => 1,
+                (Kind::Stamp | Kind::Part | Kind::Pin, _) => return Err(End::Misplaced),
             };
             if length > limit {
                 return Err(End::Oversized(length));
@@ -122,14 +145,14 @@ impl Connection<'_> {
                     pacer.with(|it, now| it.on_received(now, peer, bytes, channel, is_complete))
                 }
                 Kind::Part => pacer.with(|it, now| it.on_part(now, peer, bytes)),
-                Kind::Stamp | Kind::Bulletin => {}
+                Kind::Stamp | Kind::Bulletin | Kind::Pin => {}
             };
             let bytes = self.read_body(&mut reader, length, &mut padding, count).await?;
             match kind {
                 Kind::Message | Kind::Part if length == 0 => {}
                 Kind::Message | Kind::Part => {
                     self.link.meter.messages_received.fetch_add(1, Relaxed);
-                    self.link.inbox.push(Event::Message { peer, channel, bytes }, Some(room));
+                    self.link.deliver(Event::Message { peer, channel, bytes }, Some(room));
                     if kind == Kind::Part {
                         pacer.wake();
                     }
@@ -138,6 +161,12 @@ impl Connection<'_> {
                     let stamp = Stamp::decode(bytes[..].try_into().map_err(|_| End::Misplaced)?);
                     if pacer.with(|it, now| it.on_stamp(now, peer, stamp)) {
                         pacer.wake();
+                    }
+                }
+                Kind::Pin => {
+                    let pin = bytes.first().copied().and_then(Pin::from_byte);
+                    if self.link.on_pin(pin.ok_or(End::Misplaced)?) {
+                        self.link.deliver(Event::Connected { peer, channel }, Some(room));
                     }
                 }
                 Kind::Bulletin => {
@@ -185,7 +214,8 @@ impl Connection<'_> {
     }
 
     async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> Result<Infallible, End> {
-        let Link { peer, channel, ref pacer, ref queue, .. } = *self.link;
+        let Link { peer, channel, ref local, ref queue, .. } = *self.link;
+        let pacer = &local.pacer;
         loop {
             queue.due().await;
             if channel != Channel::Bulk {

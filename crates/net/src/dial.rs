@@ -17,7 +17,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::connection::carry;
-use crate::handshake::{Established, Failure, HANDSHAKE_TIME, Identity};
+use crate::handshake::{Established, HANDSHAKE_TIME, Identity};
+use crate::hello::Failure;
 use crate::link::Link;
 use crate::tcp::limit_silence;
 use crate::{Channel, PerChannel};
@@ -35,6 +36,8 @@ const KNOCK_TIME: Duration = Duration::from_millis(200);
 const SILENT_PARTS: u32 = 5;
 /// The most that a handshake's time grows to.
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3600);
+/// How often the head start of the addresses that are no [`Suspects`] doubles at most.
+const HEAD_START_DOUBLINGS: u32 = 3;
 
 pub(crate) struct Dialer {
     pub identity: Arc<Identity>,
@@ -43,14 +46,15 @@ pub(crate) struct Dialer {
 
 impl Dialer {
     pub async fn run(self: Arc<Self>, mut address: watch::Receiver<String>) {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut suspects) = (Backoff::default(), Suspects::default());
         loop {
             let name = address.borrow_and_update().clone();
             let mut others = JoinSet::new();
             let session = async {
                 // Only this channel looks the name up, so a peer whose name server is slow ties up
                 // one thread at most.
-                let (control, found) = self.connect(Channel::Control, &*name, &mut backoff).await;
+                let (control, found) =
+                    self.connect(Channel::Control, &*name, &mut backoff, &mut suspects).await;
                 others.spawn(self.clone().keep(Channel::Chunks, found));
                 others.spawn(self.clone().keep(Channel::Bulk, found));
                 carry(&self.links[Channel::Control], control).await;
@@ -64,9 +68,9 @@ impl Dialer {
     }
 
     async fn keep(self: Arc<Self>, channel: Channel, address: SocketAddr) {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut suspects) = (Backoff::default(), Suspects::default());
         loop {
-            let (stream, _) = self.connect(channel, address, &mut backoff).await;
+            let (stream, _) = self.connect(channel, address, &mut backoff, &mut suspects).await;
             carry(&self.links[channel], stream).await;
         }
     }
@@ -76,12 +80,13 @@ impl Dialer {
         channel: Channel,
         address: impl ToSocketAddrs + Copy + std::fmt::Display,
         backoff: &mut Backoff,
+        suspects: &mut Suspects,
     ) -> (Established, SocketAddr) {
         let (link, mut handshake_time) = (&self.links[channel], HANDSHAKE_TIME);
         loop {
             backoff.wait().await;
             // Boxed, so that the handshake's large state is freed once it is over.
-            match Box::pin(self.attempt(link, address, &mut handshake_time)).await {
+            match Box::pin(self.attempt(link, address, &mut handshake_time, suspects)).await {
                 Ok(connected) => return connected,
                 Err(Failure::Mismatch(_, mismatch)) => link.report(mismatch),
                 Err(Failure::Io(error)) => {
@@ -97,19 +102,68 @@ impl Dialer {
         link: &Link,
         address: impl ToSocketAddrs + Copy,
         handshake_time: &mut Duration,
+        suspects: &mut Suspects,
     ) -> Result<(Established, SocketAddr), Failure> {
-        let tcp = first_to_answer(address, TcpStream::connect).await?;
-        let found = tcp.peer_addr()?;
+        let (found, tcp) = suspects.connect(address, TcpStream::connect).await?;
         limit_silence(&tcp, *handshake_time / SILENT_PARTS)?;
         let dialed = timeout(*handshake_time, self.identity.dial(link.peer, link.channel, tcp));
         let dialed = dialed.await.unwrap_or_else(|late| Err(io::Error::from(late).into()));
         if matches!(&dialed, Err(Failure::Io(error)) if error.kind() == io::ErrorKind::TimedOut) {
             *handshake_time = LONGEST_HANDSHAKE.min(2 * *handshake_time);
         }
-        let (introduction, stream) = dialed?;
-        let handshake = introduction.began.elapsed();
-        link.on_hello(self.identity.quotas, introduction);
-        Ok((Established { stream, handshake }, found))
+        let established = dialed?;
+        suspects.acquit(found);
+        link.on_handshake(&established);
+        Ok((established, found))
+    }
+}
+
+/// The addresses of a name that have taken a connection, and then finished no handshake. A forwarder
+/// without a backend does that, and would always answer before the address at which the peer is.
+#[derive(Default)]
+struct Suspects {
+    addresses: Vec<SocketAddr>,
+    /// How often the other addresses have used up their head start since the last handshake.
+    timeouts: u32,
+}
+
+impl Suspects {
+    /// Connects to an address of `name`, which is a suspect until it is acquitted. Those that are none
+    /// yet get a head start, which doubles whenever it was not enough.
+    async fn connect<T, F: Future<Output = io::Result<T>>>(
+        &mut self,
+        name: impl ToSocketAddrs + Copy,
+        connect: impl Fn(SocketAddr) -> F,
+    ) -> io::Result<(SocketAddr, T)> {
+        let connect = |address| {
+            let connecting = connect(address);
+            async move { Ok((address, connecting.await?)) }
+        };
+        let mut connected = None;
+        if !self.addresses.is_empty() {
+            let mut others = Vec::from_iter(lookup_host(name).await?);
+            self.addresses.retain(|it| others.contains(it));
+            others.retain(|it| !self.addresses.contains(it));
+            let head_start = LONGEST_WAIT * (1 << self.timeouts.min(HEAD_START_DOUBLINGS));
+            match timeout(head_start, first_to_answer(&others[..], connect)).await {
+                Ok(outcome) => connected = outcome.ok(),
+                Err(_) => self.timeouts = self.timeouts.saturating_add(1),
+            }
+        }
+        let (address, connection) = match connected {
+            Some(connected) => connected,
+            None => {
+                self.addresses.clear();
+                first_to_answer(name, connect).await?
+            }
+        };
+        self.addresses.push(address);
+        Ok((address, connection))
+    }
+
+    fn acquit(&mut self, address: SocketAddr) {
+        self.addresses.retain(|it| *it != address);
+        self.timeouts = 0;
     }
 }
 
@@ -207,6 +261,41 @@ mod tests {
             if is_away.replace(false) { std::future::pending().await } else { Ok(()) }
         };
         first_to_answer(PEER, returning).await.unwrap();
+    }
+
+    /// How long it takes until the peer is reached, at the last of three addresses, whose answer takes
+    /// `round_trip`. The first is dead, and the second takes every connection and hangs up.
+    async fn time_to_pass_a_forwarder(round_trip: Duration) -> Duration {
+        let name = [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let connect = async |address: SocketAddr| {
+            sleep([LONGEST_HANDSHAKE, Duration::ZERO, round_trip][address.port() as usize - 1])
+                .await;
+            Ok(())
+        };
+        let (mut suspects, began) = (Suspects::default(), Instant::now());
+        while suspects.connect(&name[..], connect).await.unwrap().0 != name[2] {
+            assert!(began.elapsed() < Duration::from_secs(60), "the peer is never reached");
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_reached_though_an_earlier_address_of_its_name_accepts_and_hangs_up() {
+        assert!(time_to_pass_a_forwarder(Duration::from_millis(50)).await < LONGEST_WAIT);
+        assert!(time_to_pass_a_forwarder(2 * LONGEST_WAIT).await < 5 * CONNECT_TIME);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_failed_one_handshake_is_soon_tried_again_if_the_other_is_dead() {
+        let name = [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let connect = async |address| {
+            if address == name[0] { Ok(()) } else { std::future::pending().await }
+        };
+        let (mut suspects, began) = (Suspects::default(), Instant::now());
+        for _ in 0..2 {
+            assert_eq!(suspects.connect(&name[..], connect).await.unwrap().0, name[0]);
+        }
+        assert_eq!(began.elapsed(), LONGEST_WAIT);
     }
 
     /// The link comes back for one second, and the kernel repeats a SYN once a second,

@@ -48,7 +48,7 @@ impl<W: AsyncWrite + Unpin> AsyncWrite for FlushFirst<W> {
 #[cfg(test)]
 mod tests {
     use ed25519_dalek::SigningKey;
-    use tidelog_core::ValidatorId;
+    use tidelog_core::NodeId;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio_rustls::TlsAcceptor;
 
@@ -58,7 +58,7 @@ mod tests {
     #[tokio::test]
     async fn key_updates_from_a_peer_that_does_not_read_do_not_pile_up() {
         let key = SigningKey::from_bytes(&[1; 32]);
-        let tls = Tls::new(&key, [(ValidatorId(0), key.verifying_key())].into_iter()).unwrap();
+        let tls = Tls::new(&key, [(NodeId(0), key.verifying_key())].into_iter()).unwrap();
         let (near, far) = tokio::io::duplex(4096);
         let (mut peer, mut server) = tokio::try_join!(
             tls.connector.connect("tidelog".try_into().unwrap(), far),

@@ -1,6 +1,6 @@
 //! What a connection carries: frames, each behind four bytes that give its kind and its length.
 
-/// The top two bits of those four bytes, big-endian.
+/// The top three bits of those four bytes, big-endian.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// A message that was sent at once. An empty one is a heartbeat.
@@ -11,9 +11,11 @@ pub(crate) enum Kind {
     Bulletin,
     /// A message that is part of an upload, and so has waited for credit.
     Part,
+    /// One byte: the sender has reached a later [`Pin`](crate::Pin) than its hello said.
+    Pin,
 }
 
-const LENGTH_BITS: u32 = 30;
+const LENGTH_BITS: u32 = 29;
 
 impl Kind {
     /// The four bytes before `body`, unless that is too long for any frame.
@@ -22,9 +24,10 @@ impl Kind {
         Some(((self as u32) << LENGTH_BITS | length).to_be_bytes())
     }
 
-    /// The kind and the length in a prefix.
-    pub fn parse(prefix: u32) -> (Self, usize) {
-        let kinds = [Self::Message, Self::Stamp, Self::Bulletin, Self::Part];
-        (kinds[(prefix >> LENGTH_BITS) as usize], (prefix % (1 << LENGTH_BITS)) as usize)
+    /// The kind and the length in a prefix, unless no wire version has that kind yet.
+    pub fn parse(prefix: u32) -> Option<(Self, usize)> {
+        let kinds = [Self::Message, Self::Stamp, Self::Bulletin, Self::Part, Self::Pin];
+        let kind = kinds.get((prefix >> LENGTH_BITS) as usize)?;
+        Some((*kind, (prefix % (1 << LENGTH_BITS)) as usize))
     }
 }

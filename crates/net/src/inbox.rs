@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::Channel;
@@ -20,14 +20,14 @@ pub enum Event {
     /// A new connection is up. Anything sent to this peer on this channel before may be lost.
     Connected {
         /// The other end.
-        peer: ValidatorId,
+        peer: NodeId,
         /// Which of the pair's connections.
         channel: Channel,
     },
     /// A peer sent a message.
     Message {
         /// The sender, as proven by TLS.
-        peer: ValidatorId,
+        peer: NodeId,
         /// The connection that it came on.
         channel: Channel,
         /// Never empty, and otherwise unchecked.
@@ -36,15 +36,20 @@ pub enum Event {
     /// All of an upload has been handed to the connection.
     Uploaded {
         /// Its receiver.
-        peer: ValidatorId,
+        peer: NodeId,
         /// Its tag.
         tag: u64,
     },
 }
 
-type Source = (ValidatorId, Channel);
+type Source = (NodeId, Channel);
 
 impl Event {
+    /// The peer that it is about.
+    pub fn peer(&self) -> NodeId {
+        self.source().0
+    }
+
     fn source(&self) -> Source {
         match *self {
             Self::Connected { peer, channel } | Self::Message { peer, channel, .. } => {
@@ -109,5 +114,12 @@ impl Queues {
         state.queues.entry(source).or_default().push_back((event, room));
         drop(state);
         self.arrived.notify_one();
+    }
+
+    /// Drops all that waits from `source`.
+    pub fn discard(&self, source: Source) {
+        let mut state = self.state.lock();
+        state.queues.remove(&source);
+        state.turns.retain(|it| *it != source);
     }
 }

@@ -5,23 +5,22 @@
 use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tidelog_core::{Digest, ValidatorId};
+use tidelog_core::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::bulletin::Bulletins;
 use crate::channel::MESSAGE_OVERHEAD;
-use crate::handshake::{Introduction, Mismatch};
-use crate::inbox::Queues;
+use crate::handshake::Established;
+use crate::hello::Mismatch;
+use crate::local::{Local, Route};
 use crate::outgoing::SendQueue;
-use crate::pacer::Pacer;
 use crate::processes::Processes;
 use crate::socket::Meter;
 use crate::tcp::Throttle;
-use crate::{Channel, Limits, RateLimiter};
+use crate::{Channel, Event, Hello, Limits, Pin, RateLimiter};
 
 /// A peer that has been quiet may send this much time's worth of its rates at once.
 const BURST: Duration = Duration::from_secs(2);
@@ -29,47 +28,50 @@ const BURST: Duration = Duration::from_secs(2);
 const WARNING_GAP: Duration = Duration::from_secs(60);
 
 pub(crate) struct Link {
-    pub peer: ValidatorId,
+    pub peer: NodeId,
     pub channel: Channel,
     pub limits: Limits,
     pub queue: SendQueue,
-    pub inbox: Arc<Queues>,
-    pub pacer: Arc<Pacer>,
+    pub route: Route,
+    pub local: Arc<Local>,
     pub throttle: Mutex<Throttle>,
     pub meter: Arc<Meter>,
     pub bulletins: Bulletins,
-    /// Whether the peer's last hello had other quotas than this validator's.
-    pub quota_differs: AtomicBool,
+    /// What the peer has said on its latest connection.
+    pub heard: Mutex<Option<Hello>>,
     pub processes: Mutex<Processes>,
     /// One permit for each byte that may still be put in the inbox.
     room: Arc<Semaphore>,
     rate: RateLimiter,
     warnings: RateLimiter,
+    /// Held during a delivery, so that none follows the retirement.
+    is_retired: Mutex<bool>,
 }
 
 impl Link {
     pub fn new(
-        peer: ValidatorId,
+        peer: NodeId,
         channel: Channel,
         limits: Limits,
-        inbox: Arc<Queues>,
-        pacer: Arc<Pacer>,
+        route: Route,
+        local: Arc<Local>,
     ) -> Self {
         Self {
             peer,
             channel,
             limits,
             queue: SendQueue::new(limits.queued_bytes),
-            inbox,
-            pacer,
+            route,
+            local,
             throttle: Mutex::default(),
             meter: Arc::default(),
             bulletins: Bulletins::default(),
-            quota_differs: AtomicBool::new(false),
+            heard: Mutex::default(),
             processes: Mutex::default(),
             room: Arc::new(Semaphore::new(limits.unprocessed_bytes as usize)),
             rate: RateLimiter::new(BURST + limits.time_for(limits.burst_bytes)),
             warnings: RateLimiter::new(Duration::ZERO),
+            is_retired: Mutex::new(false),
         }
     }
 
@@ -91,25 +93,62 @@ impl Link {
         self.warn(format_args!("cannot talk to a peer: {mismatch}"));
     }
 
-    /// Takes note of what the peer has said on a new connection.
-    pub fn on_hello(
-        &self,
-        our_quotas: Digest,
-        Introduction { quotas, process, began }: Introduction,
-    ) {
-        self.compare_quotas(our_quotas, quotas);
-        self.processes.lock().on_hello(process, began, Instant::now());
+    /// Takes note of a handshake, also of one whose connection is then not used.
+    pub fn on_handshake(&self, Established { process, began, .. }: &Established) {
+        self.processes.lock().on_hello(*process, *began, Instant::now());
     }
 
-    /// Quotas set the largest message and batch, so peers that differ may refuse each other's.
-    fn compare_quotas(&self, ours: Digest, theirs: Digest) {
-        self.quota_differs.store(ours != theirs, Relaxed);
-        if ours != theirs && self.channel == Channel::Control {
+    /// Takes note of what the peer has said on the connection that is used from now on.
+    pub fn on_hello(&self, theirs: Hello) {
+        // Quotas set the largest message and batch, so peers that differ may refuse each other's.
+        let (quotas, payers) = {
+            let ours = self.local.hello.borrow();
+            (ours.quotas, ours.payers)
+        };
+        if self.channel == Channel::Control && theirs.payers != payers {
+            self.warn(format_args!(
+                "a peer has other payers than this node, with the fingerprint {} and not {payers}, so \
+                 neither counts the other's votes; make the payers the same in both cluster files",
+                theirs.payers
+            ));
+        } else if self.channel == Channel::Control && theirs.quotas != quotas {
             self.warn(
                 "a peer has other quotas than this validator; make `[rules.quota]` and each \
                  validator's `quota` the same in both cluster files",
             );
         }
+        *self.heard.lock() = Some(theirs);
+    }
+
+    /// The peer has reached `pin`. Says whether it has only now begun to order.
+    pub fn on_pin(&self, pin: Pin) -> bool {
+        let mut heard = self.heard.lock();
+        let has_risen = heard.as_mut().filter(|it| it.pin < pin).map(|it| it.pin = pin).is_some();
+        self.local.heard_news.notify_one();
+        has_risen && pin == Pin::InForce
+    }
+
+    /// Puts `event` in the inbox. An ordering message is dropped instead, unless this validator's payers
+    /// are in force and the peer has the same (rule M8).
+    pub fn deliver(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
+        if self.route == Route::Ordering && matches!(event, Event::Message { .. }) {
+            let theirs = self.heard.lock().as_ref().map(|it| it.payers);
+            let ours = self.local.hello.borrow();
+            if ours.pin != Pin::InForce || theirs != Some(ours.payers) {
+                return;
+            }
+        }
+        let is_retired = self.is_retired.lock();
+        if !*is_retired {
+            self.local.inbox(self.route).push(event, room);
+        }
+    }
+
+    /// From now on nothing is delivered, not even what already waits in the inbox.
+    pub fn retire(&self) {
+        *self.is_retired.lock() = true;
+        self.local.inbox(self.route).discard((self.peer, self.channel));
+        self.queue.abandon();
     }
 
     fn warn(&self, warning: impl Display) {
@@ -123,7 +162,10 @@ impl Link {
 mod tests {
     use std::io::{Read, pipe};
 
+    use tidelog_core::Digest;
+
     use super::*;
+    use crate::hello::tests::hello;
 
     #[test]
     fn a_peer_that_keeps_giving_cause_for_warnings_gets_one() {
@@ -135,14 +177,20 @@ mod tests {
             burst_bytes: 0,
             messages_per_second: 1,
         };
-        let link =
-            Link::new(ValidatorId(1), Channel::Control, limits, Arc::default(), Pacer::new(4));
+        let link = Link::new(
+            NodeId(1),
+            Channel::Control,
+            limits,
+            Route::Ordering,
+            Local::new(hello(6..=6)),
+        );
         let (mut log, writer) = pipe().unwrap();
         let subscriber = tracing_subscriber::fmt().with_writer(Arc::new(writer)).finish();
         tracing::subscriber::with_default(subscriber, || {
             for version in 0..5 {
-                link.report(Mismatch::Version(version));
-                link.compare_quotas(Digest([1; 32]), Digest([2; 32]));
+                link.report(Mismatch::TooOld { theirs: version, ours: 6 });
+                link.on_hello(Hello { quotas: Digest::ZERO, ..hello(6..=6) });
+                link.on_hello(Hello { payers: Digest::ZERO, ..hello(6..=6) });
             }
         });
         let mut text = String::new();

@@ -1,4 +1,4 @@
-//! The peer port, which validators with lower ids dial, and which strangers can reach too.
+//! The peer port, which nodes with lower ids dial, and which strangers can reach too.
 //!
 //! A new connection is *pending* until its first TLS message has arrived. If that holds an
 //! [admission token](crate::token), the connection moves to a place that is kept for its
@@ -15,14 +15,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::connection::carry;
-use crate::handshake::{Caller, Established, Failure, HANDSHAKE_TIME, Identity};
+use crate::handshake::{Caller, Established, HANDSHAKE_TIME, Identity};
+use crate::hello::Failure;
 use crate::link::Link;
 use crate::token::Token;
 use crate::{Channel, PerChannel, RateLimiter};
@@ -40,23 +41,29 @@ const RECONNECT_GAP: Duration = Duration::from_millis(200);
 /// The pause after the system had no descriptor or memory for a new connection.
 const ACCEPT_PAUSE: Duration = Duration::from_secs(1);
 
-/// The most file descriptors that the mesh of `validators` holds, whatever peers and strangers do.
+/// The most file descriptors that the mesh of so many `nodes` holds, whatever peers and strangers do.
 ///
 /// A link has at most four sockets: its connection, a handshake, and one waiting to replace each.
 /// The rest are the listener and the callers that have proven nothing yet.
-pub fn max_descriptors(validators: usize) -> usize {
-    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * validators.saturating_sub(1)
+pub fn max_descriptors(nodes: usize) -> usize {
+    1 + PENDING_SOCKETS + 4 * Channel::ALL.len() * nodes.saturating_sub(1)
 }
 
 pub(crate) struct Listener {
-    identity: Arc<Identity>,
-    callers: BTreeMap<ValidatorId, PerChannel<Reservation>>,
+    expected: Mutex<Option<Arc<Expected>>>,
     strangers: RateLimiter,
+}
+
+/// The callers of one roster. A handshake keeps to the roster with which it began, so a key that is
+/// replaced meanwhile leads only to its own link, which is retired.
+pub(crate) struct Expected {
+    pub identity: Arc<Identity>,
+    pub callers: BTreeMap<NodeId, Arc<PerChannel<Reservation>>>,
 }
 
 /// The places kept for one validator and channel. If one is taken, a newcomer is dropped, and the
 /// validator dials again.
-struct Reservation {
+pub(crate) struct Reservation {
     link: Arc<Link>,
     admissions: Mutex<Admissions>,
     callers: mpsc::Sender<Box<Caller>>,
@@ -85,42 +92,33 @@ impl Admissions {
     }
 }
 
+impl Reservation {
+    /// Keeps a place for the peer that dials `link`, for as long as `tasks` run.
+    pub fn new(link: Arc<Link>, listener: &Arc<Listener>, tasks: &mut JoinSet<()>) -> Self {
+        let ((callers, waiting), (streams, arrivals)) = (mpsc::channel(1), mpsc::channel(1));
+        let (listener, carried) = (listener.clone(), link.clone());
+        // Boxed, so that a handshake's large state is held only while it runs.
+        tasks.spawn(serve_newest(waiting, move |caller| Box::pin(listener.clone().admit(caller))));
+        tasks.spawn(async move {
+            serve_newest(arrivals, |stream: Box<Established>| carry(&carried, *stream)).await
+        });
+        Self { link, admissions: Mutex::default(), callers, streams }
+    }
+}
+
 impl Listener {
-    /// Serves `port` in `tasks`, expecting peers to dial the links in `expected`.
-    pub fn open(
-        identity: Arc<Identity>,
-        expected: &[PerChannel<Arc<Link>>],
-        port: TcpListener,
-        tasks: &mut JoinSet<()>,
-    ) {
-        let (mut callers, mut queues) = (BTreeMap::new(), Vec::new());
-        for links in expected {
-            let reservations = PerChannel::from_fn(|channel| {
-                let link = links[channel].clone();
-                let ((callers, waiting), (streams, arrivals)) =
-                    (mpsc::channel(1), mpsc::channel(1));
-                queues.push((link.clone(), waiting, arrivals));
-                Reservation { link, admissions: Mutex::default(), callers, streams }
-            });
-            callers.insert(links[Channel::Control].peer, reservations);
-        }
-        let listener =
-            Arc::new(Self { identity, callers, strangers: RateLimiter::new(Duration::ZERO) });
-        for (link, waiting, arrivals) in queues {
-            let listener = listener.clone();
-            // Boxed, so that a handshake's large state is held only while it runs.
-            tasks.spawn(serve_newest(waiting, move |caller| {
-                Box::pin(listener.clone().admit(caller))
-            }));
-            tasks
-                .spawn(async move { serve_newest(arrivals, |stream| carry(&link, *stream)).await });
-        }
-        tasks.spawn(listener.accept(port));
+    /// It admits nobody until it is told whom to [`expect`](Self::expect).
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { expected: Mutex::default(), strangers: RateLimiter::new(Duration::ZERO) })
+    }
+
+    pub fn expect(&self, expected: Expected) {
+        *self.expected.lock() = Some(Arc::new(expected));
     }
 
     /// Accepts as fast as it can: a slower pace would let strangers fill the kernel's queue, which
     /// turns validators away too.
-    async fn accept(self: Arc<Self>, port: TcpListener) {
+    pub async fn accept(self: Arc<Self>, port: TcpListener) {
         let mut pending = Pending::default();
         loop {
             pending.make_room().await;
@@ -141,38 +139,42 @@ impl Listener {
         let Ok(Ok(caller)) = timeout(HANDSHAKE_TIME, Caller::hear(tcp)).await else {
             return tracing::debug!("turned a caller away: it did not begin a TLS handshake");
         };
-        let token = caller.token(&self.identity);
-        if let Some(reservation) = token.and_then(|token| self.redeem(&token)) {
+        let Some(expected) = self.expected.lock().clone() else { return };
+        if let Some(reservation) = expected.redeem(&caller) {
             let _ = reservation.callers.try_send(Box::new(caller));
         } else if self.strangers.try_spend(STRANGER_GAP) {
             _ = timeout(HANDSHAKE_TIME, Box::pin(self.admit(Box::new(caller)))).await;
         }
     }
 
-    fn redeem(&self, token: &Token) -> Option<&Reservation> {
-        let reservation = &self.callers.get(&token.dialer)?[token.channel];
-        reservation.admissions.lock().admit(token).then_some(reservation)
-    }
-
     /// Finishes the handshake, and hands the connection to its link. A caller in its own place
     /// needs no time limit, since it is in nobody's way and its next call displaces it.
     async fn admit(self: Arc<Self>, caller: Box<Caller>) {
-        match self.identity.answer(*caller).await {
-            Ok((peer, channel, introduction, stream)) => {
-                if let Some(reservations) = self.callers.get(&peer) {
-                    let stream = Established { stream, handshake: introduction.began.elapsed() };
-                    reservations[channel].admissions.lock().unfinished = None;
-                    reservations[channel].link.on_hello(self.identity.quotas, introduction);
-                    let _ = reservations[channel].streams.try_send(Box::new(stream));
+        let Some(expected) = self.expected.lock().clone() else { return };
+        match expected.identity.answer(*caller).await {
+            Ok(established) => {
+                if let Some(reservations) = expected.callers.get(&established.peer) {
+                    let reservation = &reservations[established.channel];
+                    reservation.admissions.lock().unfinished = None;
+                    reservation.link.on_handshake(&established);
+                    let _ = reservation.streams.try_send(Box::new(established));
                 }
             }
             Err(Failure::Mismatch(peer, mismatch)) => {
-                if let Some(reservations) = self.callers.get(&peer) {
+                if let Some(reservations) = expected.callers.get(&peer) {
                     reservations[Channel::Control].link.report(mismatch);
                 }
             }
             Err(Failure::Io(error)) => tracing::debug!("turned a caller away: {error}"),
         }
+    }
+}
+
+impl Expected {
+    fn redeem(&self, caller: &Caller) -> Option<&Reservation> {
+        let token = caller.token(&self.identity)?;
+        let reservation = &self.callers.get(&token.dialer)?[token.channel];
+        reservation.admissions.lock().admit(&token).then_some(reservation)
     }
 }
 

@@ -1,6 +1,7 @@
 //! [`Pacing`] on the real clock, shared by the connections and by those who send.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,13 +17,15 @@ pub(crate) struct Pacer {
     start: Instant,
     woken: Notify,
     pub rewrite_stamps: OnceLock<Rewrite>,
+    /// Set only by a test's liar.
+    pub is_ignored: AtomicBool,
 }
 
 impl Pacer {
-    pub fn new(n: usize) -> Arc<Self> {
-        let machine = Mutex::new(Pacing::new(n));
+    pub fn new() -> Self {
+        let machine = Mutex::new(Pacing::default());
         let (start, woken) = (Instant::now(), Notify::new());
-        Arc::new(Self { machine, start, woken, rewrite_stamps: OnceLock::new() })
+        Self { machine, start, woken, rewrite_stamps: OnceLock::new(), is_ignored: false.into() }
     }
 
     /// Calls the machine, with the time. The lock keeps that from running backwards.
@@ -34,7 +37,7 @@ impl Pacer {
     /// Waits until so many `bytes` of control messages or chunks may leave.
     pub async fn turn(&self, bytes: usize, is_chunk: bool) {
         let (now, start) = self.with(|it, now| (now, it.book(now, bytes, is_chunk)));
-        if start > now {
+        if start > now && !self.is_ignored.load(Relaxed) {
             sleep_until(self.start + start).await;
         }
     }

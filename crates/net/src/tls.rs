@@ -1,6 +1,6 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250): no certificates, authorities or expiry dates.
 //!
-//! Each side accepts only a key of the committee. The caller then checks that it is the key of the
+//! Each side accepts only the key of a listed node. The caller then checks that it is the key of the
 //! validator that it meant to talk to. Sessions are never resumed, so every connection proves its
 //! key afresh.
 
@@ -19,7 +19,7 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 use tokio_rustls::TlsConnector;
 
 /// What precedes the 32 bytes of an Ed25519 public key in DER (RFC 8410, section 4).
@@ -42,7 +42,7 @@ pub(crate) struct Tls {
 impl Tls {
     pub fn new(
         key: &SigningKey,
-        members: impl Iterator<Item = (ValidatorId, VerifyingKey)>,
+        members: impl Iterator<Item = (NodeId, VerifyingKey)>,
     ) -> Result<Self, UnusableKey> {
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -77,7 +77,7 @@ impl Tls {
     }
 
     /// The validator whose key the other end of a finished handshake proved.
-    pub fn peer_of(&self, session: &CommonState) -> Option<ValidatorId> {
+    pub fn peer_of(&self, session: &CommonState) -> Option<NodeId> {
         self.members.owner_of(session.peer_certificates()?.first()?).ok()
     }
 }
@@ -86,15 +86,15 @@ fn public_der(key: &VerifyingKey) -> Vec<u8> {
     [PUBLIC_PREFIX, key.as_bytes()].concat()
 }
 
-/// Accepts exactly the committee's keys.
+/// Accepts exactly the listed nodes' keys.
 #[derive(Debug)]
 struct Members {
-    by_key: BTreeMap<Vec<u8>, ValidatorId>,
+    by_key: BTreeMap<Vec<u8>, NodeId>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Members {
-    fn owner_of(&self, key: &CertificateDer<'_>) -> Result<ValidatorId, Error> {
+    fn owner_of(&self, key: &CertificateDer<'_>) -> Result<NodeId, Error> {
         self.by_key.get(key.as_ref()).copied().ok_or(CertificateError::UnknownIssuer.into())
     }
 

@@ -1,8 +1,10 @@
 //! This validator's end of the mesh, and what it lets each peer cost.
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::{Rules, Thresholds, ValidatorId, Verifier};
-use tidelog_net::{Channel, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tidelog_core::{Addresses, Digest, NodeId, Rules, Thresholds, ValidatorId, Verifier};
+use tidelog_net::{
+    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
+};
 use tidelog_protocol::wire::retrieval::largest_envelope;
 use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
 use tokio::net::{TcpListener, TcpSocket};
@@ -42,22 +44,30 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
     })?;
 
     let committee = &config.cluster.committee;
-    let members = committee.charter().members.iter().zip(&config.cluster.addresses);
+    let hello = Hello {
+        versions: WIRE_VERSIONS,
+        cluster: committee.id(),
+        quotas: committee.rules().quotas_digest(committee.thresholds()),
+        payers: Digest::ZERO,
+        pin: Pin::InForce,
+    };
+    let (me, roster) = (NodeId::founder(config.id()), roster(config, &config.cluster.addresses));
+    Ok(Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?)
+}
+
+/// The founders, at these `addresses`.
+pub(crate) fn roster(config: &Config, addresses: &[Addresses]) -> Roster {
+    let committee = &config.cluster.committee;
+    let members = committee.charter().members.iter().zip(addresses);
     let (thresholds, rules) = (committee.thresholds(), committee.rules());
-    let peers = thresholds.validators().zip(members).map(|(id, (member, addresses))| Peer {
+    let seats = thresholds.validators().zip(members).map(|(id, (member, addresses))| Peer {
+        id: NodeId::founder(id),
         key: VerifyingKey::from_bytes(&member.signing_key).expect("the committee has checked it"),
         address: addresses.peer.clone(),
         limits: PerChannel::from_fn(|channel| limits(thresholds, rules, id, channel)),
     });
-    let mesh = MeshConfig {
-        cluster: committee.id().0,
-        quotas: rules.quotas_digest(thresholds),
-        me: config.id(),
-        key: SigningKey::from_bytes(&config.secrets.signing),
-        peers: peers.collect(),
-        queued_bytes: QUEUED_BYTES,
-    };
-    Ok(Mesh::start(mesh, listener)?)
+    let key = SigningKey::from_bytes(&config.secrets.signing);
+    Roster { key, seats: seats.collect(), seatless: Vec::new() }
 }
 
 /// What one `peer` may cost. That is more than an honest one can need, and little enough that f liars

@@ -6,14 +6,13 @@
 
 use std::sync::Arc;
 
-use tidelog_core::Verifier;
 use tidelog_net::Mesh;
 use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 
 use crate::port::Port;
 use crate::status::{ReloadOutcome, StatusBoard};
-use crate::{Config, Error};
+use crate::{Config, Error, peers};
 
 /// The parts of a running validator that a reload touches.
 pub(crate) struct Reloader {
@@ -38,12 +37,9 @@ impl Reloader {
     /// Returns the keys whose change needs a restart.
     fn apply(&self) -> Result<Vec<String>, Error> {
         let new = self.started.load_again()?;
-        // The last step that can fail comes before the first change.
+        // This step comes first, since no other fails with the keys that the validator started with.
         self.port.reload(&new.file.port)?;
-        let validators = new.cluster.committee.thresholds().validators();
-        for (id, addresses) in validators.zip(&new.cluster.addresses) {
-            self.mesh.set_address(id, &addresses.peer);
-        }
+        self.mesh.set_roster(&peers::roster(&self.started, &new.cluster.addresses))?;
         self.board.set_operators(new.cluster.operators.clone());
         Ok(self.started.needs_restart_for(&new))
     }

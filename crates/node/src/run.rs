@@ -199,7 +199,7 @@ async fn serve(
     }
 
     let long_lived = LongLived { store, board, mesh, reading, port, clients };
-    let mut inbox = inboxes.ordering;
+    let (mut inbox, epoch) = (inboxes.ordering, committee.charter().epoch);
     loop {
         let setup = setup(config);
         let (orderer, newest) =
@@ -216,7 +216,7 @@ async fn serve(
         if let Some(wrap) = &hooks.ordering {
             orderer = wrap(orderer, &setup);
         }
-        let incarnation = running.ordering.insert(long_lived.begin(orderer, inbox)?);
+        let incarnation = running.ordering.insert(long_lived.begin(orderer, epoch, inbox)?);
         let failure;
         (failure, inbox) = incarnation.ended().await.ok_or(Error::Crashed)?;
         found = long_lived.reopen(failure, &mut inbox).await?;
@@ -262,7 +262,12 @@ struct LongLived<'a> {
 }
 
 impl LongLived<'_> {
-    fn begin(&self, orderer: Box<dyn Ordering>, peers: Inbox) -> io::Result<Incarnation> {
+    fn begin(
+        &self,
+        orderer: Box<dyn Ordering>,
+        epoch: u64,
+        peers: Inbox,
+    ) -> io::Result<Incarnation> {
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
@@ -278,6 +283,7 @@ impl LongLived<'_> {
         drop(on_its_own_threads);
         let outlet = Outlet {
             mesh: self.mesh.clone(),
+            epoch,
             reading: self.reading.inlet(),
             port,
             ordered: on_ordered,

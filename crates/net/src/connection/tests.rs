@@ -1,15 +1,14 @@
 //! Reading one connection, from bytes in memory and on a clock that is paused.
 
-use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 use tokio::io::ReadBuf;
 
 use super::*;
 use crate::Limits;
-use crate::pacer::Pacer;
+use crate::hello::tests::hello;
+use crate::local::{Local, Route};
 
 fn link(channel: Channel) -> Link {
     let limits = Limits {
@@ -20,7 +19,7 @@ fn link(channel: Channel) -> Link {
         burst_bytes: 0,
         messages_per_second: 1000,
     };
-    Link::new(ValidatorId(1), channel, limits, Arc::default(), Pacer::new(4))
+    Link::new(NodeId(1), channel, limits, Route::Bulk, Local::new(hello(6..=6)))
 }
 
 fn frame(kind: Kind, length: usize) -> Vec<u8> {
@@ -46,7 +45,7 @@ async fn seconds_for(link: &Link, brings: impl AsyncRead + Unpin) -> u64 {
 async fn parts_are_read_at_once_as_far_as_they_have_credit_and_beyond_that_at_the_peers_rate() {
     for (credit, seconds) in [(20_000, 0), (9500, 7), (0, 17)] {
         let link = link(Channel::Bulk);
-        link.pacer.with(|pacing, now| {
+        link.local.pacer.with(|pacing, now| {
             pacing.expect(link.peer, credit);
             pacing.poll(now + Duration::from_secs(1), |_| true, &mut Vec::new());
         });
@@ -60,7 +59,7 @@ async fn a_burst_is_read_at_once_and_only_what_follows_it_at_the_peers_rate() {
     for (burst_bytes, seconds) in [(20_000, 0), (10_000, 7), (0, 17)] {
         let limits = Limits { burst_bytes, ..link(Channel::Control).limits };
         let link =
-            Link::new(ValidatorId(1), Channel::Control, limits, Arc::default(), Pacer::new(4));
+            Link::new(NodeId(1), Channel::Control, limits, Route::Bulk, Local::new(hello(6..=6)));
         let messages = frame(Kind::Message, 1000).repeat(20);
         assert_eq!(seconds_for(&link, &messages[..]).await, seconds, "with {burst_bytes}");
     }
@@ -70,7 +69,7 @@ async fn a_burst_is_read_at_once_and_only_what_follows_it_at_the_peers_rate() {
 async fn empty_and_tiny_frames_are_charged_for_their_framing_also_with_credit() {
     for (kind, length) in [(Kind::Message, 0), (Kind::Part, 0), (Kind::Part, 1)] {
         let link = link(Channel::Bulk);
-        link.pacer.with(|pacing, now| {
+        link.local.pacer.with(|pacing, now| {
             pacing.expect(link.peer, 20_000);
             pacing.poll(now + Duration::from_secs(1), |_| true, &mut Vec::new());
         });
@@ -85,7 +84,7 @@ struct Padded<'a>(&'a [u8], &'a Link);
 
 impl AsyncRead for Padded<'_> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        mut self: std::pin::Pin<&mut Self>,
         _: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {

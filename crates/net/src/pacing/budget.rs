@@ -7,10 +7,11 @@
 use std::fmt;
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 
 use super::capacity::Capacity;
 use super::parameters::*;
+use super::per_peer::PerPeer;
 
 pub(super) struct Budget {
     pub capacity: Capacity,
@@ -29,12 +30,14 @@ pub(super) struct Budget {
     pub unasked: Rate,
     pub delivered: Rate,
     /// The download from or to each peer, and their sum.
-    downloads: Vec<Rate>,
+    downloads: PerPeer<Rate>,
     all_downloads: f64,
+    /// How many peers may have a download.
+    pub peers: usize,
 }
 
 impl Budget {
-    pub fn new(n: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             capacity: Capacity::new(),
             rate: UNTESTED,
@@ -45,8 +48,9 @@ impl Budget {
             booked: Rate::default(),
             unasked: Rate::default(),
             delivered: Rate::default(),
-            downloads: vec![Rate::default(); n],
+            downloads: PerPeer::default(),
             all_downloads: 0.0,
+            peers: 0,
         }
     }
 
@@ -54,8 +58,8 @@ impl Budget {
         self.booked.tick(seconds);
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
-        self.downloads.iter_mut().for_each(|download| _ = download.tick(seconds));
-        self.all_downloads = self.downloads.iter().map(|it| it.per_second).sum();
+        self.downloads.iter_mut().for_each(|(_, download)| _ = download.tick(seconds));
+        self.all_downloads = self.downloads.iter().map(|(_, it)| it.per_second).sum();
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
         self.rate = self.capacity.usable();
     }
@@ -109,20 +113,24 @@ impl Budget {
         (self.rate - self.unasked.per_second).max(LEAST_SHARE * self.rate)
     }
 
-    pub fn count_download(&mut self, peer: ValidatorId, bytes: usize) {
-        self.downloads[peer.index()].add(bytes);
+    pub fn count_download(&mut self, peer: NodeId, bytes: usize) {
+        self.downloads[peer].add(bytes);
     }
 
-    pub fn rate_of(&self, peer: ValidatorId) -> f64 {
-        self.downloads[peer.index()].per_second
+    pub fn forget(&mut self, peer: NodeId) {
+        self.downloads.remove(peer);
+    }
+
+    pub fn rate_of(&self, peer: NodeId) -> f64 {
+        self.downloads[peer].per_second
     }
 
     /// How fast one peer's download can be expected to pass at most: twice an even share of what is
     /// spare, and twice the share that it has had. Every peer counts, since one that has been sent
     /// nothing for seconds may still have a full socket.
-    pub fn pace_of(&self, peer: ValidatorId) -> f64 {
+    pub fn pace_of(&self, peer: NodeId) -> f64 {
         let had = self.rate_of(peer) / self.all_downloads.max(SLOWEST_SOCKET);
-        let even = 1.0 / (self.downloads.len() - 1).max(1) as f64;
+        let even = 1.0 / self.peers.max(1) as f64;
         self.spare() * (2.0 * (even + had)).min(1.25)
     }
 

@@ -7,9 +7,10 @@
 
 use std::collections::VecDeque;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 
 use super::parameters::CREDIT_ROUND_TRIPS;
+use super::per_peer::PerPeer;
 
 /// Counts of the bytes of downloads on one connection.
 #[derive(Clone, Default)]
@@ -33,21 +34,18 @@ impl Source {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Grants {
-    sources: Vec<Source>,
+    sources: PerPeer<Source>,
     /// The sources that need more credit, in the order of their turns.
-    line: VecDeque<ValidatorId>,
+    line: VecDeque<NodeId>,
     /// The highest rate at which credit was given that may still be unspent.
     granted_at: f64,
 }
 
 impl Grants {
-    pub fn new(n: usize) -> Self {
-        Self { sources: vec![Source::default(); n], line: VecDeque::new(), granted_at: 0.0 }
-    }
-
-    pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
-        let source = &mut self.sources[from.index()];
+    pub fn expect(&mut self, from: NodeId, bytes: usize) {
+        let source = &mut self.sources[from];
         let was_in_line = source.expected > source.granted;
         source.expected = source.received + bytes as u64;
         source.granted = source.granted.clamp(source.received, source.expected);
@@ -59,14 +57,14 @@ impl Grants {
     }
 
     /// Whether an honest source could begin another part.
-    pub fn has_credit(&self, from: ValidatorId) -> bool {
-        let source = &self.sources[from.index()];
+    pub fn has_credit(&self, from: NodeId) -> bool {
+        let source = &self.sources[from];
         source.received < source.most_granted
     }
 
     /// Returns how many of the `bytes` came without credit.
-    pub fn on_received(&mut self, from: ValidatorId, bytes: usize) -> usize {
-        let source = &mut self.sources[from.index()];
+    pub fn on_received(&mut self, from: NodeId, bytes: usize) -> usize {
+        let source = &mut self.sources[from];
         let credit = source.granted.saturating_sub(source.received);
         source.received += bytes as u64;
         let was_in_line = source.expected > source.granted;
@@ -82,7 +80,7 @@ impl Grants {
         self.granted_at = self.granted_at.max(rate);
         if 4.0 * rate < self.granted_at {
             self.granted_at = rate;
-            for (id, source) in (0..).map(ValidatorId).zip(&mut self.sources) {
+            for (id, source) in self.sources.iter_mut() {
                 if source.granted >= source.expected && source.expected > source.received {
                     self.line.push_back(id);
                 }
@@ -91,30 +89,30 @@ impl Grants {
         }
     }
 
-    pub fn reset(&mut self, from: ValidatorId) {
-        self.sources[from.index()] = Source::default();
+    pub fn reset(&mut self, from: NodeId) {
+        self.sources.remove(from);
         self.line.retain(|id| *id != from);
     }
 
-    pub fn set_under_way(&mut self, from: ValidatorId, bytes: f64) {
-        self.sources[from.index()].under_way = bytes;
+    pub fn set_under_way(&mut self, from: NodeId, bytes: f64) {
+        self.sources[from].under_way = bytes;
     }
 
     /// What has been received and granted, as a stamp tells them.
-    pub fn counts(&self, from: ValidatorId) -> (u32, u32) {
-        let source = &self.sources[from.index()];
+    pub fn counts(&self, from: NodeId) -> (u32, u32) {
+        let source = &self.sources[from];
         (source.received as u32, source.granted as u32)
     }
 
     /// The place in the line of the source whose turn is next, and what it would be granted.
     pub fn next(&self, turn: usize) -> Option<(usize, u64)> {
         let mut places = self.line.iter().enumerate();
-        places.find_map(|(place, id)| Some((place, self.sources[id.index()].room(turn)?)))
+        places.find_map(|(place, id)| Some((place, self.sources[*id].room(turn)?)))
     }
 
-    pub fn take_turn(&mut self, (place, grant): (usize, u64)) -> ValidatorId {
+    pub fn take_turn(&mut self, (place, grant): (usize, u64)) -> NodeId {
         let from = self.line.remove(place).expect("the place is in the line");
-        let source = &mut self.sources[from.index()];
+        let source = &mut self.sources[from];
         source.granted += grant;
         source.most_granted = source.most_granted.max(source.granted);
         if source.expected > source.granted {
@@ -130,7 +128,7 @@ mod tests {
 
     #[test]
     fn credit_is_taken_back_when_the_link_collapses_and_what_still_comes_is_unpaid() {
-        let (mut grants, source) = (Grants::new(2), ValidatorId(1));
+        let (mut grants, source) = (Grants::default(), NodeId(1));
         grants.on_rate(100.0);
         grants.expect(source, 8000);
         grants.take_turn(grants.next(8000).unwrap());

@@ -1,24 +1,27 @@
 //! The state machine. The mesh tells it of all that crosses the link, and does what it answers.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::ValidatorId;
+use tidelog_core::{NodeId, Thresholds};
 
 use super::budget::{Budget, Rate};
 use super::grants::Grants;
 use super::parameters::*;
+use super::per_peer::PerPeer;
 use super::queue::{self, Delay, Loss};
 use super::stamp::Stamp;
 use super::unreported::Unreported;
 use super::uploads::{Upload, Uploads};
 use crate::Channel;
 
-/// The pacing of one validator's link.
+/// The pacing of one node's link.
 pub struct Pacing {
-    f: usize,
-    paths: Vec<Path>,
+    /// Who holds each seat. Only the paths to these count in an estimate, since every mirror may lie.
+    seats: Vec<NodeId>,
+    paths: PerPeer<Path>,
     up: Budget,
     down: Budget,
     /// What it sends besides chunks and downloads.
@@ -71,22 +74,34 @@ impl Path {
 #[derive(Debug, PartialEq)]
 pub enum Action {
     /// Write this part of an upload to the bulk connection.
-    Send(ValidatorId, Bytes),
+    Send(NodeId, Bytes),
     /// Report that the upload with this tag has no more parts waiting.
-    Uploaded(ValidatorId, u64),
+    Uploaded(NodeId, u64),
     /// Write a stamp to the control connection now.
-    Stamp(ValidatorId),
+    Stamp(NodeId),
     /// Ask the kernel what it has sent to a peer, and call [`Pacing::on_packets`].
-    Count(ValidatorId),
+    Count(NodeId),
     /// Have the kernel send to a peer no faster than so many bytes a second.
     Limit {
         /// The peer.
-        to: ValidatorId,
+        to: NodeId,
         /// On the connection for chunks.
         chunks: f64,
         /// On that for downloads.
         bulk: f64,
     },
+}
+
+impl Action {
+    /// The peer that it is about.
+    pub fn peer(&self) -> NodeId {
+        let (Self::Send(to, _)
+        | Self::Uploaded(to, _)
+        | Self::Stamp(to)
+        | Self::Count(to)
+        | Self::Limit { to, .. }) = self;
+        *to
+    }
 }
 
 /// The present estimates, in bytes a second.
@@ -98,42 +113,67 @@ pub struct Bandwidth {
     pub downlink: f64,
     /// The longer of the queues on the two.
     pub queue: Duration,
-    /// What each peer says that its downlink carries.
+    /// What the holder of each seat says that its downlink carries.
     pub downlinks: Vec<Option<f64>>,
 }
 
-impl Pacing {
-    /// For one of `n` validators.
-    pub fn new(n: usize) -> Self {
+impl Default for Pacing {
+    fn default() -> Self {
         Self {
-            f: (n - 1) / 3,
-            paths: vec![Path::default(); n],
-            up: Budget::new(n),
-            down: Budget::new(n),
+            seats: Vec::new(),
+            paths: PerPeer::default(),
+            up: Budget::new(),
+            down: Budget::new(),
             votes: Rate::default(),
-            uploads: Uploads::new(n),
-            grants: Grants::new(n),
+            uploads: Uploads::default(),
+            grants: Grants::default(),
             ticked_at: Duration::ZERO,
             busy_since: Duration::ZERO,
             busy_until: Duration::ZERO,
         }
     }
+}
+
+impl Pacing {
+    /// The nodes from now on, this one included: the holders of the `seats` in their order, and the
+    /// `seatless`. What was learned of the own link stays.
+    pub fn set_nodes(&mut self, seats: &[NodeId], seatless: &[NodeId]) {
+        let nodes = BTreeSet::from_iter(seats.iter().chain(seatless).copied());
+        let known = BTreeSet::from_iter(self.paths.iter().map(|(id, _)| id));
+        known.difference(&nodes).for_each(|gone| self.forget(*gone));
+        nodes.difference(&known).for_each(|new| self.paths[*new] = Path::default());
+        self.seats = seats.into();
+        let peers = nodes.len().saturating_sub(1);
+        (self.up.peers, self.down.peers) = (peers, peers);
+    }
+
+    fn forget(&mut self, peer: NodeId) {
+        self.paths.remove(peer);
+        self.up.forget(peer);
+        self.down.forget(peer);
+        self.uploads.forget(peer);
+        self.grants.reset(peer);
+    }
+
+    fn seated_paths(&self) -> impl ExactSizeIterator<Item = &Path> {
+        self.seats.iter().map(|id| &self.paths[*id])
+    }
 
     /// The control connection is new, and the peer may have a new clock.
-    pub fn reset_path(&mut self, peer: ValidatorId) {
+    pub fn reset_path(&mut self, peer: NodeId) {
         // The peer may have begun anew a little sooner, and awaits a report of its chunks since.
-        let path = &mut self.paths[peer.index()];
+        let path = &mut self.paths[peer];
         *path = Path { received: path.received, ..Path::default() };
     }
 
     /// The connection for chunks is new or gone. What it lost will never be reported, and must not
     /// look held up for ever.
-    pub fn reset_chunks(&mut self, peer: ValidatorId) {
-        self.paths[peer.index()].unreported = Unreported::default();
+    pub fn reset_chunks(&mut self, peer: NodeId) {
+        self.paths[peer].unreported = Unreported::default();
     }
 
     /// The bulk connection is new or gone, and with it all uploads and credit.
-    pub fn reset_bulk(&mut self, peer: ValidatorId) {
+    pub fn reset_bulk(&mut self, peer: NodeId) {
         self.uploads.reset(peer);
         self.grants.reset(peer);
     }
@@ -144,9 +184,9 @@ impl Pacing {
     }
 
     /// A message that is no part of an upload has been written.
-    pub fn on_sent(&mut self, now: Duration, to: ValidatorId, bytes: usize, channel: Channel) {
+    pub fn on_sent(&mut self, now: Duration, to: NodeId, bytes: usize, channel: Channel) {
         let bytes = bytes + MESSAGE_OVERHEAD;
-        self.paths[to.index()].unreported.bytes += reported(channel, bytes);
+        self.paths[to].unreported.bytes += reported(channel, bytes);
         self.votes.add(if channel == Channel::Chunks { 0 } else { bytes });
         self.up.charge(now, bytes);
     }
@@ -155,24 +195,24 @@ impl Pacing {
     pub fn on_received(
         &mut self,
         now: Duration,
-        from: ValidatorId,
+        from: NodeId,
         bytes: usize,
         channel: Channel,
         is_complete: bool,
     ) {
         let bytes = bytes + if is_complete { MESSAGE_OVERHEAD } else { 0 };
-        self.paths[from.index()].received += reported(channel, bytes);
+        self.paths[from].received += reported(channel, bytes);
         self.down.delivered.add(bytes);
         self.down.charge(now, bytes);
     }
 
     /// Whether a part of an upload that this peer begins now was asked for.
-    pub fn has_credit(&self, from: ValidatorId) -> bool {
+    pub fn has_credit(&self, from: NodeId) -> bool {
         self.grants.has_credit(from)
     }
 
     /// A part of a peer's upload has been read. Its credit has paid for it, unless that was taken back.
-    pub fn on_part(&mut self, now: Duration, from: ValidatorId, bytes: usize) {
+    pub fn on_part(&mut self, now: Duration, from: NodeId, bytes: usize) {
         self.down.delivered.add(bytes);
         self.down.count_download(from, bytes);
         let unpaid = self.grants.on_received(from, bytes);
@@ -185,8 +225,8 @@ impl Pacing {
     }
 
     /// The stamp for a write to the control connection that happens now.
-    pub fn stamp(&mut self, now: Duration, to: ValidatorId) -> Stamp {
-        let path = &mut self.paths[to.index()];
+    pub fn stamp(&mut self, now: Duration, to: NodeId) -> Stamp {
+        let path = &mut self.paths[to];
         path.stamped_at = now;
         let (downloaded, credit) = self.grants.counts(to);
         Stamp {
@@ -204,8 +244,8 @@ impl Pacing {
     }
 
     /// Learns from a peer's stamp, and says whether there is a reason to [`poll`](Self::poll).
-    pub fn on_stamp(&mut self, now: Duration, from: ValidatorId, stamp: Stamp) -> bool {
-        let path = &mut self.paths[from.index()];
+    pub fn on_stamp(&mut self, now: Duration, from: NodeId, stamp: Stamp) -> bool {
+        let path = &mut self.paths[from];
         let delay = (now.as_micros() as u32).wrapping_sub(stamp.sent_us);
         path.back.add(now, delay);
         path.heavy_loss_back = stamp.heavy_loss;
@@ -228,10 +268,10 @@ impl Pacing {
     }
 
     /// The kernel has sent so many more packets of data to a peer, of which it had `lost` some before.
-    pub fn on_packets(&mut self, to: ValidatorId, sent: u32, lost: u32) {
+    pub fn on_packets(&mut self, to: NodeId, sent: u32, lost: u32) {
         // A socket that was slowed down takes many seconds to repeat what it lost before. Counted as
         // new loss, that would keep the estimate low, and so keep the socket slow.
-        let path = &mut self.paths[to.index()];
+        let path = &mut self.paths[to];
         if path.is_backlogged {
             path.loss = Loss::default();
         } else {
@@ -240,17 +280,17 @@ impl Pacing {
     }
 
     /// Queues an answer. The caller bounds how many wait for one peer.
-    pub fn upload(&mut self, to: ValidatorId, upload: Upload) {
+    pub fn upload(&mut self, to: NodeId, upload: Upload) {
         self.uploads.add(to, upload);
     }
 
     /// Drops what is left of the upload with this `tag`.
-    pub fn withdraw(&mut self, to: ValidatorId, tag: u64) {
+    pub fn withdraw(&mut self, to: NodeId, tag: u64) {
         self.uploads.withdraw(to, |it| it == tag);
     }
 
     /// From now on, so many more `bytes` of uploads are wanted from this peer.
-    pub fn expect(&mut self, from: ValidatorId, bytes: usize) {
+    pub fn expect(&mut self, from: NodeId, bytes: usize) {
         self.grants.expect(from, bytes);
     }
 
@@ -259,7 +299,7 @@ impl Pacing {
     pub fn poll(
         &mut self,
         now: Duration,
-        has_room: impl Fn(ValidatorId) -> bool,
+        has_room: impl Fn(NodeId) -> bool,
         actions: &mut Vec<Action>,
     ) -> Duration {
         if now >= self.ticked_at + TICK {
@@ -267,7 +307,7 @@ impl Pacing {
         }
         let mut deadline = self.ticked_at + TICK;
         while let Some(place) =
-            self.uploads.next(|to| !self.paths[to.index()].is_backlogged && has_room(to))
+            self.uploads.next(|to| !self.paths[to].is_backlogged && has_room(to))
         {
             if now < self.up.next_turn() {
                 deadline = deadline.min(self.up.next_turn());
@@ -290,17 +330,18 @@ impl Pacing {
 
     fn tick(&mut self, now: Duration, actions: &mut Vec<Action>) {
         let seconds = (now - mem::replace(&mut self.ticked_at, now)).min(AVERAGE).as_secs_f64();
-        let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.paths.len() as u32);
+        let interval = STAMP_INTERVAL.0.max(STAMP_INTERVAL.1 * self.seats.len() as u32);
+        let f = Thresholds::of(self.seats.len()).f;
         // Peers owe it regular stamps only once they have heard that it is busy.
         let is_measured = now < self.busy_until;
         let are_owed = is_measured && now > self.busy_since + DRAIN + interval;
         let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
         let queue = |delay: fn(&Path) -> Delay| {
-            let paths = self.paths.iter().map(|it| (delay(it), it.is_peer_full));
-            is_measured.then(|| queue::common(paths, due, self.f)).flatten()
+            let paths = self.seated_paths().map(|it| (delay(it), it.is_peer_full));
+            is_measured.then(|| queue::common(paths, due, f)).flatten()
         };
         let (up, down) = (queue(|it| it.out), queue(|it| it.back));
-        for path in &mut self.paths {
+        for (_, path) in self.paths.iter_mut() {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
             path.unreported.tick(now, limit * seconds);
@@ -308,18 +349,19 @@ impl Pacing {
             path.is_held_up = are_owed && path.unreported.age(now) > allowed;
         }
         let overflow = |is_heavy: fn(&Path) -> _| {
-            queue::overflow(self.paths.iter().map(|it| (is_heavy(it), it.is_peer_full)), self.f)
+            queue::overflow(self.seated_paths().map(|it| (is_heavy(it), it.is_peer_full)), f)
         };
         // Chunks that are held up wait in the sockets, which is a long queue that stamps overtake.
         let held_up = overflow(|it| it.is_held_up);
-        self.up
-            .tick(seconds, up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up));
-        self.down.tick(seconds, down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back)));
+        let up = up.unwrap_or_default().max(overflow(Path::overflows)).max(3 * held_up);
+        let down = down.unwrap_or_default().max(overflow(|it| it.heavy_loss_back));
+        self.up.tick(seconds, up);
+        self.down.tick(seconds, down);
         self.votes.tick(seconds);
         self.grants.on_rate(self.down.capacity.rate);
         // On a lopsided link, a download's acknowledgements could fill the uplink.
         self.down.rate = self.down.rate.min(self.up.rate / 2.0 / ACKNOWLEDGEMENTS);
-        for (id, path) in (0..).map(ValidatorId).zip(&self.paths) {
+        for (id, path) in self.paths.iter() {
             let round_trip = path.round_trip();
             self.grants
                 .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
@@ -334,7 +376,7 @@ impl Pacing {
             }
             self.busy_until = now + BUSY;
         }
-        for (id, path) in (0..).map(ValidatorId).zip(&mut self.paths) {
+        for (id, path) in self.paths.iter_mut() {
             if now < self.busy_until.max(path.busy_until) && now >= path.stamped_at + interval {
                 actions.push(Action::Stamp(id));
             }
@@ -373,7 +415,7 @@ impl Pacing {
             uplink: (self.up.rate - self.votes.per_second).max(self.up.rate / 2.0),
             downlink: self.down.capacity.rate,
             queue: self.up.capacity.queue.max(self.down.capacity.queue),
-            downlinks: self.paths.iter().map(|path| path.downlink).collect(),
+            downlinks: self.seated_paths().map(|path| path.downlink).collect(),
         }
     }
 }

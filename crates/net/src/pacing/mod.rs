@@ -15,6 +15,7 @@
 //! | `uploads` | whose download gets the uplink's next turn |
 //! | `grants` | who gets credit to use the downlink next |
 //! | `machine` | joins them |
+//! | `per_peer` | the table in which they keep what they know of each peer |
 //! | `parameters` | the table of all their constants |
 
 mod budget;
@@ -22,6 +23,7 @@ mod capacity;
 mod grants;
 mod machine;
 mod parameters;
+mod per_peer;
 mod queue;
 mod stamp;
 mod unreported;

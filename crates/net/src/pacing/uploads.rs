@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 
 use super::machine::Action;
 use super::parameters::LAGGARDS_TURN;
+use super::per_peer::PerPeer;
 
 /// One answer to a peer.
 pub struct Upload {
@@ -37,28 +38,30 @@ impl Peer {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Uploads {
-    peers: Vec<Peer>,
+    peers: PerPeer<Peer>,
     /// The peers for which something waits, in the order of their turns.
-    line: VecDeque<ValidatorId>,
+    line: VecDeque<NodeId>,
     turns: u32,
 }
 
 impl Uploads {
-    pub fn new(n: usize) -> Self {
-        Self { peers: (0..n).map(|_| Peer::default()).collect(), line: VecDeque::new(), turns: 0 }
+    pub fn forget(&mut self, to: NodeId) {
+        self.reset(to);
+        self.peers.remove(to);
     }
 
-    pub fn add(&mut self, to: ValidatorId, upload: Upload) {
-        let peer = &mut self.peers[to.index()];
+    pub fn add(&mut self, to: NodeId, upload: Upload) {
+        let peer = &mut self.peers[to];
         if peer.waiting.is_empty() {
             self.line.push_back(to);
         }
         peer.waiting.push_back(upload);
     }
 
-    pub fn withdraw(&mut self, to: ValidatorId, is_meant: impl Fn(u64) -> bool) {
-        let peer = &mut self.peers[to.index()];
+    pub fn withdraw(&mut self, to: NodeId, is_meant: impl Fn(u64) -> bool) {
+        let peer = &mut self.peers[to];
         peer.waiting.retain(|upload| !is_meant(upload.tag));
         if peer.waiting.is_empty() {
             self.line.retain(|id| *id != to);
@@ -66,45 +69,43 @@ impl Uploads {
     }
 
     /// The credit stays, since the first for a new connection may come before the connection does.
-    pub fn reset(&mut self, to: ValidatorId) {
+    pub fn reset(&mut self, to: NodeId) {
         self.withdraw(to, |_| true);
-        let peer = &mut self.peers[to.index()];
+        let peer = &mut self.peers[to];
         (peer.sent, peer.arrived) = (0, 0);
     }
 
     /// The bytes that the socket has taken, and that have not been reported to have arrived.
-    pub fn under_way(&self, to: ValidatorId) -> usize {
-        let peer = &self.peers[to.index()];
+    pub fn under_way(&self, to: NodeId) -> usize {
+        let peer = &self.peers[to];
         peer.sent.wrapping_sub(peer.arrived) as usize
     }
 
     /// Returns how many more have arrived. A count from an earlier connection is ignored.
-    pub fn set_arrived(&mut self, to: ValidatorId, arrived: u32) -> usize {
-        let more = arrived.wrapping_sub(self.peers[to.index()].arrived) as usize;
+    pub fn set_arrived(&mut self, to: NodeId, arrived: u32) -> usize {
+        let more = arrived.wrapping_sub(self.peers[to].arrived) as usize;
         if more > self.under_way(to) {
             return 0;
         }
-        self.peers[to.index()].arrived = arrived;
+        self.peers[to].arrived = arrived;
         more
     }
 
     /// Says whether something waits for this credit.
-    pub fn set_credit(&mut self, to: ValidatorId, credit: u32) -> bool {
-        let peer = &mut self.peers[to.index()];
+    pub fn set_credit(&mut self, to: NodeId, credit: u32) -> bool {
+        let peer = &mut self.peers[to];
         peer.credit = credit;
         peer.has_credit() && !peer.waiting.is_empty()
     }
 
     /// The place in the line of the peer whose turn is next, among those whose socket `has_room`.
-    pub fn next(&self, has_room: impl Fn(ValidatorId) -> bool) -> Option<usize> {
+    pub fn next(&self, has_room: impl Fn(NodeId) -> bool) -> Option<usize> {
         let wants_urgent = !self.turns.is_multiple_of(LAGGARDS_TURN);
         let places = self.line.iter().enumerate();
-        let mut ready =
-            places.filter(|(_, id)| self.peers[id.index()].has_credit() && has_room(**id));
+        let mut ready = places.filter(|(_, id)| self.peers[**id].has_credit() && has_room(**id));
         let first = ready.next()?;
-        let is_wanted = |(_, id): &(usize, &ValidatorId)| {
-            self.peers[id.index()].waiting[0].is_urgent == wants_urgent
-        };
+        let is_wanted =
+            |(_, id): &(usize, &NodeId)| self.peers[**id].waiting[0].is_urgent == wants_urgent;
         Some(std::iter::once(first).chain(ready).find(is_wanted).unwrap_or(first).0)
     }
 
@@ -114,9 +115,9 @@ impl Uploads {
         place: usize,
         bytes: usize,
         actions: &mut Vec<Action>,
-    ) -> (ValidatorId, usize) {
+    ) -> (NodeId, usize) {
         let to = self.line.remove(place).expect("the place is in the line");
-        let (peer, mut sent) = (&mut self.peers[to.index()], 0);
+        let (peer, mut sent) = (&mut self.peers[to], 0);
         while sent < bytes
             && peer.has_credit()
             && let Some(upload) = peer.waiting.front_mut()

@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use tidelog_core::Digest;
-use tidelog_net::{Channel, Event, MeshConfig, Urgency};
+use tidelog_net::{Channel, Event, Urgency};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 
@@ -107,10 +107,10 @@ async fn a_new_address_is_dialed_even_while_the_old_one_answers() {
     let (mut dialer, _old) = pair(GENEROUS, GENEROUS).await;
     let (socket, address) = listen().await;
     let mut moved = End::on(socket, config(LISTENER, address, GENEROUS));
-    dialer.mesh.set_address(LISTENER, &address.to_string());
+    dialer.mesh.set_roster(&config(DIALER, address, GENEROUS).roster).unwrap();
     tokio::join!(dialer.connected(), moved.connected());
 
-    dialer.mesh.set_address(LISTENER, &address.to_string());
+    dialer.mesh.set_roster(&config(DIALER, address, GENEROUS).roster).unwrap();
     tokio::task::yield_now().await;
     dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
     assert_eq!(next_message(&mut moved.ordering).await, "vote", "the same address changes nothing");
@@ -120,11 +120,9 @@ async fn a_new_address_is_dialed_even_while_the_old_one_answers() {
 async fn peers_with_different_quotas_connect_and_both_know_of_it() {
     let (socket, address) = listen().await;
     let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
-    let usual = config(DIALER, address, GENEROUS);
-    let quotas = Digest([1; 32]);
-    for (config, odd) in
-        [(MeshConfig { quotas, ..usual }, 1), (config(DIALER, address, GENEROUS), 0)]
-    {
+    for (quotas, odd) in [(Digest([1; 32]), 1), (Digest::ZERO, 0)] {
+        let mut config = config(DIALER, address, GENEROUS);
+        config.hello.quotas = quotas;
         let mut dialer = End::dialing(config).await;
         tokio::join!(dialer.connected(), listener.connected());
         assert_eq!([&dialer, &listener].map(|end| end.mesh.peers_with_another_quota()), [odd; 2]);
@@ -140,7 +138,7 @@ async fn a_new_connection_begins_with_the_last_bulletin() {
 
     let (socket, address) = listen().await;
     let mut moved = End::on(socket, config(LISTENER, address, GENEROUS));
-    dialer.mesh.set_address(LISTENER, &address.to_string());
+    dialer.mesh.set_roster(&config(DIALER, address, GENEROUS).roster).unwrap();
     tokio::join!(dialer.connected(), moved.connected());
     dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
     assert_eq!(next_message(&mut moved.ordering).await, "vote");

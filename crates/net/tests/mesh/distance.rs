@@ -46,8 +46,8 @@ async fn relay(port: TcpListener, target: SocketAddr) {
 async fn peers_connect_and_stay_connected_across_a_round_trip_of_eleven_seconds() {
     let [(socket, address), (port, relayed)] = [listen().await, listen().await];
     let [mut listeners, mut dialers] = [LISTENER, DIALER].map(|me| config(me, relayed, GENEROUS));
-    listeners.peers[2].address = "127.0.0.1:1".into();
-    dialers.peers[2].address = "127.0.0.1:1".into();
+    listeners.roster.seats[2].address = "127.0.0.1:1".into();
+    dialers.roster.seats[2].address = "127.0.0.1:1".into();
     let (mut listener, mut dialer) = (End::on(socket, listeners), End::dialing(dialers).await);
     tokio::spawn(relay(port, address));
 

@@ -20,7 +20,7 @@ fn deafen(socket: &TcpStream) {
 
 async fn dial(address: SocketAddr) -> End {
     let mut dialers = config(DIALER, address, GENEROUS);
-    dialers.peers[2].address = "127.0.0.1:1".into();
+    dialers.roster.seats[2].address = "127.0.0.1:1".into();
     End::dialing(dialers).await
 }
 
@@ -51,7 +51,7 @@ async fn relay(port: TcpListener, target: SocketAddr, sockets: mpsc::UnboundedSe
 async fn an_established_connection_outlasts_a_silence_that_would_end_a_handshake() {
     let [(socket, address), (port, relayed)] = [listen().await, listen().await];
     let mut listeners = config(LISTENER, address, GENEROUS);
-    listeners.peers[2].address = "127.0.0.1:1".into();
+    listeners.roster.seats[2].address = "127.0.0.1:1".into();
     let (mut listener, mut dialer) = (End::on(socket, listeners), dial(relayed).await);
     let (handed_out, mut handles) = mpsc::unbounded_channel();
     tokio::spawn(relay(port, address, handed_out));

@@ -1,19 +1,19 @@
-use std::net::SocketAddr;
-
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidelog_core::ValidatorId;
-use tidelog_net::{Channel, Event, MeshConfig};
+use tidelog_core::{Digest, NodeId};
+use tidelog_net::{Channel, Event, MeshConfig, WIRE_VERSIONS};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::pair::*;
 
 /// Lets `caller` try several times, and checks that neither end took it for a connection.
-async fn is_turned_away(caller: impl FnOnce(SocketAddr) -> MeshConfig) {
+async fn is_turned_away(caller: impl FnOnce(&mut MeshConfig)) {
     let (socket, address) = listen().await;
     let mut listener = End::on(socket, config(LISTENER, address, GENEROUS));
     let (relay, relay_address) = listen().await;
-    let mut caller = End::dialing(caller(relay_address)).await;
+    let mut callers_config = config(DIALER, relay_address, GENEROUS);
+    caller(&mut callers_config);
+    let mut caller = End::dialing(callers_config).await;
     for _ in 0..6 {
         let (mut near, _) = relay.accept().await.unwrap();
         let mut far = TcpStream::connect(address).await.unwrap();
@@ -27,14 +27,19 @@ async fn is_turned_away(caller: impl FnOnce(SocketAddr) -> MeshConfig) {
 
 #[tokio::test]
 async fn a_key_from_outside_the_committee_is_turned_away() {
-    is_turned_away(|address| MeshConfig { key: key(99), ..config(DIALER, address, GENEROUS) })
-        .await;
+    is_turned_away(|config| config.roster.key = key(99)).await;
 }
 
 #[tokio::test]
 async fn a_member_of_another_cluster_is_turned_away() {
-    is_turned_away(|address| MeshConfig { cluster: [2; 32], ..config(DIALER, address, GENEROUS) })
-        .await;
+    is_turned_away(|config| config.hello.cluster = Digest([2; 32])).await;
+}
+
+#[tokio::test]
+async fn a_member_with_no_wire_version_in_common_is_turned_away() {
+    let (oldest, newest) = WIRE_VERSIONS.into_inner();
+    is_turned_away(|config| config.hello.versions = 0..=oldest - 1).await;
+    is_turned_away(|config| config.hello.versions = newest + 1..=newest + 2).await;
 }
 
 #[tokio::test]
@@ -42,7 +47,7 @@ async fn one_validator_cannot_answer_for_another() {
     // The dialer looks for validator 2 at validator 1's address too.
     let (dialer, _listener) = pair(GENEROUS, GENEROUS).await;
     assert!(dialer.mesh.is_connected(LISTENER, Channel::Control));
-    assert!(!dialer.mesh.is_connected(ValidatorId(2), Channel::Control));
+    assert!(!dialer.mesh.is_connected(NodeId(2), Channel::Control));
     assert_eq!(dialer.mesh.traffic(Channel::Control).connections, 1);
 }
 
@@ -77,7 +82,7 @@ async fn a_slow_handshake_outlasts_a_crowd(imitate: fn(&[u8]) -> &[u8], clock_se
     if clock_set_back {
         // The listener first meets the same validator with a later time in its tokens.
         let mut config = config(DIALER, address, GENEROUS);
-        config.peers.truncate(2);
+        config.roster.seats.truncate(2);
         let _before_its_restart = End::dialing(config).await;
         listener.connected().await;
     }
@@ -137,7 +142,7 @@ async fn a_connection_that_is_given_up_leaves_nothing_in_the_kernel() {
 async fn dialer_behind_a_relay() -> (End, TcpStream) {
     let (relay, relay_address) = listen().await;
     let mut config = config(DIALER, relay_address, GENEROUS);
-    config.peers.truncate(2);
+    config.roster.seats.truncate(2);
     (End::dialing(config).await, relay.accept().await.unwrap().0)
 }
 

@@ -5,7 +5,9 @@ mod delivery;
 mod distance;
 #[cfg(target_os = "linux")]
 mod flapping;
+mod hellos;
 mod intruders;
 mod pair;
+mod rosters;
 mod twin_keys;
 mod uploads;

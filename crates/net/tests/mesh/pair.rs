@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use tidelog_core::{Digest, ValidatorId};
-use tidelog_net::{Channel, Event, Inbox, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tidelog_core::{Digest, NodeId};
+use tidelog_net::{
+    Channel, Event, Hello, Inbox, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster,
+    WIRE_VERSIONS,
+};
 use tokio::net::TcpListener;
 
-pub const DIALER: ValidatorId = ValidatorId(0);
-pub const LISTENER: ValidatorId = ValidatorId(1);
+pub const DIALER: NodeId = NodeId(0);
+pub const LISTENER: NodeId = NodeId(1);
 
 pub const GENEROUS: Limits = Limits {
     message_bytes: 1 << 20,
@@ -25,18 +28,27 @@ pub fn key(number: u8) -> SigningKey {
 }
 
 /// A member of a committee of three, all of whom it looks for at `address`.
-pub fn config(me: ValidatorId, address: SocketAddr, limits: Limits) -> MeshConfig {
-    let peer = |number| Peer {
+pub fn config(me: NodeId, address: SocketAddr, limits: Limits) -> MeshConfig {
+    let peer = |number: u8| Peer {
+        id: NodeId(number.into()),
         key: key(number).verifying_key(),
         address: address.to_string(),
         limits: PerChannel::from_fn(|_| limits),
     };
     MeshConfig {
-        cluster: [1; 32],
-        quotas: Digest::ZERO,
         me,
-        key: key(me.0 as u8),
-        peers: (0..3).map(peer).collect(),
+        hello: Hello {
+            versions: WIRE_VERSIONS,
+            cluster: Digest([1; 32]),
+            quotas: Digest::ZERO,
+            payers: Digest::ZERO,
+            pin: Pin::InForce,
+        },
+        roster: Roster {
+            key: key(me.0 as u8),
+            seats: (0..3).map(peer).collect(),
+            seatless: Vec::new(),
+        },
         queued_bytes: usize::MAX,
     }
 }
@@ -50,13 +62,14 @@ pub async fn listen() -> (TcpListener, SocketAddr) {
 pub struct End {
     pub mesh: Mesh,
     pub ordering: Inbox,
+    pub seatless: Inbox,
     pub bulk: Inbox,
 }
 
 impl End {
     pub fn on(listener: TcpListener, config: MeshConfig) -> Self {
-        let (mesh, Inboxes { ordering, bulk }) = Mesh::start(config, listener).unwrap();
-        Self { mesh, ordering, bulk }
+        let (mesh, Inboxes { ordering, seatless, bulk }) = Mesh::start(config, listener).unwrap();
+        Self { mesh, ordering, seatless, bulk }
     }
 
     pub async fn dialing(config: MeshConfig) -> Self {

@@ -22,12 +22,12 @@ async fn a_slow_handshake_outlasts(liars_key: VerifyingKey) {
         [listen().await, listen().await, listen().await];
     let with_liar = |me, address| {
         let mut config = config(me, address, GENEROUS);
-        config.peers[2] =
-            Peer { key: liars_key, address: liars_address.to_string(), ..config.peers[2] };
+        config.roster.seats[2] =
+            Peer { key: liars_key, address: liars_address.to_string(), ..config.roster.seats[2] };
         config
     };
     let mut listeners_config = with_liar(LISTENER, address);
-    listeners_config.peers[2].address = "127.0.0.1:1".into();
+    listeners_config.roster.seats[2].address = "127.0.0.1:1".into();
     let mut listener = End::on(socket, listeners_config);
     let _dialer = End::dialing(with_liar(DIALER, relay_address)).await;
 

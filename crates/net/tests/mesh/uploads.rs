@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tidelog_core::ValidatorId;
+use tidelog_core::NodeId;
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event};
 
@@ -8,7 +8,7 @@ use crate::pair::*;
 const PART_BYTES: usize = 8 << 10;
 
 /// One end of a pair, and the other's id.
-struct Side(End, ValidatorId);
+struct Side(End, NodeId);
 
 /// A source and a reader, with either as the dialer.
 async fn both_ways() -> [(Side, Side); 2] {

@@ -4,7 +4,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_net::Channel;
-use tidelog_net::pacing::{Action, Pacing, Stamp};
+use tidelog_net::pacing::{Action, Stamp};
 
 use crate::cluster::Direction::{Down, Up};
 use crate::cluster::*;
@@ -86,7 +86,7 @@ pub fn lying_readers_neither_slow_the_others_nor_hide_a_queue() {
 
 #[test]
 fn liars_and_one_honest_peer_with_heavy_loss_do_not_make_a_link_look_full() {
-    let (mut pacing, mut actions) = (Pacing::new(16), Vec::new());
+    let (mut pacing, mut actions) = (pacing_among(16), Vec::new());
     let calm = Stamp::decode(&[0; Stamp::BYTES]);
     let before = pacing.bandwidth().downlink;
     for tick in 1..100 {
@@ -110,7 +110,7 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
     for seed in 0..40 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let n = *[2, 4, 7].choose(rng).unwrap();
-        let (mut pacing, mut now, mut actions) = (Pacing::new(n), ms(0), Vec::new());
+        let (mut pacing, mut now, mut actions) = (pacing_among(n), ms(0), Vec::new());
         for _ in 0..20_000 {
             let (peer, bytes) = (id(rng.random_range(1..n)), rng.random_range(0..1 << 20));
             let channel = *[Channel::Control, Channel::Chunks, Channel::Bulk].choose(rng).unwrap();
@@ -256,4 +256,24 @@ fn nor_do_liars_that_flood_f_others_hide_one() {
     run_with_floods(&mut cluster, 7, Up, DENIAL, RISING);
     let seen = cluster.watch(Up, 3);
     assert!(seen.median_queue_ms < 60, "known issue: a queue is hidden: {seen:?}");
+}
+
+#[test]
+fn nodes_without_a_seat_cannot_make_a_link_look_full_however_many_they_are() {
+    let downlink_with = |seats: usize| {
+        let (mut pacing, nodes) = (pacing_among(4), Vec::from_iter((0..12).map(id)));
+        pacing.set_nodes(&nodes[..seats], &nodes[seats..]);
+        let calm = Stamp::decode(&[0; Stamp::BYTES]);
+        for tick in 1..100 {
+            for peer in 1..12 {
+                let stamp = Stamp { sent_us: 50_000 * tick, heavy_loss: peer >= 4, ..calm };
+                pacing.on_stamp(ms(50) * tick, id(peer), stamp);
+            }
+            pacing.poll(ms(50) * tick, |_| true, &mut Vec::new());
+        }
+        pacing.bandwidth().downlink
+    };
+    let untested = pacing_among(4).bandwidth().downlink;
+    assert_eq!(downlink_with(4), untested);
+    assert!(downlink_with(12) < untested, "the same word of validators counts");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_net::Channel;
 use tidelog_net::pacing::{Action, Pacing, Stamp};
 
-use crate::cluster::{PART_BYTES, answer, id, ms};
+use crate::cluster::{PART_BYTES, answer, id, ms, pacing_among};
 
 const READER: usize = 0;
 const SOURCE: usize = 1;
@@ -21,7 +21,7 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
-        Self { reader: Pacing::new(2), source: Pacing::new(2), now: ms(0), uploaded: Vec::new() }
+        Self { reader: pacing_among(2), source: pacing_among(2), now: ms(0), uploaded: Vec::new() }
     }
 
     /// Returns the bytes that were sent meanwhile.
@@ -117,7 +117,7 @@ fn a_download_goes_on_when_its_counts_wrap() {
 
 #[test]
 fn a_burst_of_votes_is_spread_out_and_chunks_wait_for_it() {
-    let (mut pacing, now) = (Pacing::new(128), ms(1000));
+    let (mut pacing, now) = (pacing_among(128), ms(1000));
     // 2.5 MB take a link of 200 Mbps 100 ms.
     let starts: Vec<_> = (0..100).map(|_| pacing.book(now, 25_000, false)).collect();
     assert!(starts[0] <= now && (ms(60)..ms(100)).contains(&(starts[99] - now)), "{starts:?}");
@@ -126,14 +126,14 @@ fn a_burst_of_votes_is_spread_out_and_chunks_wait_for_it() {
 
 #[test]
 fn a_vote_does_not_wait_for_chunks() {
-    let (mut pacing, now) = (Pacing::new(128), ms(1000));
+    let (mut pacing, now) = (pacing_among(128), ms(1000));
     (0..100).for_each(|_| _ = pacing.book(now, 1_000_000, true));
     assert!(pacing.book(now, 100, false) <= now);
 }
 
 #[test]
 fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
-    let (mut source, mut limits) = (Pacing::new(32), [0.0; 32]);
+    let (mut source, mut limits) = (pacing_among(32), [0.0; 32]);
     let eager =
         Stamp { credit: 1 << 30, downlink_kb: 1 << 20, pace_kb: 1 << 20, ..Stamp::decode(&[0; _]) };
     for reader in 1..32 {
@@ -146,7 +146,7 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
         source.poll(now, |_| true, &mut actions);
         for action in actions {
             if let Action::Limit { to, bulk, .. } = action {
-                limits[to.index()] = bulk;
+                limits[usize::from(to.0)] = bulk;
             }
         }
     }
@@ -156,7 +156,7 @@ fn sockets_that_stay_full_never_trickle_faster_together_than_the_uplink() {
 
 #[test]
 fn the_socket_of_a_near_reader_is_never_so_slow_that_one_packet_stops_it_for_long() {
-    let (mut source, mut reader, mut least) = (Pacing::new(2), Pacing::new(2), f64::INFINITY);
+    let (mut source, mut reader, mut least) = (pacing_among(2), pacing_among(2), f64::INFINITY);
     let mut under_way = VecDeque::new();
     for now in (1..10_000).map(ms) {
         let mut actions = Vec::new();
@@ -180,7 +180,7 @@ fn the_socket_of_a_near_reader_is_never_so_slow_that_one_packet_stops_it_for_lon
 /// The last limit of the socket of a reader that asks for next to nothing. Stamps take `one_way`, and the
 /// reader's `clock` shows what it makes of the true time.
 fn limit_for_a_slow_reader(one_way: Duration, clock: fn(Duration) -> Duration) -> f64 {
-    let (mut source, mut reader, mut limit) = (Pacing::new(2), Pacing::new(2), f64::NAN);
+    let (mut source, mut reader, mut limit) = (pacing_among(2), pacing_among(2), f64::NAN);
     let mut under_way = VecDeque::new();
     for now in (1..10_000).map(ms) {
         let asking = Stamp { pace_kb: 1, ..reader.stamp(clock(now), id(SOURCE)) };
@@ -210,7 +210,7 @@ fn a_clock_that_jumps_does_not_make_a_far_reader_near() {
 #[test]
 fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_not() {
     let uplink = |channel| {
-        let mut pacing = Pacing::new(4);
+        let mut pacing = pacing_among(4);
         for now in (1..500).map(|step| ms(10 * step)) {
             let stamp = Stamp { sent_us: now.as_micros() as u32, ..Stamp::decode(&[0; _]) };
             for peer in (1..4).map(id) {
@@ -222,7 +222,7 @@ fn chunks_that_are_held_up_lower_the_estimate_and_requests_behind_a_download_do_
         }
         pacing.bandwidth().uplink
     };
-    let untested = Pacing::new(4).bandwidth().uplink;
+    let untested = pacing_among(4).bandwidth().uplink;
     assert!(uplink(Channel::Chunks) < untested / 10.0 && uplink(Channel::Bulk) > untested / 2.0);
 }
 
@@ -240,7 +240,7 @@ fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
 /// At each millisecond, `kb` gives the peers' estimates and what arrives, in kilobytes a second.
 fn first_called_full(millis: u32, kb: fn(u32) -> (u32, u32)) -> Option<Duration> {
     const STEP_MS: u32 = 10;
-    let mut pacing = Pacing::new(4);
+    let mut pacing = pacing_among(4);
     (1..4).for_each(|peer| pacing.on_sent(ms(0), id(peer), 2_000_000, Channel::Chunks));
     (1..millis / STEP_MS).map(|step| ms(u64::from(STEP_MS * step))).find(|&now| {
         let (sent_us, (downlink_kb, arriving_kb)) =

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidelog_core::codec;
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Inbox, Mesh};
+use tidelog_protocol::wire::Message;
 use tidelog_protocol::{Input, Ordering, VotingState};
 use tidelog_store::{Error, Store};
 use tokio::sync::{mpsc, oneshot};
@@ -54,6 +54,7 @@ pub(crate) fn begin(
         start: Instant::now(),
         reading: outlet.reading.clone(),
         mesh: outlet.mesh.clone(),
+        epoch: outlet.epoch,
         committer: Committer::start(store, outlet, board.clone())?,
         board,
         peers,
@@ -100,6 +101,7 @@ struct Driver {
     clients: mpsc::Receiver<Input>,
     reading: Inlet,
     mesh: Mesh,
+    epoch: u64,
     committer: Committer,
     state: VotingState,
     /// As in the last summary.
@@ -139,10 +141,11 @@ impl Driver {
     }
 
     fn hear(&mut self, event: Event) {
+        let Some(peer) = self.mesh.seat_of(event.peer()) else { return };
         match event {
-            Event::Connected { peer, .. } => self.handle(Input::Connected(peer)),
+            Event::Connected { .. } => self.handle(Input::Connected(peer)),
             Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
-            Event::Message { peer, channel, bytes } => match codec::decode(&bytes) {
+            Event::Message { channel, bytes, .. } => match Message::from_wire(&bytes, self.epoch) {
                 Ok(message) if channel_of(&message) == channel => {
                     self.handle(Input::Message { from: peer, message });
                 }

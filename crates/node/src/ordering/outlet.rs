@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidelog_core::{Slot, codec};
+use tidelog_core::Slot;
 use tidelog_net::{Channel, Mesh, Outbox, Urgency};
 use tidelog_protocol::wire::Message;
 use tidelog_protocol::{Event, Outgoing, Step};
@@ -16,6 +16,8 @@ use crate::reading::Inlet;
 #[derive(Clone)]
 pub(crate) struct Outlet {
     pub mesh: Mesh,
+    /// The orderer's epoch, which every message carries.
+    pub epoch: u64,
     pub reading: Inlet,
     pub quota_use: Arc<QuotaUse>,
     /// Each event answers something that the port asked for, and the port bounds that.
@@ -28,7 +30,7 @@ impl Outlet {
     /// Sends messages that commit this validator to nothing.
     pub(super) fn send(&self, messages: Vec<Outgoing>) {
         let mut outbox = self.mesh.outbox();
-        messages.into_iter().for_each(|outgoing| post(&mut outbox, outgoing));
+        messages.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
     }
 
     /// Sends the messages and events of `steps` that had to wait for the sync. Their writes, and
@@ -36,7 +38,7 @@ impl Outlet {
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
         for Step { after_sync, events, .. } in steps {
-            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, outgoing));
+            after_sync.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
             for event in events {
                 match event {
                     Event::Block(block) => {
@@ -59,9 +61,9 @@ pub(super) fn channel_of(message: &Message) -> Channel {
     }
 }
 
-fn post(outbox: &mut Outbox<'_>, Outgoing { to, message, lazy }: Outgoing) {
+fn post(outbox: &mut Outbox<'_>, epoch: u64, Outgoing { to, message, lazy }: Outgoing) {
     let channel = channel_of(&message);
     let urgency = if lazy { Urgency::Lazy } else { Urgency::Prompt };
-    let bytes = codec::encode(&message);
+    let bytes = message.to_wire(epoch);
     to.iter().for_each(|peer| outbox.send(peer, channel, bytes.clone(), urgency));
 }

@@ -51,7 +51,7 @@ impl Driver {
                     self.blocks.borrow_and_update().clone().map(Input::Block)
                 }
                 Some(outcome) = self.outcomes.recv() => Some(outcome),
-                event = self.inbox.recv() => input(event),
+                event = self.inbox.recv() => input(&self.mesh, event),
                 Some(request) = self.requests.recv() => Some(request),
                 () = sleep_until(start + self.retriever.deadline()) => None,
             };
@@ -60,7 +60,7 @@ impl Driver {
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
             let now = start.elapsed();
             self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
-            for input in first.into_iter().chain(messages.filter_map(input)) {
+            for input in first.into_iter().chain(messages.filter_map(|it| input(&self.mesh, it))) {
                 self.retriever.handle(now, input);
             }
             outcomes.chain(requests).for_each(|input| self.retriever.handle(now, input));
@@ -97,11 +97,13 @@ impl Driver {
     }
 }
 
-fn input(event: Event) -> Option<Input> {
+/// Retrieval goes by seat, and so hears no node that has none.
+fn input(mesh: &Mesh, event: Event) -> Option<Input> {
+    let peer = mesh.seat_of(event.peer())?;
     match event {
-        Event::Connected { peer, .. } => Some(Input::Connected(peer)),
-        Event::Uploaded { peer, tag } => Some(Input::Uploaded(peer, tag)),
-        Event::Message { peer, bytes, .. } => {
+        Event::Connected { .. } => Some(Input::Connected(peer)),
+        Event::Uploaded { tag, .. } => Some(Input::Uploaded(peer, tag)),
+        Event::Message { bytes, .. } => {
             let envelope = codec::decode(&bytes)
                 .inspect_err(|error| tracing::debug!(%peer, %error, "dropped a bulk message"));
             Some(Input::Message { from: peer, envelope: envelope.ok()? })

@@ -12,9 +12,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Batch, BlockNumber, Committee, Counting, Digest, Encoding, FullBlock, Header, Keyring, Leaf,
-    Rules, Slot, SlotKind, Thresholds, ValidatorId, deal,
+    NodeId, Rules, Slot, SlotKind, Thresholds, ValidatorId, deal,
 };
-use tidelog_net::{Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel};
+use tidelog_net::{
+    Hello, Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
+};
 use tidelog_node::reading::{self, Reading};
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage};
 use tidelog_protocol::wire::retrieval::{
@@ -115,13 +117,26 @@ async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
         messages_per_second: 50_000,
     };
     let limits = PerChannel::from_fn(|_| limits);
-    let peer = |id| Peer { key: key(id).verifying_key(), address: "127.0.0.1:1".into(), limits };
+    let peer = |id| Peer {
+        id: NodeId(id as u16),
+        key: key(id).verifying_key(),
+        address: "127.0.0.1:1".into(),
+        limits,
+    };
     let config = MeshConfig {
-        cluster: committee.id().0,
-        quotas: Digest::ZERO,
-        me: ME,
-        key: key(ME.index()),
-        peers: (0..N).map(peer).collect(),
+        me: NodeId::founder(ME),
+        hello: Hello {
+            versions: WIRE_VERSIONS,
+            cluster: committee.id(),
+            quotas: Digest::ZERO,
+            payers: Digest::ZERO,
+            pin: Pin::InForce,
+        },
+        roster: Roster {
+            key: key(ME.index()),
+            seats: (0..N).map(peer).collect(),
+            seatless: Vec::new(),
+        },
         queued_bytes: 64 << 20,
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -1,6 +1,8 @@
 //! What validators say to each other about the order.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidelog_core::codec::{self, DecodeError};
 use tidelog_core::{Quota, Thresholds, chunk_size};
 
 use super::agreement::AgreementMessage;
@@ -11,6 +13,9 @@ use super::link::LinkMessage;
 use super::recovery::RecoveryMessage;
 
 /// One message from a peer, of which nothing is believed until it is checked.
+///
+/// Postcard numbers variants and fields by their position. So a new wire version may only append
+/// variants, here and in every type that a message holds (rule J3).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Dispersal.
@@ -51,7 +56,32 @@ impl Channel {
     }
 }
 
+/// Why bytes from a peer are no message for this epoch's orderer.
+#[derive(Debug, thiserror::Error)]
+pub enum Unheard {
+    /// One of the two has yet to hand over. That is no fault, but the message's signatures cover its
+    /// epoch, and would look forged in any other.
+    #[error("it is of epoch {0}")]
+    OtherEpoch(u64),
+    /// They are no message of any wire version that this release speaks.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
 impl Message {
+    /// Its bytes on the wire, which begin with the sender's `epoch` (rule J4).
+    pub fn to_wire(&self, epoch: u64) -> Bytes {
+        codec::encode(&(epoch, self))
+    }
+
+    /// The message in `bytes`, if it is of `epoch`. Nothing but the epoch is read of any other.
+    pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
+        match codec::decode_start(bytes)? {
+            other if epoch != other => Err(Unheard::OtherEpoch(other)),
+            _ => Ok(codec::decode::<(u64, Self)>(bytes)?.1),
+        }
+    }
+
     /// The connection that it travels on.
     pub fn channel(&self) -> Channel {
         match self {

@@ -22,6 +22,6 @@ pub use dispersal::{AvailabilityCertificate, DispersalMessage, Offer, SignedHead
 pub(crate) use fits::Fits;
 pub use ledger::{Decision, LedgerMessage};
 pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
-pub use message::{Channel, Message};
+pub use message::{Channel, Message, Unheard};
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};
 pub use recovery::{Newest, RecoveryMessage, Stamp};

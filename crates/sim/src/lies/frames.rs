@@ -49,10 +49,12 @@ pub(super) fn flood(mesh: Mesh, setup: &Setup, misbehaviour: Misbehaviour) {
             }
             mesh.send(*victim, Channel::Bulk, oversized.clone());
             for channel in Channel::ALL {
-                let mut garbage = vec![0_u8; rng.random_range(1..2000)];
+                let mut garbage = vec![0_u8; rng.random_range(2..2000)];
                 rng.fill(&mut garbage[..]);
-                // The first byte picks the kind of message, and a likely one gets further.
-                garbage[0] %= 4;
+                // A likely kind of message gets further. In ordering it follows the epoch.
+                let kind = usize::from(channel != Channel::Bulk);
+                garbage[..kind].fill(0);
+                garbage[kind] %= 4;
                 let garbage = Bytes::from(garbage);
                 peers.iter().for_each(|peer| mesh.send(*peer, channel, garbage.clone()));
             }

@@ -1,0 +1,51 @@
+//! What all links of one node share, whoever its peers are.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+
+use crate::inbox::Queues;
+use crate::pacer::Pacer;
+use crate::{Channel, Hello};
+
+/// The inbox that a link delivers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Ordering,
+    Seatless,
+    Bulk,
+}
+
+impl Route {
+    pub fn of(channel: Channel, both_have_seats: bool) -> Self {
+        match channel {
+            Channel::Bulk => Self::Bulk,
+            Channel::Control | Channel::Chunks if both_have_seats => Self::Ordering,
+            Channel::Control | Channel::Chunks => Self::Seatless,
+        }
+    }
+}
+
+pub(crate) struct Local {
+    pub hello: watch::Sender<Hello>,
+    pub pacer: Pacer,
+    /// The last bulletin that this node posted, with which every control connection begins.
+    pub posted: Mutex<Option<Bytes>>,
+    /// Notified when a peer has connected, or has reached a later pin.
+    pub heard_news: Notify,
+    inboxes: [Arc<Queues>; 3],
+}
+
+impl Local {
+    pub fn new(hello: Hello) -> Arc<Self> {
+        let (posted, heard_news, inboxes) = Default::default();
+        let (hello, pacer) = (watch::Sender::new(hello), Pacer::new());
+        Arc::new(Self { hello, pacer, posted, heard_news, inboxes })
+    }
+
+    pub fn inbox(&self, route: Route) -> &Arc<Queues> {
+        &self.inboxes[route as usize]
+    }
+}
