@@ -68,6 +68,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [founding](founding.md) | A key generation by files, with no timeout that a courier could abuse. |
 | [cluster-identity](cluster-identity.md) | The id covers all that is signed, the file states its own fingerprint, and a quota that differs is reported. |
 | [bounding-clients](bounding-clients.md) | A charge that lives in the bytes lasts until they are written, so a stalled client pays for what it holds. |
+| [quoted-keys-and-encodings](quoted-keys-and-encodings.md) | A quoted key and its bare form are one payment, and an encoded body is refused and not decoded. |
 | [untying-node-and-client](untying-node-and-client.md) | No circles of imports, and a test that says so. Which caches and limiters are libraries, and why the others are not. |
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
 | [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |

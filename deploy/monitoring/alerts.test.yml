@@ -270,3 +270,32 @@ tests:
             exp_annotations:
               summary: "bad has something to tell"
               description: "Such as an archive that is down, or a damaged file. `tidelog status` has its words."
+
+  - name: a certificate that is rejected
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_certificate_rejected{instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_certificate_rejected{instance="good"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: TidelogCertificateRejected
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "Clients reject the certificate of bad"
+              description: "It has expired, or is not made for a server. The log says which. Replace it, and reload."
+
+  - name: a certificate that expires tomorrow, but not a later one or none
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="bad"}', values: 86400x5 }
+      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="good"}', values: 9000000x5 }
+      - { series: 'tidelog_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: TidelogCertificateExpires
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "The certificate of bad expires within two weeks"
+              description: "Renew it, and reload."

@@ -140,3 +140,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has something to tell"
           description: Such as an archive that is down, or a damaged file. `tidelog status` has its words.
+
+      - alert: TidelogCertificateRejected
+        expr: tidelog_certificate_rejected == 1
+        labels: { severity: page }
+        annotations:
+          summary: "Clients reject the certificate of {{ $labels.instance }}"
+          description: It has expired, or is not made for a server. The log says which. Replace it, and reload.
+
+      - alert: TidelogCertificateExpires
+        expr: (tidelog_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks"
+          description: Renew it, and reload.

@@ -82,3 +82,32 @@ tests:
         eval_time: 3d
         exp_samples:
           - { labels: '{alertname="GatewayHaltsAgain", instance="quota"}', value: 1 }
+
+  - name: a certificate that is rejected
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_gateway_certificate_rejected{instance="bad"}', values: 1x5 }
+      - { series: 'tidelog_gateway_certificate_rejected{instance="good"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: GatewayCertificateRejected
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "Applications reject the certificate of bad"
+              description: "It has expired, or is not made for a server. The log says which. Replace it, and restart the gateway."
+
+  - name: a certificate that expires tomorrow, but not a later one or none
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_gateway_certificate_expiry_timestamp_seconds{instance="bad"}', values: 86400x5 }
+      - { series: 'tidelog_gateway_certificate_expiry_timestamp_seconds{instance="good"}', values: 9000000x5 }
+      - { series: 'tidelog_gateway_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0x5 }
+    alert_rule_test:
+      - alertname: GatewayCertificateExpires
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "The certificate of bad expires within two weeks"
+              description: "Renew it, and restart the gateway."

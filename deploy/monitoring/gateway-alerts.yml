@@ -126,3 +126,17 @@ groups:
         annotations:
           summary: "An application has used one key for two payments at {{ $labels.instance }}"
           description: The second was refused. Find out how that application makes its keys.
+
+      - alert: GatewayCertificateRejected
+        expr: tidelog_gateway_certificate_rejected == 1
+        labels: { severity: page }
+        annotations:
+          summary: "Applications reject the certificate of {{ $labels.instance }}"
+          description: It has expired, or is not made for a server. The log says which. Replace it, and restart the gateway.
+
+      - alert: GatewayCertificateExpires
+        expr: (tidelog_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks"
+          description: Renew it, and restart the gateway.

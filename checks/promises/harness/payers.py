@@ -28,6 +28,9 @@ def note_payment(world, gateway, name, sent, under, outcome, size=DATA_BYTES, **
 
 def post(world, gateway, key, data, topic="a", token=None, timeout=20) -> tuple[int, bytes]:
     """Pays, and notes nothing."""
+    if key.startswith('"'):
+        # A key that begins with a quote travels inside a string of RFC 9651.
+        key = '"' + key.replace("\\", "\\\\").replace('"', '\\"') + '"'
     headers = {"Idempotency-Key": key.encode(), **bearer(token)}
     return call(world.ports[gateway], f"/v1/transactions?topic={topic}", data, headers, timeout)
 

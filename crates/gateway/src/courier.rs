@@ -396,7 +396,7 @@ mod tests {
         let small = outbox.stamp(Validity::after(Slot(0), 100)).unwrap()[0].bytes().clone();
 
         let both = [small, vec![0; 2_000_000].into()].map(|it| Settlement::expired(vec![it]));
-        let metrics = Metrics::new(limits);
+        let metrics = Metrics::new(limits, |_| {});
         let (refusal, left) =
             settle_what_fits(&mut outbox, both.into(), 0, &metrics).unwrap().no_room.unwrap();
         assert_eq!(refusal, Refusal::Full);

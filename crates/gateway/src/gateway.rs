@@ -81,7 +81,8 @@ impl Gateway {
         }
         let listener = Listener::bind(&listen)?;
 
-        let (identity, metrics) = (outbox.identity(), Metrics::new(limits));
+        let identity = outbox.identity();
+        let metrics = Metrics::new(limits, |registry| listener.metrics().register(registry));
         let sealer = outbox.sealer();
         let outbox = Handle::start(outbox, metrics.halts.clone(), open)?;
         let thresholds = committee.thresholds();

@@ -42,8 +42,10 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(limits: Limits) -> Self {
+    /// `register_others` adds the metrics that other parts keep themselves.
+    pub fn new(limits: Limits, register_others: impl FnOnce(&mut Registry)) -> Self {
         let mut registry = Registry::with_prefix("tidelog_gateway");
+        register_others(&mut registry);
         let mut family = |name, help| {
             let family = Family::<[(&str, &str); 1], Counter>::default();
             registry.register(name, help, family.clone());

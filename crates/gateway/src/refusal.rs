@@ -1,11 +1,9 @@
 //! Every way in which the gateway says no to an application, and how HTTP and gRPC each spell it.
 
-use axum::Json;
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use serde_json::json;
 use tidelog_core::{MAX_TRANSACTION_BYTES, Slot};
-use tidelog_listener::Denial;
+use tidelog_listener::{Denial, problem};
 use tonic::Code;
 
 /// Why a request gets no answer. Each message says what to do.
@@ -14,6 +12,8 @@ use tonic::Code;
 pub enum Refusal {
     #[error("{0}")]
     Invalid(String),
+    #[error("a message is flagged as compressed, and its call names no `grpc-encoding`")]
+    Misframed,
     #[error("a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 31 more")]
     TooLarge,
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
@@ -112,6 +112,7 @@ impl Refusal {
     fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
             Self::Expired => (StatusCode::GONE, Code::Aborted),
@@ -150,6 +151,7 @@ impl From<Denial> for Refusal {
             Denial::Foreign => Self::Foreign,
             Denial::Busy(_) => Self::Busy,
             Denial::Invalid(why) => Self::Invalid(why),
+            Denial::Misframed => Self::Misframed,
             Denial::Unavailable(why) => Self::Interrupted(why),
         }
     }
@@ -164,19 +166,6 @@ impl From<Refusal> for tonic::Status {
 /// An RFC 9457 problem document.
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let status = self.codes().0;
-        let problem = json!({
-            "type": "about:blank",
-            "title": status.canonical_reason(),
-            "status": status.as_u16(),
-            "detail": self.to_string(),
-        });
-        let advice = match status.as_u16() {
-            401 => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-            429 | 503 | 504 => Some([(header::RETRY_AFTER, "1")]),
-            _ => None,
-        };
-        let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
-        (status, content_type, advice, Json(problem)).into_response()
+        problem(self.codes().0, &self.to_string())
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use tokio::io::{AsyncRead, AsyncWrite};
+use axum::middleware::map_request;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -15,9 +15,11 @@ use tokio::task::JoinSet;
 use crate::access_list::AccessList;
 use crate::client::Role;
 use crate::connection::Connection;
+use crate::encodings::refuse_encoded;
 use crate::error::Error;
+use crate::metrics::PortMetrics;
 use crate::serve;
-use crate::socket::Socket;
+use crate::socket::{Socket, Traffic};
 
 /// Connections that the kernel holds until they are accepted. If a burst of strangers fills that queue,
 /// a client's attempt is dropped, and repeated only a second later.
@@ -31,6 +33,7 @@ pub struct Listener<R> {
     /// Where it listens.
     pub address: SocketAddr,
     access: Arc<AccessList<R>>,
+    traffic: Traffic,
 }
 
 impl<R: Role> Listener<R> {
@@ -38,15 +41,18 @@ impl<R: Role> Listener<R> {
     pub fn open(address: SocketAddr, access: Arc<AccessList<R>>) -> Result<Self, Error> {
         let failed = |error| Error::Listen(address, error);
         let tcp = bind(address).map_err(failed)?;
-        Ok(Self { address: tcp.local_addr().map_err(failed)?, tcp, access })
+        let address = tcp.local_addr().map_err(failed)?;
+        Ok(Self { address, tcp, access, traffic: Traffic::default() })
     }
 
-    /// Serves `routes` until it is dropped, which closes every connection. `wrap` is given each new
-    /// socket, so that the server can count its bytes.
-    pub async fn serve<S>(self, routes: Router, wrap: impl Fn(Socket) -> S) -> Infallible
-    where
-        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    {
+    /// What the server should show about this port.
+    pub fn metrics(&self) -> PortMetrics<R> {
+        PortMetrics { access: self.access.clone(), traffic: self.traffic.clone() }
+    }
+
+    /// Serves `routes` until it is dropped, which closes every connection.
+    pub async fn serve(self, routes: Router) -> Infallible {
+        let routes = routes.layer(map_request(refuse_encoded::<R>));
         let (descriptors, mut tasks) = (Semaphore::new(self.access.connections), JoinSet::new());
         let (descriptors, mut accepted) = (Arc::new(descriptors), 0);
         loop {
@@ -57,7 +63,8 @@ impl<R: Role> Listener<R> {
             while tasks.try_join_next().is_some() {}
             accepted += 1;
             let connection = Connection::new(accepted, from.ip().to_canonical());
-            let socket = wrap(Socket::new(stream, connection.input.clone(), descriptor));
+            let socket =
+                Socket::new(stream, connection.input.clone(), self.traffic.clone(), descriptor);
             self.access.add_stranger(connection.clone());
             tasks.spawn(serve::run(connection, socket, self.access.clone(), routes.clone()));
         }

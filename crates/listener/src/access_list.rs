@@ -11,7 +11,9 @@
 //! | a client leaves the list, or loses a right | every connection that it has used |
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::{HeaderMap, Request, header};
 use parking_lot::Mutex;
@@ -24,6 +26,8 @@ use crate::descriptors::Shares;
 use crate::error::{Denial, Error};
 use crate::strangers::Strangers;
 use crate::tls::Tls;
+
+const CHECK_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
 
 /// What an operator has configured. The credentials must differ from each other.
 pub struct Access<R> {
@@ -97,8 +101,26 @@ impl<R: Role> AccessList<R> {
         Ok(())
     }
 
+    /// Why clients would reject the port's certificate at this moment.
+    pub(crate) fn certificate_problem(&self) -> Option<&'static str> {
+        self.tls()?.certificate_problem()
+    }
+
+    /// Calls `report` when clients begin to reject the certificate, which may expire at any time, and
+    /// with `None` when they accept it again.
+    pub async fn watch_certificate(&self, report: impl Fn(Option<&'static str>)) -> Infallible {
+        let mut reported = None;
+        loop {
+            let problem = self.certificate_problem();
+            if std::mem::replace(&mut reported, problem) != problem {
+                report(problem);
+            }
+            tokio::time::sleep(CHECK_CERTIFICATE_EVERY).await;
+        }
+    }
+
     /// The certificate that is being served.
-    pub fn tls(&self) -> Option<Tls> {
+    pub(crate) fn tls(&self) -> Option<Tls> {
         self.state.lock().tls.clone()
     }
 

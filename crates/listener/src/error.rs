@@ -38,6 +38,8 @@ pub enum Denial {
     Busy(String),
     /// It is malformed.
     Invalid(String),
+    /// A gRPC message is flagged as compressed, in a call that names no compression.
+    Misframed,
     /// It took too long, or its connection is closing.
     Unavailable(String),
 }

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 
 use axum::body::Body;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::{BufMut, Bytes};
 use futures::{Stream, StreamExt, stream};
@@ -21,6 +21,13 @@ use crate::messages::{Messages, PREFIX_BYTES};
 
 /// The limit for every request that carries no transactions.
 pub const SMALL_REQUEST_BYTES: usize = 1024;
+
+/// Whether `request` says that it is gRPC with protocol buffers, and so expects a gRPC status.
+pub fn is_call<B>(request: &Request<B>) -> bool {
+    let kind = request.headers().get(header::CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+    let kind = kind.and_then(|kind| kind.split(';').next()).unwrap_or_default().trim();
+    ["application/grpc", "application/grpc+proto"].iter().any(|it| kind.eq_ignore_ascii_case(it))
+}
 
 /// The request of a method that takes one small message.
 pub async fn only_message<T: Message + Default>(mut messages: Messages) -> Result<T, Denial> {

@@ -7,6 +7,7 @@
 //! | what | is bounded in |
 //! | --- | --- |
 //! | web pages | `browsers`: they get no permit |
+//! | compressed bodies | `encodings`: they are refused |
 //! | descriptors | `descriptors`: what the rest of the process leaves over |
 //! | connections | `access_list`: a share for the strangers, and one for each client |
 //! | input that no handler has taken | `input`, which `socket` and `frames` enforce |
@@ -24,12 +25,15 @@ mod budget;
 mod client;
 mod connection;
 mod descriptors;
+mod encodings;
 mod error;
 mod exchange;
 mod frames;
 pub mod grpc;
 mod input;
 mod messages;
+mod metrics;
+mod problem;
 mod serve;
 mod socket;
 mod strangers;
@@ -42,5 +46,6 @@ pub use self::client::{Credential, Entry, OPEN_SHARES, Permit, Role};
 pub use self::descriptors::connection_limit;
 pub use self::error::{Denial, Error, UnusablePem};
 pub use self::messages::Messages;
-pub use self::socket::Socket;
+pub use self::metrics::PortMetrics;
+pub use self::problem::problem;
 pub use self::tls::Tls;

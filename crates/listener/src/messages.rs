@@ -18,7 +18,7 @@ use crate::error::Denial;
 
 /// What precedes each gRPC message: a byte that is 1 if it is compressed, and four for its length.
 pub(crate) const PREFIX_BYTES: usize = 5;
-/// How much of a transaction that is too large is read, so that its sender gets to see the refusal.
+/// How much of a body that is refused is read, so that its sender gets to see the refusal.
 const DRAINED_BYTES: usize = 16 * MAX_TRANSACTION_BYTES;
 
 /// What is said of a client whose budget for messages is used up.
@@ -45,13 +45,14 @@ impl Messages {
         let length = announced.min(MAX_TRANSACTION_BYTES as u64 + 1) as usize;
         let receive = async {
             let transaction = self.charged(length, self.room(length)?).await?;
-            let mut drained = 0;
-            while drained < DRAINED_BYTES && self.has_more().await? {
-                drained += std::mem::take(&mut self.rest).len();
-            }
-            Ok(transaction)
+            self.drain().await.map(|()| transaction)
         };
         in_time(receive).await
+    }
+
+    /// Reads a body that is refused, and keeps none of it.
+    pub(crate) async fn discard(mut self) -> Result<(), Denial> {
+        in_time(self.drain()).await
     }
 
     /// The next gRPC message, which may have `limit` bytes. It is refused if its client has no room.
@@ -66,6 +67,14 @@ impl Messages {
         in_time(receive).await.map(Some)
     }
 
+    async fn drain(&mut self) -> Result<(), Denial> {
+        let mut drained = 0;
+        while drained < DRAINED_BYTES && self.has_more().await? {
+            drained += std::mem::take(&mut self.rest).len();
+        }
+        Ok(())
+    }
+
     fn room(&self, length: usize) -> Result<Charge, Denial> {
         let charge = self.budget.try_charge(length);
         charge.ok_or_else(|| Denial::busy(&self.client, NO_ROOM))
@@ -75,7 +84,7 @@ impl Messages {
     async fn length(&mut self, limit: usize) -> Result<usize, Denial> {
         let length = match self.take(PREFIX_BYTES).await?[..] {
             [0, a, b, c, d] => u32::from_be_bytes([a, b, c, d]) as usize,
-            [_, _, _, _, _] => return Err(invalid("messages must not be compressed")),
+            [_, _, _, _, _] => return Err(Denial::Misframed),
             _ => return Err(invalid("the last message is cut short")),
         };
         if length > limit {

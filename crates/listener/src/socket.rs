@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -17,25 +18,41 @@ use crate::input::Input;
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 128 << 10;
 
+/// The bytes that have crossed a port. Clones share their values.
+#[derive(Clone, Default)]
+pub struct Traffic {
+    pub sent: Counter,
+    pub received: Counter,
+}
+
 /// A connection's TCP stream, below TLS.
 pub struct Socket {
     stream: TcpStream,
     input: Arc<Input>,
+    traffic: Traffic,
     /// After the stream, so that it is given back only once that is closed.
     _descriptor: OwnedSemaphorePermit,
 }
 
 impl Socket {
-    pub(crate) fn new(
+    pub fn new(
         stream: TcpStream,
         input: Arc<Input>,
+        traffic: Traffic,
         descriptor: OwnedSemaphorePermit,
     ) -> Self {
         // These fail only if the other end has gone, which the first read reports.
         let _ = stream.set_nodelay(true);
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES);
-        Self { stream, input, _descriptor: descriptor }
+        Self { stream, input, traffic, _descriptor: descriptor }
+    }
+
+    fn count_sent(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        written.map_ok(|bytes| {
+            self.traffic.sent.inc_by(bytes as u64);
+            bytes
+        })
     }
 }
 
@@ -51,7 +68,9 @@ impl AsyncRead for Socket {
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.input.count(buffer.filled().len() - before);
+        let bytes = buffer.filled().len() - before;
+        self.input.count(bytes);
+        self.traffic.received.inc_by(bytes as u64);
         Poll::Ready(Ok(()))
     }
 }
@@ -62,7 +81,8 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        let written = Pin::new(&mut self.stream).poll_write(context, bytes);
+        self.count_sent(written)
     }
 
     fn poll_write_vectored(
@@ -70,7 +90,8 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        self.count_sent(written)
     }
 
     fn is_write_vectored(&self) -> bool {

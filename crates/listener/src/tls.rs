@@ -3,6 +3,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::client::danger::HandshakeSignatureValid;
@@ -16,6 +17,8 @@ use tokio_rustls::rustls::{
     CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, ServerConfig,
     SignatureScheme,
 };
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 use crate::client::{Credential, Entry};
 use crate::error::UnusablePem;
@@ -25,6 +28,8 @@ use crate::error::UnusablePem;
 pub struct Tls {
     pub(crate) acceptor: TlsAcceptor,
     pub(crate) certificate: CertificateDer<'static>,
+    /// When the first certificate of the chain to expire does so, since the Unix epoch.
+    pub(crate) expiry: Option<Duration>,
 }
 
 impl Tls {
@@ -35,6 +40,9 @@ impl Tls {
         let Some(certificate) = chain.first().cloned() else {
             return Err(unusable("certificate", "it holds no certificate"));
         };
+        let parsed = chain.iter().filter_map(|it| Certificate::from_der(it).ok());
+        let expiry =
+            parsed.map(|it| it.tbs_certificate.validity.not_after.to_unix_duration()).min();
         let key = PrivateKeyDer::from_pem_slice(key).map_err(|error| unusable("key", error))?;
 
         let provider = Arc::new(crypto::aws_lc_rs::default_provider());
@@ -50,11 +58,11 @@ impl Tls {
             })
             .map_err(|error| unusable("key", error))?;
         server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Self { acceptor: Arc::new(server).into(), certificate })
+        Ok(Self { acceptor: Arc::new(server).into(), certificate, expiry })
     }
 
     /// Why clients would reject the port's certificate now, even if they trust its issuer.
-    pub fn certificate_problem(&self) -> Option<&'static str> {
+    pub(crate) fn certificate_problem(&self) -> Option<&'static str> {
         // The library checks all else before it looks for an issuer, of which it is given none.
         let (issuers, now) = (RootCertStore::empty(), UnixTime::now());
         let verdict = ParsedCertificate::try_from(&self.certificate).and_then(|certificate| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidelog_store::{Archive, Store};
 use tokio::task::spawn_blocking;
 
-use crate::port::Port;
+use crate::port::{Port, PortError};
 use crate::status::StatusBoard;
 
 const OBJECT: &str = "probe";
@@ -37,19 +37,14 @@ pub(crate) async fn probe_bucket(
 
 /// Warns whenever clients would reject the certificate of `port`, which may expire at any time.
 pub(crate) async fn watch_certificate(port: Arc<Port>, board: Arc<StatusBoard>) {
-    let mut reported = None;
-    loop {
-        let warning = port.check_certificate().err().map(|error| error.to_string());
-        if warning != reported {
-            board.set_warning("certificate", warning.clone());
-            match &warning {
-                Some(warning) => tracing::error!("{warning}"),
-                None => tracing::info!("clients can accept `port.certificate` again"),
-            }
-            reported = warning;
+    let report = |problem: Option<PortError>| {
+        match &problem {
+            Some(problem) => tracing::error!("{problem}"),
+            None => tracing::info!("clients can accept `port.certificate` again"),
         }
-        tokio::time::sleep(CHECK_PORT_EVERY).await;
-    }
+        board.set_warning("certificate", problem.map(|problem| problem.to_string()));
+    };
+    match port.watch_certificate(report).await {}
 }
 
 /// Has the status say when `port` takes no submission, though the validator may well vote.

@@ -42,8 +42,13 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 /// The head of a POST in HPACK, with no compression.
 fn head(path: &str, token: &str) -> Vec<u8> {
     let bearer = format!("Bearer {token}");
-    let fields =
-        [(":method", "POST"), (":scheme", "http"), (":path", path), ("authorization", &bearer)];
+    let fields = [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", path),
+        ("authorization", &bearer),
+        ("content-type", "application/grpc"),
+    ];
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     fields.iter().flat_map(|(name, value)| [vec![0], text(name), text(value)].concat()).collect()
 }

@@ -27,6 +27,16 @@ BEYOND_THE_LOG = 2**53 - 1
 MOST_PAGE_BYTES = 256 << 20
 
 
+def _in_header(key: str) -> bytes:
+    """A gateway takes the quotes off a header that begins as a string of RFC 9651 does.
+
+    So a key that begins so goes inside a display string, which can hold any text.
+    """
+    if not key.startswith(('"', '%"')):
+        return key.encode()
+    return b'%"' + b"".join(b"%%%02x" % byte for byte in key.encode()) + b'"'
+
+
 @dataclass(frozen=True)
 class Paid:
     """The position of a payment that counts, and the receipt to hand to its payee."""
@@ -72,7 +82,7 @@ class Gateway:
         def paid(answer: Any) -> Paid:
             return Paid(answer["slot"], answer["index"], answer["receipt"])
 
-        headers = {"Idempotency-Key": key.encode()}
+        headers = {"Idempotency-Key": _in_header(key)}
         try:
             return self._server.ask(path.rstrip("?"), paid, data, headers, verdicts=VERDICTS)
         except Refused as refusal:

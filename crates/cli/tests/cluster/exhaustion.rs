@@ -41,8 +41,13 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 fn stall(cluster: &Cluster, token: &str, path: &str, streams: u32, body: &[u8]) -> TcpStream {
     let bearer = format!("Bearer {token}");
     let method = if body.is_empty() { "GET" } else { "POST" };
-    let fields =
-        [(":method", method), (":scheme", "http"), (":path", path), ("authorization", &bearer)];
+    let fields = [
+        (":method", method),
+        (":scheme", "http"),
+        (":path", path),
+        ("authorization", &bearer),
+        ("content-type", "application/grpc"),
+    ];
     let literal = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let head =
         fields.map(|(name, value)| [vec![0], literal(name), literal(value)].concat()).concat();

@@ -13,6 +13,7 @@ mod liars;
 mod operators;
 mod outsiders;
 mod payments;
+mod ports;
 mod read_errors;
 mod receipt_texts;
 mod refusals;

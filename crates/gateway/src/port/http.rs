@@ -18,6 +18,7 @@ use tidelog_client::Select;
 use tidelog_core::{Receipt, Slot};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::key::idempotency_key;
 use super::listener::Permit;
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
@@ -93,7 +94,8 @@ async fn submit(
     let too_slow = |_| Refusal::Interrupted("the body did not arrive in time".into());
     let (data, room) =
         timeout(TIMEOUT, receive(body, &shared.bodies)).await.map_err(too_slow)??;
-    let key = idempotency_key(&headers)?;
+    let key = timeout(TIMEOUT, idempotency_key(&headers, payments)).await;
+    let key = key.map_err(|_| Refusal::Timeout)??;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
     let draft = payments.draft(&key, &topics, &data).await?;
     drop((data, headers));
@@ -114,14 +116,6 @@ async fn submit(
         }
     };
     timeout(TIMEOUT, pay).await.map_err(|_| Refusal::Timeout)?
-}
-
-fn idempotency_key(headers: &HeaderMap) -> Result<String, Refusal> {
-    let mut values = headers.get_all("idempotency-key").iter();
-    let only = values.next().filter(|_| values.next().is_none());
-    let text = only.and_then(|value| str::from_utf8(value.as_bytes()).ok());
-    let problem = "a payment needs one header `Idempotency-Key`, with text that names it";
-    text.map(String::from).ok_or_else(|| Refusal::Invalid(problem.into()))
 }
 
 async fn transaction(

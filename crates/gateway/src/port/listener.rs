@@ -4,18 +4,19 @@
 //! and a token. It is the same listener as a validator's, with all applications as its one client.
 //! That keeps out web pages, and gives strangers a share in which they push out only each other.
 
-use std::convert::{Infallible, identity};
+use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header;
 use axum::middleware::map_request;
 use axum::response::{IntoResponse, Response};
 use tidelog_core::Digest;
-use tidelog_listener::{Access, AccessList, Credential, Entry, Role, Tls, connection_limit};
+use tidelog_listener::{
+    Access, AccessList, Credential, Entry, PortMetrics, Role, Tls, connection_limit, grpc,
+};
 
-use crate::api::gateway_server::SERVICE_NAME;
 use crate::{Error, Refusal};
 
 /// Open requests and streams. An application that pays over HTTP/1 has a connection for each.
@@ -62,7 +63,10 @@ impl Listen {
     }
 }
 
-pub struct Listener(tidelog_listener::Listener<Applications>);
+pub struct Listener {
+    socket: tidelog_listener::Listener<Applications>,
+    access: Arc<AccessList<Applications>>,
+}
 
 impl Listener {
     /// This needs a tokio runtime.
@@ -76,35 +80,45 @@ impl Listener {
         let tls = tls.map_err(|error| Error::Tls(error.to_string()))?;
         let connections = connection_limit(OWN_DESCRIPTORS, CONNECTIONS)?;
         let access = AccessList::new(Access { tls, clients }, connections)?;
-        Ok(Self(tidelog_listener::Listener::open(listen.address, access)?))
+        Ok(Self {
+            socket: tidelog_listener::Listener::open(listen.address, access.clone())?,
+            access,
+        })
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.0.address
+        self.socket.address
+    }
+
+    pub fn metrics(&self) -> PortMetrics<Applications> {
+        self.socket.metrics()
     }
 
     pub async fn serve(self, routes: Router) -> Infallible {
-        self.0.serve(routes.layer(map_request(admit)), identity).await
+        let report = |problem| match problem {
+            Some(problem) => tracing::error!(
+                "applications will reject the certificate of --listen-identity, which {problem}, \
+                 and then restart the gateway"
+            ),
+            None => tracing::info!("applications can accept its certificate again"),
+        };
+        tokio::select! {
+            never = self.access.watch_certificate(report) => never,
+            never = self.socket.serve(routes.layer(map_request(admit))) => never,
+        }
     }
 }
 
 async fn admit(mut request: Request) -> Result<Request, Response> {
-    let path = request.uri().path();
-    if PROBES.contains(&path) {
+    if PROBES.contains(&request.uri().path()) {
         return Ok(request);
     }
-    let kind = request.headers().get(header::CONTENT_TYPE);
-    let is_grpc = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"));
+    let is_grpc = grpc::is_call(&request);
     let permit = match Permit::of(request.extensions()) {
         Ok(permit) => permit,
         Err(why) if is_grpc => return Err(tonic::Status::from(Refusal::from(why)).into_http()),
         Err(why) => return Err(Refusal::from(why).into_response()),
     };
-    // Even a browser that names no origin asks first before it sends that type.
-    if !is_grpc && path.split('/').nth(1) == Some(SERVICE_NAME) {
-        let problem = "a gRPC request needs `Content-Type: application/grpc`";
-        return Err(Refusal::Invalid(problem.into()).into_response());
-    }
     request.extensions_mut().insert(permit);
     Ok(request)
 }

@@ -4,6 +4,7 @@ mod grpc;
 mod health;
 mod http;
 mod intake;
+mod key;
 mod listener;
 mod room;
 mod shared;

@@ -11,8 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use tidelog_api::{ChannelTraffic, State, Status};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_util::io::{InspectReader, InspectWriter};
+use tidelog_listener::{PortMetrics, Role};
 
 use super::member_metrics::{Members, OverviewSource};
 use super::submissions::Place;
@@ -32,17 +31,18 @@ pub struct Metrics {
     pub compact_receipts: Counter,
     pub save_seconds: WeightedHistogram,
     stage_seconds: Labelled<WeightedHistogram>,
-    sent_bytes: Counter,
-    received_bytes: Counter,
 }
 
 type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
 
 impl Metrics {
-    pub fn new(status: StatusSource, overview: OverviewSource) -> Self {
+    pub fn new(
+        status: StatusSource,
+        overview: OverviewSource,
+        port: PortMetrics<impl Role>,
+    ) -> Self {
         let (transactions, receipts): (Labelled, Labelled) = Default::default();
         let (page_proof_bytes, topic_indexed_bytes) = (Counter::default(), Counter::default());
-        let (sent_bytes, received_bytes) = (Counter::default(), Counter::default());
         let save_seconds = WeightedHistogram::default();
         let stage_seconds = Labelled::<WeightedHistogram>::default();
         // A rate needs a series that is there from the start.
@@ -63,10 +63,7 @@ impl Metrics {
         let help =
             "What a transaction spent in each stage, from its arrival until its receipt left";
         registry.register("stage_seconds", help, stage_seconds.clone());
-        let help = "Bytes sent to clients and readers, with TLS but without TCP/IP";
-        registry.register("client_sent_bytes", help, sent_bytes.clone());
-        let help = "Bytes received from clients and readers, with TLS but without TCP/IP";
-        registry.register("client_received_bytes", help, received_bytes.clone());
+        port.register(&mut registry);
 
         let outcome = |name| transactions.get_or_create(&[("outcome", name)]).clone();
         let kind = |name| receipts.get_or_create(&[("kind", name)]).clone();
@@ -81,8 +78,6 @@ impl Metrics {
             compact_receipts: kind("compact"),
             save_seconds,
             stage_seconds,
-            sent_bytes,
-            received_bytes,
         }
     }
 
@@ -95,17 +90,6 @@ impl Metrics {
                 histogram.observe(wait, timing.transactions);
             }
         }
-    }
-
-    /// A client's `socket`, with all that crosses it counted.
-    pub fn count_bytes<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        socket: S,
-    ) -> impl AsyncRead + AsyncWrite + Unpin + use<S> {
-        let (sent, received) = (self.sent_bytes.clone(), self.received_bytes.clone());
-        let socket =
-            InspectReader::new(socket, move |bytes| _ = received.inc_by(bytes.len() as u64));
-        InspectWriter::new(socket, move |bytes| _ = sent.inc_by(bytes.len() as u64))
     }
 
     /// The page in the Prometheus text format. In OpenMetrics a counter's help goes under another

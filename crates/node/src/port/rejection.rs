@@ -1,19 +1,19 @@
 //! Every way in which the port says no, and how gRPC and HTTP each spell it.
 
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use serde::Serialize;
 use tidelog_api::RETRY_ADVICE;
 use tidelog_core::{MAX_TRANSACTION_BYTES, Payment, Slot};
-use tidelog_listener::Denial;
+use tidelog_listener::{Denial, problem};
 use tonic::Code;
-use utoipa::ToSchema;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Rejection {
     #[error("{0}")]
     Invalid(String),
+    #[error("a message is flagged as compressed, and its call names no `grpc-encoding`")]
+    Misframed,
     #[error("a transaction may have at most {MAX_TRANSACTION_BYTES} bytes")]
     TooLarge,
     #[error("this port needs a client certificate or `Authorization: Bearer TOKEN` that it knows")]
@@ -65,6 +65,7 @@ impl Rejection {
     fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::Unknown => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Forbidden(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
@@ -89,6 +90,7 @@ impl From<Denial> for Rejection {
             ),
             Denial::Busy(why) => Self::Busy(why),
             Denial::Invalid(why) => Self::Invalid(why),
+            Denial::Misframed => Self::Misframed,
             Denial::Unavailable(why) => Self::Unavailable(why),
         }
     }
@@ -106,36 +108,8 @@ impl From<Rejection> for tonic::Status {
     }
 }
 
-/// An RFC 9457 problem document.
-#[derive(Serialize, ToSchema)]
-pub struct Problem {
-    /// Always `about:blank`: the status code says what kind of problem it is.
-    r#type: &'static str,
-    /// The name of the status code.
-    title: &'static str,
-    /// The status code.
-    status: u16,
-    /// What was wrong, and what to do.
-    detail: String,
-}
-
 impl IntoResponse for Rejection {
     fn into_response(self) -> Response {
-        let status = self.codes().0;
-        let problem = Problem {
-            r#type: "about:blank",
-            title: status.canonical_reason().unwrap_or_default(),
-            status: status.as_u16(),
-            detail: self.to_string(),
-        };
-        let advice = match self {
-            Self::Busy(_) | Self::Unavailable(_) | Self::Timeout => {
-                Some([(header::RETRY_AFTER, "1")])
-            }
-            Self::Unknown => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-            _ => None,
-        };
-        let kind = [(header::CONTENT_TYPE, "application/problem+json")];
-        (status, kind, advice, axum::Json(problem)).into_response()
+        problem(self.codes().0, &self.to_string())
     }
 }

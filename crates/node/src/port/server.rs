@@ -15,6 +15,7 @@ use super::topic_indexes::TopicIndexes;
 use super::{access, grpc, http};
 use crate::reading::Reader;
 use parking_lot::RwLock;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use tidelog_core::{Quota, Slot};
@@ -62,19 +63,16 @@ impl Port {
         let listener = Listener::open(address, access.clone())?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
-            metrics: Arc::new(Metrics::new(status.clone(), overview.clone())),
+            metrics: Arc::new(Metrics::new(status.clone(), overview.clone(), listener.metrics())),
             status,
             overview,
             quota,
             tamper,
         });
-        let (address, metrics, mut tasks) =
-            (listener.address, shared.metrics.clone(), JoinSet::new());
+        let (address, mut tasks) = (listener.address, JoinSet::new());
         let routes = http::routes(shared.clone()).merge(grpc::routes(&shared, &mut tasks));
         let routes = routes.fallback(http::no_such_route);
-        tasks.spawn(
-            async move { match listener.serve(routes, |it| metrics.count_bytes(it)).await {} },
-        );
+        tasks.spawn(async move { match listener.serve(routes).await {} });
         Ok(Self { shared, access, address, _tasks: tasks })
     }
 
@@ -89,10 +87,10 @@ impl Port {
         Ok(self.access.replace(access::load(config, self.shared.quota)?)?)
     }
 
-    /// Fails if clients would reject the port's certificate at this moment.
-    pub fn check_certificate(&self) -> Result<(), PortError> {
-        let problem = self.access.tls().and_then(|tls| tls.certificate_problem());
-        problem.map_or(Ok(()), |problem| Err(PortError::Certificate(problem)))
+    /// Calls `report` with the reason when clients begin to reject the port's certificate, and with
+    /// `None` when they accept it again.
+    pub async fn watch_certificate(&self, report: impl Fn(Option<PortError>)) -> Infallible {
+        self.access.watch_certificate(|problem| report(problem.map(PortError::Certificate))).await
     }
 
     /// Why submissions have been waiting for some seconds, if they have.

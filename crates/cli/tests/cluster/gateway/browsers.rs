@@ -22,6 +22,6 @@ async fn a_web_page_neither_pays_nor_reads_through_a_gateway_without_a_token() {
         }
     }
     let old_form = app.http.post(&submit).header("content-type", "text/plain").body(framed);
-    assert_eq!(send(old_form).await.0, 400);
+    assert_eq!(send(old_form).await.0, 415);
     assert_eq!(send(app.get("/v1/transactions/web")).await.0, 404);
 }

@@ -21,6 +21,16 @@ fn path_of(key: &str) -> String {
     key.bytes().fold("/v1/transactions/".into(), |path, byte| format!("{path}%{byte:02x}"))
 }
 
+/// A key that begins as a structured field does must travel inside one.
+fn header_of(key: &str) -> String {
+    let encoded = String::from_iter(key.bytes().map(|byte| format!("%{byte:02x}")));
+    if key.starts_with('"') || key.starts_with("%\"") {
+        format!("%\"{encoded}\"")
+    } else {
+        key.into()
+    }
+}
+
 async fn pay_by_grpc(app: &App, key: &str) -> Outcome {
     let payments = vec![Payment { key: key.into(), data: "10".into(), topics: vec![] }];
     let responses = app.grpc().submit(stream::iter([SubmitRequest { payments }])).await;
@@ -33,7 +43,7 @@ async fn a_key_that_was_paid_in_one_way_is_known_in_all() {
     let (_gateway, app) = start(&cluster, &[]);
     let keys = examples("keys");
     for key in &keys {
-        let paid = position(&app.pay(key, "", "10").await);
+        let paid = position(&app.pay(&header_of(key), "", "10").await);
         assert_eq!(position(&send(app.get(&path_of(key))).await.1), paid, "{key}");
         assert_eq!(pay_by_grpc(&app, key).await.slot, paid.slot.0, "{key}");
     }

@@ -18,9 +18,9 @@ use tidelog_api::{Overview, Status};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use self::failure::Failure;
+use self::failure::{Failure, Problem};
 use super::permit::Permit;
-use super::rejection::{Problem, Rejection};
+use super::rejection::Rejection;
 use super::shared::Shared;
 
 #[derive(OpenApi)]

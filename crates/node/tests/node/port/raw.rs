@@ -73,6 +73,8 @@ impl Caller {
     pub async fn begin(&self, method: &str, path: &str) -> (ResponseFuture, SendStream<Bytes>) {
         let request = Request::builder().method(method).uri(format!("http://port{path}"));
         let request = request.header("authorization", format!("Bearer {}", self.token));
+        let kind = if path.starts_with("/v1/") { "text/plain" } else { "application/grpc" };
+        let request = request.header("content-type", kind);
         let mut requests = self.requests.clone().ready().await.unwrap();
         requests.send_request(request.body(()).unwrap(), method == "GET").unwrap()
     }

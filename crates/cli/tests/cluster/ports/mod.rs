@@ -1,0 +1,5 @@
+//! What a validator's port and a gateway's must do alike, and what their standards ask of them.
+
+mod certificates;
+mod encodings;
+mod quoted_keys;

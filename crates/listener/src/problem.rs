@@ -1,0 +1,22 @@
+//! How both ports spell an error in HTTP.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde_json::json;
+
+/// An RFC 9457 problem document, with the header that its `status` calls for. `detail` says what to do.
+pub fn problem(status: StatusCode, detail: &str) -> Response {
+    let document = json!({
+        "type": "about:blank",
+        "title": status.canonical_reason(),
+        "status": status.as_u16(),
+        "detail": detail,
+    });
+    let advice = match status.as_u16() {
+        401 => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+        429 | 503 | 504 => Some([(header::RETRY_AFTER, "1")]),
+        _ => None,
+    };
+    let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
+    (status, content_type, advice, document.to_string()).into_response()
+}
