@@ -167,12 +167,24 @@ pub enum How {
     Junk,
     /// False answers on the client port.
     CheatClients,
+    /// Endless room claimed, everything accepted, and nothing kept.
+    Lure,
+    /// Bytes that the victims have not asked for.
+    Downpour,
+    /// Votes as usual, and congestion reported on every path.
+    Gloom,
+    /// Downloads attracted, and answered as late as they can be.
+    Tarpit,
+    /// A quota filled with batches that must be mended.
+    MendedJunk,
+    /// True certificates for the victims to verify.
+    Recertify,
 }
 
 impl How {
     /// Whether the lie is aimed at some validators.
     pub fn needs_victims(self) -> bool {
-        matches!(self, Self::Censor)
+        matches!(self, Self::Censor | Self::Downpour | Self::Recertify)
     }
 }
 

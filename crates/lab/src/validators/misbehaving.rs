@@ -41,12 +41,13 @@ impl Orders {
 }
 
 fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -> Lie {
+    let victims = victims.iter().copied().map(ValidatorId).collect();
     match how {
         How::BadEncoding => Lie::BadEncoding { batches_per_s, batch_bytes },
         How::Equivocate => Lie::Equivocate,
         How::Withhold => Lie::Withhold,
         How::BadChunks => Lie::BadChunks,
-        How::Censor => Lie::Censor { victims: victims.iter().copied().map(ValidatorId).collect() },
+        How::Censor => Lie::Censor { victims },
         How::Stall => Lie::Stall,
         How::Flood => Lie::Flood,
         How::Replay => Lie::Replay,
@@ -56,6 +57,12 @@ fn lie(how: How, &Lies { batches_per_s, batch_bytes, ref victims, .. }: &Lies) -
         How::Leech => Lie::Leech,
         How::Junk => Lie::Junk,
         How::CheatClients => Lie::CheatClients,
+        How::Lure => Lie::Lure,
+        How::Downpour => Lie::Downpour { victims },
+        How::Gloom => Lie::Gloom,
+        How::Tarpit => Lie::Tarpit,
+        How::MendedJunk => Lie::MendedJunk,
+        How::Recertify => Lie::Recertify { victims },
     }
 }
 

@@ -164,6 +164,22 @@ fn a_lane_saves_no_more_bytes_than_its_quota() {
 }
 
 #[test]
+fn every_promise_outlasts_a_validator_that_lures_clients_and_floods_its_peers() {
+    let bench = Bench::new();
+    let file = bench.scenario(
+        "nodes = 4
+        seconds = 5
+        link = [{ mbps = 20 }]
+        load = [{ name = 'a', nodes = '0,1', tx_per_s = 200 }]
+        event = [{ at = 0, nodes = '1', do = 'lie', how = ['lure', 'gloom', 'downpour'], victims = '2' }]",
+    );
+    // A run fails if one of its lies was never told.
+    assert_passes(bench.run(&file, "out").spawn().unwrap());
+    let home_share = bench.report("out")["metrics"]["home_share"].as_f64().unwrap();
+    assert!(home_share < 0.7, "the liar saved for its own clients: {home_share}");
+}
+
+#[test]
 fn verifying_readers_count_nothing_that_a_cheat_serves() {
     let bench = Bench::new();
     let file = bench.scenario(

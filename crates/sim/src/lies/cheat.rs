@@ -14,7 +14,7 @@ use tidelog_api::{
 use tidelog_core::Thresholds;
 use tidelog_node::port::Tamper;
 
-use super::{Lie, Misbehaviour, false_pages};
+use super::{Lie, Misbehaviour, false_pages, lure};
 
 pub(super) struct Cheat {
     misbehaviour: Misbehaviour,
@@ -94,6 +94,7 @@ impl Tamper for Cheat {
     }
 
     fn answer(&self, response: &mut SubmitResponse) {
+        lure::boast(&self.misbehaviour, response);
         match &mut response.outcome {
             Some(Outcome::Compact(saved)) => match (self.choose(6), &mut saved.log) {
                 (Some(5), Some(log)) => log.contents = None,

@@ -15,11 +15,11 @@ const EVERY: Duration = Duration::from_millis(100);
 /// Over the limit of the Bulk channel, and still small enough for the liar's own queue.
 const OVERSIZED_BYTES: usize = 1 << 20;
 
-/// `false-reports` tells every peer that the path between them is congested both ways, and that
+/// `false-reports` and `gloom` tell every peer that the path between them is congested both ways, and that
 /// nothing arrives. `leech` says that it can take any amount at any rate.
 pub(super) fn falsify_stamps(mesh: &Mesh, misbehaviour: Misbehaviour) {
     mesh.rewrite_stamps(move |stamp| {
-        if misbehaviour.is_on(&Lie::FalseReports) {
+        if misbehaviour.is_on(&Lie::FalseReports) || misbehaviour.tells(&Lie::Gloom) {
             // A constant would pass for distance, so the queue builds for two seconds at a time.
             let queue_us = stamp.sent_us % 2_000_000 / 4;
             stamp.sent_us = stamp.sent_us.wrapping_sub(queue_us);

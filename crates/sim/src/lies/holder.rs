@@ -1,4 +1,4 @@
-//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, `false-batches`,
+//! The real retriever, as a holder that lies: `withhold`, `bad-chunks`, `tarpit`, `false-batches`,
 //! `false-verdicts`, and its parts of `flood`, `replay`, `leech` and `false-reports`.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -22,6 +22,7 @@ use tidelog_protocol::wire::{Cut, Decision, ElectedCertificate, QuorumCertificat
 use super::false_holdings::FalseHoldings;
 use super::forger::made_up_block;
 use super::leech::DownloadLeech;
+use super::tarpit::Tarpit;
 use super::{Lie, Misbehaviour};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -42,6 +43,7 @@ pub(super) struct LyingHolder {
     trickles: VecDeque<(ValidatorId, Part)>,
     next_tick: Duration,
     leech: DownloadLeech,
+    tarpit: Tarpit,
 }
 
 impl LyingHolder {
@@ -65,7 +67,12 @@ impl LyingHolder {
             trickles,
             next_tick,
             leech,
+            tarpit: Tarpit::default(),
         }
+    }
+
+    fn holds_requests(&self, now: Duration) -> bool {
+        self.misbehaviour.is_on(&Lie::Tarpit) && Tarpit::is_slow(now, self.signer.id())
     }
 
     fn spoil(&mut self, asker: ValidatorId, answer: &mut Answer) {
@@ -215,10 +222,18 @@ impl Retrieving for LyingHolder {
             }
             _ => {}
         }
-        self.retriever.handle(now, input);
+        let input =
+            if self.holds_requests(now) { self.tarpit.hold(now, input) } else { Some(input) };
+        match input {
+            Some(input) => self.retriever.handle(now, input),
+            None => self.misbehaviour.count(&Lie::Tarpit, 1),
+        }
     }
 
     fn poll(&mut self, now: Duration, storage: &dyn Storage) -> Step {
+        for request in self.tarpit.release(now, !self.holds_requests(now)) {
+            self.retriever.handle(now, request);
+        }
         let mut step = self.retriever.poll(now, storage);
         self.misplace_acks(&mut step);
         if self.misbehaviour.is_on(&Lie::BadChunks) || self.misbehaviour.is_on(&Lie::FalseBatches) {
@@ -241,7 +256,7 @@ impl Retrieving for LyingHolder {
                 self.misbehaviour.count(&Lie::Leech, asked);
             }
         }
-        let boasts = [Lie::FalseReports, Lie::FalseBatches, Lie::FalseVerdicts];
+        let boasts = [Lie::FalseReports, Lie::FalseBatches, Lie::FalseVerdicts, Lie::Tarpit];
         if boasts.iter().any(|lie| self.misbehaviour.is_on(lie)) {
             step.sends.iter_mut().for_each(|(_, it)| it.whole = Slot(0)..Slot(u64::MAX));
         }

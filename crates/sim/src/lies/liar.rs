@@ -14,8 +14,10 @@ use super::equivocate::Equivocate;
 use super::flood::Flood;
 use super::leading::{HideDecision, SlowLeader};
 use super::leech::OrderLeech;
+use super::lure::Lure;
 use super::omissions::{Censor, Stall, Withhold};
 use super::pool::{Pool, Role};
+use super::recertify::Recertify;
 use super::replay::Replay;
 use super::reports::{Bid, FalseReports};
 use super::takeover::{Aim, Reveal, Takeover};
@@ -169,7 +171,21 @@ impl Liar {
                 Lie::Censor { victims } => Box::new(Censor(victims.iter().copied().collect())),
                 Lie::Stall => Box::new(Stall::default()),
                 Lie::Flood => Box::new(Flood::default()),
-                Lie::BadChunks | Lie::FalseBatches | Lie::FalseVerdicts | Lie::CheatClients => {
+                Lie::Lure => Box::new(Lure),
+                Lie::MendedJunk => {
+                    let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
+                    Box::new(Takeover::mended_junk(quota, generation))
+                }
+                Lie::Recertify { victims } => {
+                    Box::new(Recertify::new(&self.cx, victims.clone(), generation))
+                }
+                Lie::Downpour { .. }
+                | Lie::Gloom
+                | Lie::Tarpit
+                | Lie::BadChunks
+                | Lie::FalseBatches
+                | Lie::FalseVerdicts
+                | Lie::CheatClients => {
                     continue;
                 }
             };

@@ -75,6 +75,18 @@ fn garbage_and_trickles_are_routed_around() {
 }
 
 #[test]
+fn answers_that_come_as_late_as_they_can_stop_no_reader() {
+    survive(&Lie::Tarpit);
+}
+
+#[test]
+fn one_true_certificate_after_another_stops_nothing() {
+    for cluster in survive(&Lie::Recertify { victims: vec![ValidatorId(1)] }) {
+        assert!(cluster.lies_told()["recertify"] > 500);
+    }
+}
+
+#[test]
 fn a_censor_starves_no_lane() {
     survive(&Lie::Censor { victims: vec![ValidatorId(3)] });
 }

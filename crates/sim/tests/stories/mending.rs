@@ -1,7 +1,7 @@
 //! Batches that were not dispersed by the rules. The audit checks every verdict against the flaws
 //! that the liars put in, so these stories only have to bring the hard cases about.
 
-use tidelog_core::Slot;
+use tidelog_core::{LaneRates, Slot, ValidatorId};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Shape};
 use tidelog_store::Judged;
@@ -100,4 +100,18 @@ fn mended_batches_outlive_every_disk_that_held_them() {
     (1..7).for_each(|id| _ = cluster.replace_disk(id));
     assert_eq!(slots_judged(&cluster, 1, Judged::Mended), mended);
     cluster.run_until_quiet().read_everything();
+}
+
+#[test]
+fn a_quota_full_of_batches_that_must_be_mended_stops_no_payment_and_no_reader() {
+    let mut shape = Shape::of(4).with_liar(0);
+    let rates = LaneRates { bytes_per_s: Some(100_000), ..LaneRates::default() };
+    shape.rules.lane_rates.insert(ValidatorId(0), rates);
+    let mut cluster = Cluster::of(shape);
+    let payment = cluster.lie(0, [Lie::MendedJunk]).run_for(2 * SECOND).submit_any(1, 300);
+    assert!(cluster.run_for(3 * SECOND).is_saved(payment));
+
+    cluster.kill(0).run_until_quiet().read_everything();
+    assert!(slots_judged(&cluster, 2, Judged::Mended).len() > 20);
+    assert_eq!(cluster.invalid_slots(), []);
 }
