@@ -9,8 +9,8 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-const WITHOUT_CIRCLES: [&str; 6] =
-    ["protocol", "listener", "node", "client", "ceremony", "gateway"];
+const WITHOUT_CIRCLES: [&str; 7] =
+    ["protocol", "listener", "node", "client", "ceremony", "chain", "gateway"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 5] = ["dispersal", "agreement", "ledger", "recovery", "retrieval"];
 /// What would let the policy sign something, or change the disk.
@@ -63,6 +63,11 @@ fn imports_run_one_way() {
             }
             faults.extend(breaches_of_layering(&parsed));
         }
+        let crosses = |(from, to): &(&str, &str)| {
+            matches!((layer(from), layer(to)), ("rules", "policy") | ("policy", "rules"))
+        };
+        let crossings = parsed.uses().into_iter().filter(crosses);
+        faults.extend(crossings.map(|(from, to)| format!("{name}: {from} must not use {to}")));
     }
     assert!(faults.is_empty(), "\n{}\n", faults.join("\n"));
 }

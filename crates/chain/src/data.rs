@@ -1,0 +1,116 @@
+//! What the machine and its store tell each other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Batch, Digest, Envelope, OrderProof, PayerHeader, Slot, Term};
+
+/// A pending key's place in the order in which keys were taken.
+pub type Number = u64;
+
+/// The first half of the hash of an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct KeyHash(pub [u8; 16]);
+
+impl KeyHash {
+    /// That of `key`.
+    pub fn of(key: &[u8]) -> Self {
+        Self(short_hash(key))
+    }
+}
+
+/// The first half of the hash of a payment's envelope, by which a retry is known without its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentHash(pub [u8; 16]);
+
+fn short_hash(bytes: &[u8]) -> [u8; 16] {
+    *Digest::of(bytes).0.first_chunk().expect("a digest is longer")
+}
+
+/// An envelope with its hashes, so that they can be made on any thread.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    envelope: Envelope,
+    key: KeyHash,
+    content: ContentHash,
+}
+
+impl Request {
+    /// Hashes `envelope`.
+    pub fn new(envelope: Envelope) -> Self {
+        let content = ContentHash(short_hash(envelope.bytes()));
+        Self { key: KeyHash::of(envelope.key()), content, envelope }
+    }
+
+    /// What is to be paid.
+    pub fn envelope(&self) -> &Envelope {
+        &self.envelope
+    }
+
+    /// The hash of its key.
+    pub fn key(&self) -> KeyHash {
+        self.key
+    }
+
+    /// The hash of all of it.
+    pub fn content(&self) -> ContentHash {
+        self.content
+    }
+}
+
+/// One key of a batch that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    /// Which.
+    pub key: KeyHash,
+    /// Its place in the batch.
+    pub index: u32,
+    /// What it has paid, or `None` if it was cancelled.
+    pub content: Option<ContentHash>,
+}
+
+/// The end of what a copy knows of its account's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    /// The chain hash.
+    pub hash: Digest,
+    /// No later batch has a lower slot.
+    pub next_slot: Slot,
+    /// The term of the last batch, if that has been read.
+    pub term: Option<Term>,
+    /// Whether this copy signed the last batch.
+    pub is_own: bool,
+}
+
+impl Tip {
+    /// That of an account that has never paid.
+    pub const FIRST: Self =
+        Self { hash: Digest::ZERO, next_slot: Slot(0), term: None, is_own: false };
+}
+
+/// The next batch of the chain, proven to count. Its keys have their outcomes for good.
+#[derive(Clone, Debug)]
+pub struct Link {
+    /// Its marked order proof.
+    pub proof: OrderProof,
+    /// Its transactions, of which an invalid batch has none.
+    pub batch: Batch,
+    /// Its envelopes. Only a thief repeats a key, and then the first record holds.
+    pub keys: Vec<KeyRecord>,
+    /// It was answered at least this long ago, by the `elapsed` of later batches (rule X11).
+    pub age: Duration,
+    /// The chain's end after it.
+    pub tip: Tip,
+}
+
+/// All that it takes to make a signed batch again from the pending keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signing {
+    /// What was signed.
+    pub header: PayerHeader,
+    /// It holds the keys with these numbers, as far as they are pending.
+    pub numbers: Range<Number>,
+    /// It cancels those below this number, and pays the others.
+    pub cancels_below: Number,
+}

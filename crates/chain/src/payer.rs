@@ -1,0 +1,376 @@
+//! One copy of an account's gateway. It asks the policy what to try, and the rules whether it may.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{CarryEvent, Digest, PayerSigner, SignedBatch, ValidatorId, Verifier};
+
+use crate::calls::{Action, Answer, CallId};
+use crate::data::{Link, Number, Request, Signing, Tip};
+use crate::policy::{BACK_OFF, BACK_OFF_SPREAD, Carriers, Network, Outstanding, Polls, Questions};
+use crate::rules::{Admission, Backlog, Pending, Reader, Retention, Size, Writer};
+
+/// What does not change while a copy runs.
+#[derive(Clone)]
+pub struct Config {
+    /// The cluster. No ack is verified with it.
+    pub cluster: Arc<dyn Verifier>,
+    /// The account's key.
+    pub signer: PayerSigner,
+    /// The validators that it may use, in the order in which it tries them. The first is its home.
+    pub validators: Vec<ValidatorId>,
+    /// How far back an empty folder reads.
+    pub retention: Retention,
+    /// A key is cancelled once it has been pending for this long, or since before the start (rule X10).
+    pub deadline: Option<Duration>,
+    /// Random bytes, new at each start.
+    pub seed: Digest,
+}
+
+/// What the driver must do, in this order.
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// Store that the history of this empty folder begins here.
+    Begin(Tip),
+    /// Store the next batch of the chain, and put its keys in the index. They can then be answered.
+    Link(Box<Link>),
+    /// Store this batch, with the pending keys that it names.
+    Signed(Box<Signing>),
+    /// Do this on the network.
+    Act(Action),
+}
+
+/// Where a copy stands in its chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Its folder was empty, and it has not read the chain yet. It should be given no key.
+    Starting,
+    /// It reads the chain, and takes over when it is given a key.
+    Standby,
+    /// It writes the chain.
+    Writer,
+    /// It has just lost the chain to another copy. It should be given no new key for some seconds (rule X8).
+    Yielding,
+    /// A spare signing key has cut its own off, so it can never write again.
+    CutOff,
+}
+
+/// One copy of an account's gateway. Times are durations since any fixed instant, and never fall.
+#[derive(Clone)]
+pub struct Payer {
+    writer: Writer,
+    reader: Reader,
+    network: Network,
+    carriers: Carriers,
+    polls: Polls,
+    questions: Questions,
+    deadline: Option<Duration>,
+    to_store: VecDeque<Output>,
+    now: Duration,
+    /// Whether there has been input since it last did all that was due.
+    has_news: bool,
+    is_starting: bool,
+    has_surveyed: bool,
+    /// Whether it is the writer by a batch that has counted since its start.
+    has_written: bool,
+    yields_until: Duration,
+    is_asked_to_write: bool,
+}
+
+impl Payer {
+    /// Starts from what was stored. `tip` is that of the last link, and `None` for an empty folder.
+    pub fn new(now: Duration, config: Config, tip: Option<Tip>, backlog: Backlog) -> Self {
+        let Config { cluster, signer, validators, retention, deadline, seed } = config;
+        let floor = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
+        let network = Network::new(validators, seed);
+        Self {
+            reader: Reader::new(
+                cluster.clone(),
+                (signer.account(), signer.number()),
+                retention,
+                floor,
+            ),
+            writer: Writer::new(cluster, signer, tip, backlog, now),
+            carriers: Carriers::new(now, network.home()),
+            polls: Polls::new(network.home()),
+            questions: Questions::new(),
+            network,
+            deadline,
+            to_store: VecDeque::new(),
+            now,
+            has_news: true,
+            is_starting: tip.is_none(),
+            has_surveyed: tip.is_some(),
+            has_written: false,
+            yields_until: Duration::ZERO,
+            is_asked_to_write: false,
+        }
+    }
+
+    /// Offers a key that the index lacks. `absent_at` is the chain hash up to which the index has been filled.
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        request: &Request,
+        absent_at: Digest,
+    ) -> Admission {
+        self.handle_timeout(now);
+        self.writer.take(now, request, absent_at)
+    }
+
+    /// Makes it take over although it may have no key, unless it is the writer.
+    pub fn handle_claim(&mut self, now: Duration) {
+        self.handle_timeout(now);
+        self.is_asked_to_write = true;
+    }
+
+    /// Names the validator that it should use when it can, if that was not known at the start.
+    pub fn handle_home(&mut self, now: Duration, home: ValidatorId) {
+        self.handle_timeout(now);
+        self.network.set_home(home);
+        self.carriers.prefer(self.network.home());
+    }
+
+    /// Takes news of a stream of batches.
+    pub fn handle_event(&mut self, now: Duration, call: CallId, event: CarryEvent) {
+        self.handle_timeout(now);
+        if self.carriers.hear(now, &mut self.network, call, &event)
+            && let CarryEvent::Ordered(_, proof) = event
+        {
+            self.reader.prove(self.writer.tip(), *proof, None);
+        }
+    }
+
+    /// Takes the answer to a question, which ends its call.
+    pub fn handle_answer(&mut self, now: Duration, call: CallId, answer: Answer) {
+        self.handle_timeout(now);
+        if let Some(question) = self.questions.get(call) {
+            if self.reader.take(self.writer.tip(), question, answer) {
+                self.questions.answered(now, &mut self.network, call);
+            } else {
+                self.handle_failure(now, call);
+            }
+        } else if let Some(validator) = self.polls.answer(now, self.network.home(), call)
+            && let Answer::List(Some(page)) = answer
+            // A late answer must not move the proof from which an empty folder counts back.
+            && (self.writer.tip().is_some() || !self.has_surveyed)
+        {
+            let newest = self.reader.newest().copied();
+            self.reader.prove(self.writer.tip(), page.newest, None);
+            if self.reader.newest() != newest.as_ref() {
+                self.questions.suggest(validator);
+            }
+        }
+    }
+
+    /// Notes that a call has ended with no answer, or with one that did not verify.
+    pub fn handle_failure(&mut self, now: Duration, call: CallId) {
+        self.handle_timeout(now);
+        self.carriers.fail(now, &mut self.network, call);
+        self.polls.fail(now, &mut self.network, call);
+        if self.questions.get(call).is_some() {
+            self.questions.change_source(now, &mut self.network);
+            self.reader.forget_list();
+        }
+    }
+
+    /// Tells it the time. To do so too often is harmless.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        (self.now, self.has_news) = (now, true);
+    }
+
+    /// The next thing to do. All that is to be stored comes before the actions that depend on it.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        if std::mem::take(&mut self.has_news) {
+            self.read();
+            self.write();
+            self.poll();
+        }
+        self.to_store.pop_front().or_else(|| self.network.next_action().map(Output::Act))
+    }
+
+    /// When [`handle_timeout`](Self::handle_timeout) is due, once all output has been taken.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        let overdue = self.oldest_signed_payment().and_then(|it| self.pending().taken_at(it));
+        let own = [self.questions.timeout(), Some(self.yields_until)];
+        let own =
+            own.into_iter().flatten().chain(overdue.zip(self.deadline).map(|(at, it)| at + it));
+        let all = own.chain(self.network.timeouts()).chain(self.polls.timeouts());
+        all.chain(self.carriers.timeouts(self.unsigned_since())).filter(|at| *at > self.now).min()
+    }
+
+    /// Where it stands.
+    pub fn role(&self) -> Role {
+        let term = self.reader.newest().map(|it| it.header.part.term);
+        if self.writer.counter_after(term.or(self.tip().and_then(|it| it.term))).is_none() {
+            Role::CutOff
+        } else if self.is_starting {
+            Role::Starting
+        } else if self.now < self.yields_until {
+            Role::Yielding
+        } else if self.writer.is_writer() {
+            Role::Writer
+        } else {
+            Role::Standby
+        }
+    }
+
+    /// The end of the chain as far as it has been read, once an empty folder knows where to begin.
+    pub fn tip(&self) -> Option<&Tip> {
+        self.writer.tip()
+    }
+
+    /// The keys that have no outcome yet.
+    pub fn pending(&self) -> &Pending {
+        self.writer.pending()
+    }
+
+    /// How many of its batches may still count.
+    pub fn unanswered(&self) -> usize {
+        self.writer.unanswered().len()
+    }
+
+    /// By how many slots the newest batch that it knows of lies beyond its tip.
+    pub fn slots_behind(&self) -> u64 {
+        let next_slot = self.tip().map_or(0, |it| it.next_slot.0);
+        self.reader.newest().map_or(0, |it| it.slot.next().0.saturating_sub(next_slot))
+    }
+
+    /// When a validator was last asked for the end of the chain and has answered.
+    pub fn polled_at(&self) -> Option<Duration> {
+        self.polls.read_at()
+    }
+
+    /// The validator that carries its batches.
+    pub fn carrier(&self) -> Option<ValidatorId> {
+        self.carriers.carrier()
+    }
+
+    /// How often it has left one.
+    pub fn moves(&self) -> u64 {
+        self.carriers.moves()
+    }
+
+    /// Passes on the batches that follow the tip, and asks for those that are missing.
+    fn read(&mut self) {
+        if !self.has_surveyed {
+            self.has_surveyed = self.polls.have_surveyed(self.now);
+            self.reader.keep_newest();
+            if !self.has_surveyed {
+                return;
+            }
+        }
+        if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
+            self.writer.begin(tip);
+            self.to_store.push_back(Output::Begin(tip));
+        }
+        while let Some(tip) = self.writer.tip()
+            && let Some(proven) = self.reader.next(tip, |it| self.writer.has_signed(it))
+        {
+            let link = self.writer.extend(self.now, proven);
+            let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
+            if self.has_written {
+                self.yields_until = Duration::ZERO;
+            } else if had_written {
+                let share = f64::from(self.network.random(self.now).0[0]) / 256.0;
+                self.yields_until = self.now + BACK_OFF + BACK_OFF_SPREAD.mul_f64(share);
+            }
+            self.to_store.push_back(Output::Link(Box::new(link)));
+        }
+        self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
+        if self.questions.expire(self.now, &mut self.network) {
+            self.reader.forget_list();
+        }
+        let is_own = |it: &_| self.writer.has_signed(it);
+        let wanted = self.reader.questions(self.writer.tip(), is_own, self.questions.width());
+        self.questions.advance(self.now, &mut self.network, &wanted);
+    }
+
+    /// Signs and sends what is due.
+    fn write(&mut self) {
+        self.carry();
+        let newest = self.reader.newest().map(|it| it.header.part.term);
+        let term = newest.or(self.tip().and_then(|it| it.term));
+        // A spare cuts a thief off at once, without reading what that has written.
+        if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
+            self.writer.take_over(term, self.network.random(self.now));
+        } else if self.writer.may_sign()
+            && let Some((bytes, count)) = self.carriers.room(self.now, &self.outstanding())
+        {
+            let first = self.writer.first_unsigned();
+            let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
+            let signing = self.writer.sign(self.now, Size { bytes, count }, overdue.unwrap_or(0));
+            self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
+            self.carriers.note_signed(self.now);
+        }
+        self.carry();
+        if !self.writer.is_writer() && self.writer.unanswered().is_empty() {
+            self.carriers.stand_by(&mut self.network);
+        }
+    }
+
+    fn carry(&mut self) {
+        let outstanding = outstanding(&self.writer, &self.reader, self.unsigned_since());
+        self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
+    }
+
+    fn wants_takeover(&mut self) -> bool {
+        self.is_asked_to_write &= !self.writer.is_writer();
+        // The chain is read first, so that the account does not stand still during the download.
+        let has_read = self.tip().is_some() && self.reader.is_idle();
+        if !has_read || self.writer.takeover().is_some() {
+            return false;
+        }
+        if self.writer.is_writer() {
+            let is_overdue =
+                |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
+            let must_cancel =
+                self.oldest_signed_payment().zip(self.deadline).is_some_and(is_overdue);
+            return must_cancel || self.carriers.wants_takeover();
+        }
+        (self.is_asked_to_write || !self.pending().is_empty()) && self.yields_until <= self.now
+    }
+
+    /// The key whose deadline calls for a takeover. There is none while cancellations are unanswered,
+    /// since a takeover would kill those too, again and again.
+    fn oldest_signed_payment(&self) -> Option<Number> {
+        let unanswered = self.writer.unanswered();
+        let pays_only = unanswered.iter().all(|it| it.cancels_below <= it.numbers.start);
+        unanswered.front().map(|it| it.numbers.start).filter(|_| pays_only)
+    }
+
+    fn poll(&mut self) {
+        if self.reader.is_idle() {
+            let (query, is_idle) = (self.reader.poll(self.tip()), self.unanswered() == 0);
+            let failure_at = self.carriers.failure_at();
+            self.polls.advance(self.now, &mut self.network, query, is_idle, failure_at);
+        }
+    }
+
+    fn unsigned_since(&self) -> Option<Duration> {
+        self.pending().taken_at(self.writer.first_unsigned()).filter(|_| self.writer.is_writer())
+    }
+
+    fn outstanding(&self) -> Outstanding<'_> {
+        outstanding(&self.writer, &self.reader, self.unsigned_since())
+    }
+}
+
+fn outstanding<'a>(
+    writer: &'a Writer,
+    reader: &Reader,
+    unsigned_since: Option<Duration>,
+) -> Outstanding<'a> {
+    let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
+    // Once a batch's place is taken, by itself or by another, sending it again is of no use.
+    let batches = batches.filter(|(_, it)| !reader.has_successor_of(&it.header.part.previous));
+    let is_open = |(_, own): &&(_, SignedBatch)| {
+        reader.newest().is_none_or(|it| it.header.part.term < own.header.part.term)
+    };
+    Outstanding {
+        batches: batches.collect(),
+        takeover: writer.takeover().filter(is_open),
+        unsigned_since,
+    }
+}

@@ -1,0 +1,17 @@
+//! Guesses: which validator to use, when to send, how much, and how long to wait. A mistake here costs
+//! time. Nothing here can sign, or settle a key.
+
+mod carriers;
+mod network;
+mod parameters;
+mod patience;
+mod polls;
+mod questions;
+mod stream;
+mod upload_size;
+
+pub(crate) use carriers::{Carriers, Outstanding};
+pub(crate) use network::Network;
+pub(crate) use parameters::{BACK_OFF, BACK_OFF_SPREAD};
+pub(crate) use polls::Polls;
+pub(crate) use questions::Questions;

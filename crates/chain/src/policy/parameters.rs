@@ -1,0 +1,59 @@
+//! Every number that the policy has. They affect only speed.
+
+use std::time::Duration;
+
+/// How long the oldest batch may wait before the chain moves, while moves are rare.
+pub const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
+/// What each move adds to that. So no save is too slow, and a long stall leaves only its square root.
+pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
+/// How long a question may wait at first. That doubles whenever it was too short.
+pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+/// How many recent waits a patience allows for.
+pub const SAMPLES: usize = 8;
+
+/// A new carrier cannot merge signed batches. With more than this many to move, a takeover is quicker.
+pub const MOST_TO_RESEND: usize = 4;
+/// How many validators get a takeover at once, and how many may have it after it has been slow.
+pub const TAKEOVER_CARRIERS: usize = 3;
+pub const MOST_TAKEOVER_CARRIERS: usize = 6;
+/// After how long the chain tries its home validator again. That doubles whenever it soon had to leave.
+pub const HOME_AFTER: Duration = Duration::from_secs(20);
+pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
+/// How often a chain whose carrier cannot take its load asks another for advice, and how much more that must offer.
+pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
+pub const WORTH_MOVING: f64 = 2.0;
+
+/// Batches that are uploading at once, and the time that one should take.
+pub const UPLOADS: usize = 2;
+pub const UPLOAD_TIME: Duration = Duration::from_millis(200);
+/// The size of a batch before the link is measured, and the least that measuring can make it.
+pub const FIRST_UPLOAD_BYTES: usize = 256_000;
+pub const LEAST_UPLOAD_BYTES: usize = 32_000;
+/// An upload that is slower than this, in bytes a second, does not count as progress.
+pub const SLOWEST_UPLOAD: f64 = 4000.0;
+/// Batches are spaced so that about this many are unanswered, since a full window would stop all sending.
+pub const BATCHES_PER_SAVE: u32 = 24;
+/// The longest pause between batches that a validator's advice can bring about.
+pub const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How often a copy that has nothing unanswered asks whether the chain has grown.
+pub const POLL_EVERY: Duration = Duration::from_millis(500);
+/// The least time between two polls.
+pub const POLL_GAP: Duration = Duration::from_millis(50);
+/// Each so many polls, one goes to another validator than the usual one, which may be behind or lying.
+pub const POLLS_PER_CHECK: u64 = 8;
+/// How many validators an empty folder asks for the end of the chain, and how long it waits for the slower ones.
+pub const FIRST_POLLS: usize = 3;
+pub const FIRST_POLLS_WAIT: Duration = Duration::from_millis(500);
+/// The most batches that are fetched at once.
+pub const MOST_FETCHES: usize = 16;
+
+/// How long a validator is left alone after a failure. That doubles with each further one, up to the longest.
+pub const REST: Duration = Duration::from_millis(50);
+pub const LONGEST_REST: Duration = Duration::from_secs(1);
+/// In a large cluster the longest rest is this for each validator, so that an outage causes no storm of connections.
+pub const REST_PER_VALIDATOR: Duration = Duration::from_millis(40);
+
+/// How long a copy that has lost the chain leaves it to the other, and the random part that is added (rule X8).
+pub const BACK_OFF: Duration = Duration::from_secs(5);
+pub const BACK_OFF_SPREAD: Duration = Duration::from_secs(5);

@@ -1,0 +1,154 @@
+//! The keys that have been taken and have no outcome yet, oldest first.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use tidelog_core::Slot;
+
+use crate::data::{KeyHash, Number, Request, Signing};
+
+/// About what a pending key takes in memory beside its envelope.
+const OVERHEAD_BYTES: usize = 200;
+
+/// What a copy had not finished when it stopped.
+#[derive(Clone, Debug, Default)]
+pub struct Backlog {
+    /// Its pending keys, by rising number. None of them is in the index.
+    pub requests: Vec<(Number, Request)>,
+    /// No batch before this slot has one of them. The index must hold all that it knows of the later ones.
+    pub absent_before: Slot,
+    /// The number of the next new key.
+    pub next_number: Number,
+    /// What it had signed. Whatever does not extend the chain is passed over.
+    pub signings: Vec<Signing>,
+}
+
+/// The pending keys.
+#[derive(Clone, Debug, Default)]
+pub struct Pending {
+    /// By number, from `first`. The front is never `None`.
+    entries: VecDeque<Option<Entry>>,
+    first: Number,
+    numbers: HashMap<KeyHash, Number>,
+    bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Entry {
+    request: Request,
+    /// `None` if it was taken before this start.
+    taken_at: Option<Duration>,
+}
+
+impl Pending {
+    pub(super) fn restore(requests: Vec<(Number, Request)>, next_number: Number) -> Self {
+        let first = requests.first().map_or(next_number, |(number, _)| *number);
+        let mut pending = Self { first, ..Self::default() };
+        for (number, request) in requests {
+            if number >= pending.next_number() && pending.number_of(request.key()).is_none() {
+                pending.entries.resize((number - first) as usize, None);
+                pending.push(request, None);
+            }
+        }
+        pending.entries.resize((next_number.max(pending.next_number()) - first) as usize, None);
+        pending
+    }
+
+    /// How many there are.
+    pub fn len(&self) -> usize {
+        self.numbers.len()
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.numbers.is_empty()
+    }
+
+    /// About the memory that they take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The number that the next new key gets.
+    pub fn next_number(&self) -> Number {
+        self.first + self.entries.len() as u64
+    }
+
+    /// The number of `key`, if it is pending.
+    pub fn number_of(&self, key: KeyHash) -> Option<Number> {
+        self.numbers.get(&key).copied()
+    }
+
+    /// The request that has `number`, if it is pending.
+    pub fn get(&self, number: Number) -> Option<&Request> {
+        self.entry(number).map(|entry| &entry.request)
+    }
+
+    /// All their numbers. There is one range, unless another copy has settled some.
+    pub fn ranges(&self) -> Vec<Range<Number>> {
+        let all = self.first..self.next_number();
+        if self.len() == self.entries.len() {
+            return Vec::from_iter((!all.is_empty()).then_some(all));
+        }
+        let mut ranges = Vec::<Range<Number>>::new();
+        for (number, _) in self.within(all) {
+            match ranges.last_mut().filter(|last| last.end == number) {
+                Some(last) => last.end += 1,
+                None => ranges.push(number..number + 1),
+            }
+        }
+        ranges
+    }
+
+    pub(super) fn within(
+        &self,
+        numbers: Range<Number>,
+    ) -> impl Iterator<Item = (Number, &Request)> {
+        let numbers = numbers.start.max(self.first)..numbers.end.min(self.next_number());
+        numbers.filter_map(|number| Some((number, self.get(number)?)))
+    }
+
+    /// When the oldest key from `number` on was taken. That is zero if it was before this start.
+    pub(crate) fn taken_at(&self, number: Number) -> Option<Duration> {
+        let (number, _) = self.within(number..Number::MAX).next()?;
+        Some(self.entry(number)?.taken_at.unwrap_or_default())
+    }
+
+    /// The end of the keys from `number` on that have waited for `deadline`, or since before this start.
+    pub(crate) fn overdue_until(
+        &self,
+        number: Number,
+        now: Duration,
+        deadline: Duration,
+    ) -> Number {
+        let is_overdue = |number: &Number| {
+            let taken_at = self.entry(*number).and_then(|entry| entry.taken_at);
+            taken_at.is_none_or(|at| at + deadline <= now)
+        };
+        let numbers = self.within(number..Number::MAX).map(|(number, _)| number);
+        numbers.take_while(is_overdue).last().map_or(number, |last| last + 1)
+    }
+
+    pub(super) fn push(&mut self, request: Request, taken_at: Option<Duration>) -> Number {
+        let number = self.next_number();
+        self.numbers.insert(request.key(), number);
+        self.bytes += request.envelope().bytes().len() + OVERHEAD_BYTES;
+        self.entries.push_back(Some(Entry { request, taken_at }));
+        number
+    }
+
+    /// Takes `key` out, if it is pending.
+    pub(super) fn settle(&mut self, key: KeyHash) {
+        let Some(number) = self.numbers.remove(&key) else { return };
+        let entry = self.entries[(number - self.first) as usize].take();
+        self.bytes -= entry.map_or(0, |it| it.request.envelope().bytes().len() + OVERHEAD_BYTES);
+        while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
+            self.first += 1;
+        }
+    }
+
+    fn entry(&self, number: Number) -> Option<&Entry> {
+        self.entries.get(usize::try_from(number.checked_sub(self.first)?).ok()?)?.as_ref()
+    }
+}

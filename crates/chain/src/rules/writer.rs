@@ -1,0 +1,282 @@
+//! Writing the chain (rules X7, X8 and X10).
+//!
+//! The invariant: **no batch up to the tip has a pending key,** as far as keys are remembered, and each
+//! pending key is in at most one unanswered batch. Those extend the tip, one after the other. So whatever is
+//! signed names a chain hash beneath which none of its keys lies.
+//!
+//! A key gets its outcome only from a batch that is proven to count. That a batch is dead settles nothing,
+//! since another copy may hold the same key.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidelog_core::{
+    Batch, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, PayerSigner, SignedBatch,
+    Term, Verifier,
+};
+
+use super::pending::{Backlog, Pending};
+use super::reader::Proven;
+use super::retention::WINDOW;
+use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip};
+
+/// What has become of a key that was offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It is pending from now on.
+    New(Number),
+    /// It was pending already, perhaps with other data.
+    Pending(Number),
+    /// The index was not asked at the machine's tip, or the folder is empty and has not read the chain yet.
+    Unchecked,
+}
+
+/// The most that a batch should hold. One key is taken in any case.
+#[derive(Clone, Copy, Debug)]
+pub struct Size {
+    pub bytes: usize,
+    pub count: usize,
+}
+
+/// A batch that this copy has signed, and that may still count.
+#[derive(Clone, Debug)]
+pub struct Unanswered {
+    pub digest: Digest,
+    pub signed: SignedBatch,
+    pub numbers: Range<Number>,
+    pub cancels_below: Number,
+    batch: Batch,
+    /// The chain hash after it.
+    after: Digest,
+}
+
+#[derive(Clone)]
+pub struct Writer {
+    cluster: Arc<dyn Verifier>,
+    signer: PayerSigner,
+    /// `None` until an empty folder knows where to begin.
+    tip: Option<Tip>,
+    pending: Pending,
+    unanswered: VecDeque<Unanswered>,
+    takeover: Option<(Digest, SignedBatch)>,
+    /// When the newest batch was signed or learned of.
+    last_batch_at: Duration,
+}
+
+impl Writer {
+    pub fn new(
+        cluster: Arc<dyn Verifier>,
+        signer: PayerSigner,
+        tip: Option<Tip>,
+        backlog: Backlog,
+        now: Duration,
+    ) -> Self {
+        let pending = Pending::restore(backlog.requests, backlog.next_number);
+        let (unanswered, takeover) = Default::default();
+        let mut writer =
+            Self { cluster, signer, tip, pending, unanswered, takeover, last_batch_at: now };
+        for signing in backlog.signings {
+            writer.restore(signing);
+        }
+        writer
+    }
+
+    fn restore(&mut self, Signing { header, numbers, cancels_below }: Signing) {
+        let Some(Tip { term, .. }) = self.tip else { return };
+        let extends = Some(header.part.previous) == self.end() && Some(header.part.term) == term;
+        if !extends || numbers.start < self.first_unsigned() || self.unanswered.len() == WINDOW {
+            return;
+        }
+        let batch = self.batch_of(numbers.clone(), cancels_below);
+        let signed = SignedBatch { header, bytes: batch.bytes().clone() };
+        if signed.check(&Counting::of(&*self.cluster)).is_ok() {
+            self.remember(signed, batch, numbers, cancels_below);
+        }
+    }
+
+    pub fn tip(&self) -> Option<&Tip> {
+        self.tip.as_ref()
+    }
+
+    pub fn pending(&self) -> &Pending {
+        &self.pending
+    }
+
+    /// Oldest first.
+    pub fn unanswered(&self) -> &VecDeque<Unanswered> {
+        &self.unanswered
+    }
+
+    pub fn takeover(&self) -> Option<&(Digest, SignedBatch)> {
+        self.takeover.as_ref()
+    }
+
+    /// No pending key from this number on is in an unanswered batch.
+    pub fn first_unsigned(&self) -> Number {
+        self.unanswered.back().map_or(0, |last| last.numbers.end)
+    }
+
+    /// Whether the newest takeover is this copy's, and no other has written since.
+    pub fn is_writer(&self) -> bool {
+        let is_ours = |term: Term| term.key == self.signer.number();
+        self.tip.is_some_and(|tip| tip.is_own && tip.term.is_some_and(is_ours))
+    }
+
+    /// The counter with which its key can take over from `term`, if it can.
+    pub fn counter_after(&self, term: Option<Term>) -> Option<u64> {
+        match term.filter(|term| term.key >= self.signer.number()) {
+            None => Some(0),
+            Some(term) if term.key == self.signer.number() => term.counter.checked_add(1),
+            Some(_) => None,
+        }
+    }
+
+    /// Whether its key would cut off the one that signs in `term`.
+    pub fn outranks(&self, term: Option<Term>) -> bool {
+        term.is_some_and(|term| term.key < self.signer.number())
+    }
+
+    pub fn has_signed(&self, counted: &CountedBatch) -> bool {
+        let is_same = |it: &Unanswered| it.signed.header.part.previous == counted.before;
+        let own = self.unanswered.iter().find(|it| is_same(it));
+        own.is_some_and(|it| it.digest == counted.header.digest(&Counting::of(&*self.cluster)))
+    }
+
+    /// Gives an empty folder its first tip.
+    pub fn begin(&mut self, tip: Tip) {
+        self.tip.get_or_insert(tip);
+    }
+
+    /// Takes a key that no batch has up to the chain hash `absent_at`.
+    ///
+    /// An empty folder takes none. By the time that it has read the chain, the key's batch could be too old to be read.
+    pub fn take(&mut self, now: Duration, request: &Request, absent_at: Digest) -> Admission {
+        if let Some(number) = self.pending.number_of(request.key()) {
+            return Admission::Pending(number);
+        }
+        if self.tip.is_none_or(|tip| tip.hash != absent_at) {
+            return Admission::Unchecked;
+        }
+        Admission::New(self.pending.push(request.clone(), Some(now)))
+    }
+
+    pub fn may_sign(&self) -> bool {
+        let has_keys = self.pending.within(self.first_unsigned()..Number::MAX).next().is_some();
+        has_keys && self.is_writer() && self.takeover.is_none() && self.unanswered.len() < WINDOW
+    }
+
+    /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
+    pub fn sign(&mut self, now: Duration, size: Size, cancels_below: Number) -> Option<Signing> {
+        let term = self.tip?.term.filter(|_| self.may_sign())?;
+        let mut keys = self.pending.within(self.first_unsigned()..Number::MAX).peekable();
+        let first = keys.peek()?.0;
+        let (mut bytes, most_bytes) = (0, size.bytes.min(MAX_BATCH_BYTES));
+        let fitting = keys.take(size.count.max(1)).take_while(|(number, request)| {
+            bytes += Batch::LENGTH_BYTES + envelope(*number, request, cancels_below).bytes().len();
+            *number == first || bytes <= most_bytes
+        });
+        let numbers = first..fitting.last()?.0 + 1;
+        let batch = self.batch_of(numbers.clone(), cancels_below);
+        let elapsed = now.saturating_sub(self.last_batch_at).as_millis() as u64;
+        let counting = Counting::of(&*self.cluster);
+        let signed = self.signer.sign(&counting, term.counter, self.end()?, elapsed, &batch);
+        let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
+        self.last_batch_at = now;
+        self.remember(signed, batch, numbers, cancels_below);
+        Some(signing)
+    }
+
+    /// Signs a takeover above the proven `term`, unless one is unanswered.
+    pub fn take_over(&mut self, term: Option<Term>, random: Digest) {
+        let Some(counter) = self.counter_after(term).filter(|_| self.takeover.is_none()) else {
+            return;
+        };
+        let counting = Counting::of(&*self.cluster);
+        let signed = self.signer.sign(&counting, counter, random, 0, &Batch::default());
+        self.takeover = Some((signed.header.digest(&counting), signed));
+    }
+
+    /// Moves the tip over the batch that follows it, and settles that batch's keys.
+    pub fn extend(&mut self, now: Duration, proven: Proven) -> Link {
+        let (counting, age) = (Counting::of(&*self.cluster), proven.age());
+        let Proven { proof, counted, batch, .. } = proven;
+        let (digest, term) = (counted.header.digest(&counting), counted.header.part.term);
+        let mut is_own = true;
+        let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
+            Some(own) => {
+                let record = |((number, request), index): ((Number, &Request), u32)| {
+                    let content = (number >= own.cancels_below).then(|| request.content());
+                    KeyRecord { key: request.key(), index, content }
+                };
+                let keys = self.pending.within(own.numbers).zip(0..).map(record).collect();
+                (own.batch, keys)
+            }
+            // It has taken the place of the first unanswered batch, so all of those are dead.
+            None => {
+                is_own = self.takeover.as_ref().is_some_and(|(own, _)| *own == digest);
+                self.unanswered.clear();
+                self.last_batch_at = now;
+                let batch =
+                    batch.expect("the reader passes on another's batch only with its bytes");
+                let keys = keys_of(&batch);
+                (batch, keys)
+            }
+        };
+        keys.iter().for_each(|record| self.pending.settle(record.key));
+        self.takeover.take_if(|(_, own)| own.header.part.term <= term);
+        let (hash, next_slot) = (counted.after(&counting), counted.slot.next());
+        let tip = *self.tip.insert(Tip { hash, next_slot, term: Some(term), is_own });
+        Link { proof, batch, keys, age, tip }
+    }
+
+    /// The chain hash that the next batch extends.
+    fn end(&self) -> Option<Digest> {
+        self.unanswered.back().map(|last| last.after).or(self.tip.map(|tip| tip.hash))
+    }
+
+    fn batch_of(&self, numbers: Range<Number>, cancels_below: Number) -> Batch {
+        let keys = self.pending.within(numbers);
+        let envelopes =
+            keys.map(|(number, it)| envelope(number, it, cancels_below).bytes().clone());
+        Batch::of(envelopes).expect("an envelope is a transaction")
+    }
+
+    fn remember(
+        &mut self,
+        signed: SignedBatch,
+        batch: Batch,
+        numbers: Range<Number>,
+        cancels_below: Number,
+    ) {
+        let (counting, header) = (Counting::of(&*self.cluster), signed.header);
+        let digest = header.digest(&counting);
+        let after = header.chain_after(&counting, &header.part.previous);
+        self.unanswered.push_back(Unanswered {
+            digest,
+            signed,
+            numbers,
+            cancels_below,
+            batch,
+            after,
+        });
+    }
+}
+
+fn envelope(number: Number, request: &Request, cancels_below: Number) -> Envelope {
+    if number >= cancels_below {
+        return request.envelope().clone();
+    }
+    Envelope::cancellation(request.envelope().key()).expect("it is the key of an envelope")
+}
+
+/// What readers take from another's batch, which a thief may have filled with anything.
+fn keys_of(batch: &Batch) -> Vec<KeyRecord> {
+    let record = |(transaction, index): (&[u8], u32)| {
+        let request = Request::new(Envelope::parse(batch.bytes().slice_ref(transaction))?);
+        let content = (!request.envelope().is_cancellation()).then(|| request.content());
+        Some(KeyRecord { key: request.key(), index, content })
+    };
+    batch.transactions().zip(0..).filter_map(record).collect()
+}

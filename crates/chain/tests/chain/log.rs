@@ -1,0 +1,110 @@
+//! A log that orders whatever it is given, and answers questions as an honest validator would.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidelog_chain::{Answer, Question};
+use tidelog_core::*;
+
+pub const ACCOUNT: Account = Account(7);
+
+fn secret(number: u8) -> PayerKey {
+    PayerKey { secret: [number + 1; 32] }
+}
+
+pub static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
+    let key = |it: u8| NumberedKey { number: KeyNumber(it.into()), public: secret(it).public() };
+    let payer = Payer { account: ACCOUNT, name: "acme".into(), keys: (0..3).map(key).collect() };
+    let rules = Rules { payers: Payers::new([payer]).unwrap(), ..Rules::for_size(4) };
+    Arc::new(deal(4, rules, &mut ChaCha8Rng::seed_from_u64(0)).unwrap().0)
+});
+
+pub fn counting() -> Counting<'static> {
+    Counting::of(&**CLUSTER)
+}
+
+pub fn signer(number: u8) -> PayerSigner {
+    PayerSigner::new(&counting(), &secret(number)).unwrap()
+}
+
+#[derive(Clone)]
+pub struct Ordered {
+    pub proof: OrderProof,
+    /// `None` if it is invalid.
+    pub batch: Option<Batch>,
+    pub at: Duration,
+}
+
+#[derive(Clone)]
+pub struct Log {
+    last: FullBlock,
+    pub slots: Vec<Ordered>,
+}
+
+impl Log {
+    pub fn new() -> Self {
+        Self { last: FullBlock::genesis(counting().thresholds), slots: Vec::new() }
+    }
+
+    pub fn order(&mut self, at: Duration, signed: &SignedBatch) -> OrderProof {
+        let header = Header::carrying(&Tip::none(ValidatorId(0)), &signed.header, Digest::ZERO);
+        let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
+        self.last = self.last.child(&counting(), Digest::ZERO, vec![header], tips, [][..].into());
+        let proof = self.last.prove(slot, Vec::new()).unwrap();
+        let batch = check(counting().thresholds, &header, signed.bytes.clone()).ok();
+        self.slots.push(Ordered { proof: proof.clone(), batch, at });
+        proof
+    }
+
+    pub fn row(&self) -> Option<ChainTip> {
+        self.last.accounts.get(ACCOUNT).copied()
+    }
+
+    /// The batches that count, oldest first.
+    pub fn chain(&self) -> impl DoubleEndedIterator<Item = &Ordered> {
+        self.slots.iter().filter(|it| it.proof.before.is_some())
+    }
+
+    /// The envelopes that count.
+    pub fn envelopes(&self) -> Vec<(Position, Envelope, Duration)> {
+        let mut all = Vec::new();
+        for Ordered { proof, batch, at } in self.chain() {
+            let batch = batch.clone().unwrap_or_default();
+            for (bytes, index) in batch.transactions().zip(0..) {
+                let envelope = Envelope::parse(batch.bytes().slice_ref(bytes));
+                all.extend(envelope.map(|it| (Position { slot: proof.slot, index }, it, *at)));
+            }
+        }
+        all
+    }
+
+    /// How many envelopes with `key` count.
+    pub fn count(&self, key: &str) -> usize {
+        self.envelopes().iter().filter(|(_, it, _)| it.key() == key.as_bytes()).count()
+    }
+
+    pub fn takeovers(&self) -> usize {
+        self.chain().filter(|it| it.proof.header.length == 0).count()
+    }
+
+    pub fn answer(&self, question: Question) -> Option<Answer> {
+        let at = |slot: Slot| self.slots.get(slot.0 as usize).cloned();
+        Some(match question {
+            Question::Order(slot) => Answer::Order(at(slot)?.proof.into()),
+            Question::Batch(slot) => Answer::Batch(at(slot)?.proof.into(), at(slot)?.batch),
+            Question::List(query) => Answer::List(self.list(query).map(Box::new)),
+        })
+    }
+
+    fn list(&self, ChainQuery { below, known, limit, .. }: ChainQuery) -> Option<ChainPage> {
+        let proofs = self.chain().rev().map(|it| &it.proof);
+        let counted = |proof: &OrderProof| CountedBatch::of(proof).unwrap();
+        let mut proofs = proofs
+            .filter(|it| below.is_none_or(|end| it.slot < end))
+            .take_while(|it| counted(it).after(&counting()) != known)
+            .take(limit as usize);
+        Some(ChainPage { newest: proofs.next()?.clone(), earlier: proofs.map(counted).collect() })
+    }
+}

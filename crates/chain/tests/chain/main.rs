@@ -1,0 +1,8 @@
+//! Copies of one account's gateway against a model of the log, which makes real blocks and has no acks.
+
+mod copy;
+mod log;
+mod schedules;
+mod timing;
+mod traps;
+mod world;

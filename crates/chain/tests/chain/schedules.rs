@@ -1,0 +1,218 @@
+//! Random schedules. Copies are forked, restarted and emptied at any step, while validators reorder,
+//! replay, withhold and lie. `SEEDS=20000` tries more of them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+use tidelog_chain::{Answer, Config, ContentHash, KeyHash, Question, Request};
+use tidelog_core::{CarryEvent, Digest, DropReason, Position, SignedBatch};
+
+use crate::copy::{Copy, KEEP, config};
+use crate::log::counting;
+use crate::world::{World, seconds};
+
+const STEPS: usize = 1500;
+
+struct Schedule {
+    random: ChaCha8Rng,
+    world: World,
+    /// The running copies, and then snapshots of their memory.
+    copies: Vec<Copy>,
+    snapshots: Vec<Copy>,
+    /// Every batch that a validator has been given, and so may order at any time.
+    seen: Vec<SignedBatch>,
+    keys: usize,
+    signing_key: u8,
+    is_alone: bool,
+}
+
+impl Schedule {
+    fn config(&mut self) -> Config {
+        let deadline = self.random.random_bool(0.3).then_some(seconds(3));
+        Config { deadline, seed: Digest(self.random.random()), ..config(self.signing_key) }
+    }
+
+    fn step(&mut self) {
+        let stalls = self.random.random_bool(0.002);
+        let pause = if stalls { 90_000 } else { self.random.random_range(0..60) };
+        self.world.now += Duration::from_millis(pause);
+        let (now, place) = (self.world.now, self.random.random_range(0..self.copies.len()));
+        match self.random.random_range(0..1000) {
+            0..200 => self.pay(place),
+            200..600 => self.carry(place),
+            600..880 => self.answer(place),
+            880..910 => self.replay(),
+            910..920 => self.copies[place].restart(now),
+            920..970 => {}
+            _ if self.is_alone => {}
+            970..982 => self.snapshots.push(self.copies[place].clone()),
+            982..984 => self.copies[place].lose_history(now),
+            984..985 => self.signing_key = (self.signing_key + 1).min(2),
+            _ => self.add_copy(),
+        }
+        self.copies[place].payer.handle_timeout(now);
+        self.copies[place].drain();
+    }
+
+    /// Pays a new key, or retries one for which an application may still do so.
+    fn pay(&mut self, place: usize) {
+        let old = self.keys.saturating_sub(self.random.random_range(1..30));
+        let is_expired = |(_, it, at): &(_, tidelog_core::Envelope, Duration)| {
+            it.key() == old.to_string().as_bytes() && *at + KEEP <= self.world.now
+        };
+        let retries = self.random.random() && !self.world.log.envelopes().iter().any(is_expired);
+        let key = if retries { old } else { self.keys };
+        self.keys = self.keys.max(key + 1);
+        let data = if self.random.random_bool(0.8) { "data" } else { "other data" };
+        self.copies[place].pay(self.world.now, &key.to_string(), data);
+    }
+
+    fn carry(&mut self, place: usize) {
+        let Self { random, world, copies, seen, .. } = self;
+        let Copy { streams, payer, .. } = &mut copies[place];
+        let Some((call, stream)) = streams.iter_mut().choose(random) else { return };
+        let mut tell = |event| payer.handle_event(world.now, *call, event);
+        tell(CarryEvent::Advice(world.advice[0]));
+        while let Some(batch) = stream.batches.pop_front() {
+            let digest = batch.header.digest(&counting());
+            tell(CarryEvent::Dispersed(digest));
+            match random.random_range(0..40) {
+                0 => {}
+                1 => tell(CarryEvent::Dropped(digest, DropReason::Void)),
+                2 => tell(CarryEvent::Dropped(digest, DropReason::TooLarge)),
+                3 => drop(world.log.order(world.now, &batch)),
+                _ => {
+                    let ordered =
+                        CarryEvent::Ordered(digest, world.log.order(world.now, &batch).into());
+                    stream.news.push((world.now, ordered));
+                }
+            }
+            seen.push(batch);
+        }
+        stream.news.extract_if(.., |_| random.random_bool(0.7)).for_each(|(_, event)| tell(event));
+        if random.random_bool(0.02) {
+            payer.handle_failure(world.now, *call);
+        }
+    }
+
+    fn answer(&mut self, place: usize) {
+        let Self { random, world, copies, .. } = self;
+        let copy = &mut copies[place];
+        let due = Vec::from_iter(copy.questions.extract_if(.., |_, _| random.random_bool(0.8)));
+        for (call, (_, mut question)) in due {
+            let (lie, slot) =
+                (random.random_range(0..30), random.random_range(0..=world.log.slots.len()));
+            let slot = tidelog_core::Slot(slot as u64);
+            match &mut question {
+                Question::List(query) if lie == 0 => query.below = Some(slot),
+                Question::List(query) if lie < 10 => query.limit = query.limit.min(lie),
+                Question::Order(asked) | Question::Batch(asked) if lie == 0 => *asked = slot,
+                _ => {}
+            }
+            let Some(mut answer) = world.log.answer(question).filter(|_| lie != 10) else {
+                copy.payer.handle_failure(world.now, call);
+                continue;
+            };
+            match &mut answer {
+                Answer::List(page) if lie == 11 => *page = None,
+                Answer::List(Some(page)) if !page.earlier.is_empty() => {
+                    let at = random.random_range(0..page.earlier.len());
+                    match lie {
+                        12 => _ = page.earlier.remove(at),
+                        13 => page.earlier[at].header.part.elapsed = u64::MAX,
+                        14 => page.earlier[at].slot = page.earlier[at].slot.minus(1),
+                        _ => {}
+                    }
+                }
+                _ => {}
+            }
+            copy.payer.handle_answer(world.now, call, answer);
+        }
+    }
+
+    fn replay(&mut self) {
+        let recent =
+            if self.random.random_bool(0.8) { self.seen.len().saturating_sub(10) } else { 0 };
+        if let Some(batch) = self.seen[recent..].choose(&mut self.random) {
+            self.world.log.order(self.world.now, batch);
+        }
+    }
+
+    fn add_copy(&mut self) {
+        let resumed = self.snapshots.choose(&mut self.random).cloned();
+        let copy = match resumed.filter(|_| self.random.random_bool(0.7)) {
+            Some(copy) => copy,
+            None => Copy::new(self.world.now, self.config()),
+        };
+        if self.copies.len() < 3 {
+            return self.copies.push(copy);
+        }
+        let place = self.random.random_range(0..self.copies.len());
+        self.snapshots.push(std::mem::replace(&mut self.copies[place], copy));
+    }
+
+    /// With honest validators, each copy in turn finishes its keys, though all that was withheld is released.
+    fn finish(&mut self) {
+        for batch in &self.seen {
+            self.world.log.order(self.world.now, batch);
+        }
+        for copy in &mut self.copies {
+            if copy.config.signer.number().0 < self.signing_key.into() {
+                copy.config.signer = config(self.signing_key).signer;
+                copy.restart(self.world.now);
+            }
+            self.world.run_until(copy, |it| it.payer.pending().is_empty());
+            self.world.void_lanes();
+        }
+    }
+
+    /// Returns how many keys were paid, and how many cancelled.
+    fn check(&self) -> (usize, usize) {
+        let record = |(position, envelope, _): (Position, _, _)| {
+            let request = Request::new(envelope);
+            let is_paid = !request.envelope().is_cancellation();
+            (request.key(), (position, is_paid.then(|| request.content())))
+        };
+        let records: Vec<(KeyHash, (Position, Option<ContentHash>))> =
+            self.world.log.envelopes().into_iter().map(record).collect();
+        let keys = BTreeSet::from_iter(records.iter().map(|(key, _)| key));
+        assert_eq!(keys.len(), records.len(), "a key counts twice");
+        for (key, outcome) in self.copies.iter().chain(&self.snapshots).flat_map(|it| &it.index) {
+            assert!(records.contains(&(*key, *outcome)), "an answer is false");
+        }
+        assert!(!self.is_alone || self.copies[0].downloads == 0, "a lone copy has downloaded");
+        let paid = records.iter().filter(|(_, (_, content))| content.is_some()).count();
+        (paid, records.len() - paid)
+    }
+}
+
+fn run_all(is_alone: bool) {
+    let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
+    let (mut paid, mut cancelled) = (0, 0);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let (random, world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
+        let (copies, snapshots, seen, keys, signing_key) = Default::default();
+        let mut schedule =
+            Schedule { random, world, copies, snapshots, seen, keys, signing_key, is_alone };
+        schedule.add_copy();
+        (0..STEPS).for_each(|_| schedule.step());
+        schedule.finish();
+        let counts = schedule.check();
+        (paid, cancelled) = (paid + counts.0, cancelled + counts.1);
+    }
+    println!("{paid} paid, {cancelled} cancelled");
+    assert!(paid as u64 > 20 * seeds && cancelled as u64 > seeds, "the schedules try too little");
+}
+
+#[test]
+fn forked_copies_pay_each_key_once_and_give_only_true_answers() {
+    run_all(false);
+}
+
+#[test]
+fn a_lone_copy_finishes_every_key_and_downloads_nothing() {
+    run_all(true);
+}

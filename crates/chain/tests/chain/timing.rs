@@ -1,0 +1,139 @@
+//! What the policy achieves, in the model's time.
+
+use tidelog_chain::{Config, Role};
+use tidelog_core::{CarryEvent, DropReason, ValidatorId};
+
+use crate::copy::{Copy, config};
+use crate::log::counting;
+use crate::world::{TICK, World, seconds};
+
+fn writer(world: &mut World, config: Config) -> Copy {
+    let mut copy = world.start(config);
+    world.pay(&mut copy, "first");
+    world.run_for(&mut copy, seconds(1));
+    copy
+}
+
+fn burst(world: &World, copy: &mut Copy, name: &str, count: usize) {
+    (0..count).for_each(|number| _ = copy.pay(world.now, &format!("{name} {number}"), "data"));
+}
+
+fn is_done(copy: &Copy) -> bool {
+    copy.payer.pending().is_empty()
+}
+
+#[test]
+fn a_payment_takes_one_save_and_no_download_also_after_a_restart() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    assert!(world.pay(&mut copy, "second") <= world.save + 2 * TICK);
+    burst(&world, &mut copy, "before", 30);
+    world.run_for(&mut copy, 3 * TICK);
+    copy.restart(world.now);
+    world.run_until(&mut copy, is_done);
+    copy.restart(world.now);
+    assert!(world.pay(&mut copy, "third") <= world.save + 3 * TICK);
+    assert_eq!((copy.downloads, world.log.takeovers()), (0, 1));
+}
+
+#[test]
+fn a_standby_pays_in_two_saves_and_the_old_writer_yields_for_some_seconds() {
+    let mut world = World::new();
+    let (mut first, mut standby) = (writer(&mut world, config(0)), world.start(config(0)));
+    assert!(world.pay(&mut standby, "k") <= 2 * world.save + 4 * TICK);
+    first.pay(world.now, "late", "data");
+    world.run_until(&mut first, |it| it.payer.role() == Role::Yielding);
+    let wait = world.run_until(&mut first, is_done);
+    assert!((seconds(5)..seconds(11)).contains(&wait), "{wait:?}");
+}
+
+#[test]
+fn payments_are_saved_however_long_a_save_takes() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    world.save = seconds(120);
+    burst(&world, &mut copy, "slow", 200);
+    world.run_until(&mut copy, is_done);
+    // Once saves are quick again, so is leaving a validator that withholds.
+    world.save = 4 * TICK;
+    world.run_for(&mut copy, seconds(130));
+    burst(&world, &mut copy, "quick", 30);
+    world.run_until(&mut copy, is_done);
+    world.withholding.extend(copy.payer.carrier());
+    assert!(world.pay(&mut copy, "k") < seconds(2));
+}
+
+#[test]
+fn a_burst_on_a_slow_lane_only_waits() {
+    let mut world = World::new();
+    world.advice.iter_mut().for_each(|it| it.interval = 10 * TICK);
+    let mut copy = writer(&mut world, config(0));
+    let before = copy.sent.len();
+    burst(&world, &mut copy, "burst", 600);
+    assert!(world.run_until(&mut copy, is_done) <= 10 * TICK * 202);
+    assert!(copy.index.values().all(|(_, content)| content.is_some()));
+    assert_eq!((copy.payer.moves(), copy.sent.len() - before), (0, 201));
+}
+
+#[test]
+fn a_chain_leaves_a_lane_that_cannot_take_its_load() {
+    let mut world = World::new();
+    world.advice[0].interval = 20 * TICK;
+    let mut copy = writer(&mut world, config(0));
+    burst(&world, &mut copy, "burst", 150);
+    assert!(world.run_until(&mut copy, is_done) < seconds(6));
+}
+
+#[test]
+fn a_chain_leaves_a_validator_that_withholds_and_comes_home_later() {
+    for (keys, takeovers) in [(3, 1), (60, 2)] {
+        let mut world = World::new();
+        let mut copy = writer(&mut world, config(0));
+        world.withholding.insert(ValidatorId(0));
+        burst(&world, &mut copy, "burst", keys);
+        assert!(world.run_until(&mut copy, is_done) < seconds(4));
+        assert_eq!((copy.downloads, world.log.takeovers()), (0, takeovers));
+        world.withholding.clear();
+        world.run_until(&mut copy, |it| it.payer.carrier() == Some(ValidatorId(0)));
+    }
+}
+
+#[test]
+fn batches_of_a_void_lane_are_each_sent_once_more() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, config(0));
+    let before = copy.sent.len();
+    burst(&world, &mut copy, "burst", 7);
+    world.run_for(&mut copy, 3 * TICK);
+    world.void_lanes();
+    let stream = copy.streams.values_mut().next().unwrap();
+    for batch in &copy.sent[before..] {
+        let void = CarryEvent::Dropped(batch.header.digest(&counting()), DropReason::Void);
+        stream.news.push((world.now, void));
+    }
+    assert!(world.run_until(&mut copy, is_done) < seconds(1));
+    assert_eq!((copy.sent.len() - before, copy.payer.moves()), (6, 0));
+}
+
+#[test]
+fn every_key_ends_when_saves_take_longer_than_the_deadline() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, Config { deadline: Some(seconds(1)), ..config(0) });
+    world.save = seconds(3);
+    for round in 0..200 {
+        burst(&world, &mut copy, &round.to_string(), 1);
+        world.run_for(&mut copy, 4 * TICK);
+    }
+    assert!(copy.payer.pending().len() < 60);
+    assert!(world.run_until(&mut copy, is_done) < seconds(12));
+}
+
+#[test]
+fn a_deadline_cancels_what_was_pending_before_a_start() {
+    let mut world = World::new();
+    let mut copy = writer(&mut world, Config { deadline: Some(seconds(600)), ..config(0) });
+    copy.pay(world.now, "k", "data");
+    copy.restart(world.now);
+    assert!(world.run_until(&mut copy, is_done) < seconds(1));
+    assert!(!copy.is_saved("k"));
+}

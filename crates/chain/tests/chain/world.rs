@@ -1,0 +1,122 @@
+//! Time, and four validators in front of the log.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidelog_chain::{Answer, CallId, Config, Question, Role};
+use tidelog_core::{Advice, CarryEvent, SignedBatch, ValidatorId};
+
+use crate::copy::Copy;
+use crate::log::{Log, counting};
+
+pub const TICK: Duration = Duration::from_millis(50);
+
+pub const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub struct World {
+    pub now: Duration,
+    pub log: Log,
+    /// How long a validator takes to order a batch.
+    pub save: Duration,
+    pub advice: [Advice; 4],
+    /// Validators that take batches and give advice, and do nothing else.
+    pub withholding: BTreeSet<ValidatorId>,
+    /// What a validator does to its answers.
+    pub tamper: fn(ValidatorId, Question, &mut Answer),
+    /// What is being ordered: when it will be, and for which stream of which copy.
+    lanes: Vec<(Duration, usize, CallId, SignedBatch)>,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let advice = Advice { interval: TICK, bytes: 100_000, count: 3, largest_bytes: 8_000_000 };
+        Self {
+            now: seconds(1),
+            log: Log::new(),
+            save: 4 * TICK,
+            advice: [advice; 4],
+            withholding: BTreeSet::new(),
+            tamper: |_, _, _| (),
+            lanes: Vec::new(),
+        }
+    }
+
+    /// A copy on an empty folder that has read the chain.
+    pub fn start(&mut self, config: Config) -> Copy {
+        let mut copy = Copy::new(self.now, config);
+        self.run_until(&mut copy, |it| it.payer.role() != Role::Starting);
+        copy
+    }
+
+    /// Pays `key`, and waits for its outcome.
+    pub fn pay(&mut self, copy: &mut Copy, key: &str) -> Duration {
+        copy.pay(self.now, key, "data");
+        self.run_until(copy, |it| it.outcome(key).is_some())
+    }
+
+    /// Returns how long it took.
+    #[track_caller]
+    pub fn run_until(&mut self, copy: &mut Copy, is_done: impl Fn(&Copy) -> bool) -> Duration {
+        let began = self.now;
+        while !is_done(copy) {
+            assert!(self.now < began + seconds(3600), "it never happens");
+            self.tick(&mut [copy]);
+        }
+        self.now - began
+    }
+
+    pub fn run_for(&mut self, copy: &mut Copy, time: Duration) {
+        (0..time.div_duration_f64(TICK) as u32).for_each(|_| self.tick(&mut [copy]));
+    }
+
+    /// Loses what validators have taken and not yet ordered.
+    pub fn void_lanes(&mut self) {
+        self.lanes.clear();
+    }
+
+    /// Serves these copies for a moment. A copy is told the time only if it has asked for that.
+    pub fn tick(&mut self, copies: &mut [&mut Copy]) {
+        self.now += TICK;
+        let now = self.now;
+        for (_, place, call, batch) in self.lanes.extract_if(.., |it| it.0 <= now) {
+            let digest = batch.header.digest(&counting());
+            let ordered = CarryEvent::Ordered(digest, self.log.order(now, &batch).into());
+            let stream = copies.get_mut(place).and_then(|it| it.streams.get_mut(&call));
+            if let Some(stream) = stream {
+                stream.news.push((now, ordered));
+            }
+        }
+        for (place, copy) in copies.iter_mut().enumerate() {
+            self.carry(place, copy);
+            for (call, (validator, question)) in std::mem::take(&mut copy.questions) {
+                let mut answer = self.log.answer(question).unwrap();
+                (self.tamper)(validator, question, &mut answer);
+                copy.payer.handle_answer(now, call, answer);
+            }
+            if copy.payer.poll_timeout().is_none_or(|at| at <= now) {
+                copy.payer.handle_timeout(now);
+            }
+            copy.drain();
+        }
+    }
+
+    fn carry(&mut self, place: usize, copy: &mut Copy) {
+        let now = self.now;
+        for (call, stream) in &mut copy.streams {
+            if !std::mem::replace(&mut stream.is_advised, true) {
+                stream.news.push((now, CarryEvent::Advice(self.advice[stream.validator.index()])));
+            }
+            for batch in stream.batches.drain(..) {
+                stream.news.push((now, CarryEvent::Dispersed(batch.header.digest(&counting()))));
+                if !self.withholding.contains(&stream.validator) {
+                    self.lanes.push((now + self.save, place, *call, batch));
+                }
+            }
+            for (_, event) in stream.news.extract_if(.., |(at, _)| *at <= now) {
+                copy.payer.handle_event(now, *call, event);
+            }
+        }
+    }
+}
