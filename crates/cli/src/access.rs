@@ -372,6 +372,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "leave --node out, or name one that `tidelog status` shows reading"
         }
         Error::Expired(_) => "to pay after all, give a new --key",
+        Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
         Error::Size(_) => "send at least one byte, and split what is larger",
         _ => return error.into(),
     };

@@ -6,13 +6,16 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 use anyhow::Result;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 use serde_json::{Value, json};
-use tidelog_client::{Client, Entry, Options, Page, Read, Right, Select};
-use tidelog_core::{Payment, Position, Slot, ValidatorId};
+use tidelog_client::{Client, Entry, Options, Origin, Page, Read, Right, Select};
+use tidelog_core::{Envelope, Payment, Position, Slot, SlotKind, ValidatorId};
 
 use crate::access::{Access, with_remedy};
 
 const ENCODED: &str = "base64:";
+/// What is percent-encoded in a key, beside all that is not ASCII, so that it is one harmless word.
+const NOT_IN_A_WORD: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,9 +39,15 @@ pub struct Args {
     /// Download only the payments of this topic, with proof that none is missing
     #[arg(long, value_name = "T", conflicts_with_all = ["copies", "mark_repeats"])]
     topic: Option<String>,
-    /// Print the log as it is: every copy of a payment, in its envelope, whether it counts or not
-    // Gains the raw log, with no look back for earlier copies; the time saved was not measured. Off because a
-    // payee would count a resent payment twice. Turn it on to audit the log. See journal/exactly-once.md.
+    /// Print also what has no payer: plain transactions, and the payments from before the cut-over.
+    /// A read without --topic always does
+    // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
+    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    #[arg(long)]
+    unsigned: bool,
+    /// Print the log as it is: every envelope, whether it counts or not
+    // Gains the raw log, with its stale batches and cancellations. Off because a payee would count a resent
+    // payment twice. Turn it on to audit the log. See journal/exactly-once.md.
     #[arg(long)]
     copies: bool,
     /// The same, and mark each entry whose bytes are also in the SLOTS slots before it
@@ -73,9 +82,10 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn read_entries(client: &Client, args: &Args) -> Result<End> {
     let Args { from, limit, follow, current, .. } = *args;
-    args.topic.iter().try_for_each(|topic| Payment::check_topic(topic.as_bytes()))?;
+    args.topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let topic = args.topic.clone().map(Into::into);
-    let select = Select { from: from.slot, topic, follow, current, verify: true };
+    let unsigned = args.unsigned || args.topic.is_none() || Select::default().unsigned;
+    let select = Select { from: from.slot, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
     while left > 0
         && let Some(page) = reader.next().await
@@ -83,20 +93,31 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
         let page = page.map_err(with_remedy)?;
         let mut out = BufWriter::new(io::stdout().lock());
         for entry in page.entries.iter().filter(|it| it.position >= from).take(left as usize) {
-            let Entry { position, payment, .. } = entry;
-            if args.access.json {
-                let mut line = in_json(*position, &entry.data());
-                payment.iter().for_each(|payment| describe(payment, &mut line));
-                writeln!(out, "{line}")?;
-            } else {
-                writeln!(out, "{position} {}", printable(&entry.data()))?;
-            }
+            print_entry(&mut out, entry, args.access.json)?;
             left -= 1;
         }
         out.flush()?;
         end = Some((page.validator, page.retrieved));
     }
     Ok(end)
+}
+
+/// Without `json`, the payer and the key are joined to the position, where no data can imitate them.
+fn print_entry(out: &mut impl Write, entry: &Entry, json: bool) -> io::Result<()> {
+    let (position, data) = (entry.position, entry.data());
+    if json {
+        let mut line = in_json(position, &data);
+        match &entry.origin {
+            Origin::Payer { name, envelope, .. } => describe(name, envelope, &mut line),
+            Origin::Unsigned(payment) => describe_unsigned(payment, &mut line),
+            Origin::Plain => {}
+        }
+        writeln!(out, "{line}")
+    } else if let Origin::Payer { name, envelope, .. } = &entry.origin {
+        writeln!(out, "{position}@{name}/{} {}", one_word(envelope.key()), printable(&data))
+    } else {
+        writeln!(out, "{position} {}", printable(&data))
+    }
 }
 
 async fn read_copies(client: &Client, args: &Args) -> Result<End> {
@@ -118,6 +139,9 @@ fn print(page: &Page, json: bool) -> io::Result<()> {
             let repeat = content.repeat_of(position.index);
             if json {
                 let mut entry = in_json(position, data);
+                if matches!(content.kind, SlotKind::Stale | SlotKind::Counted(_)) {
+                    entry["kind"] = json!(content.kind);
+                }
                 if let Some(earlier) = repeat {
                     entry["repeat_of"] = json!(earlier);
                 }
@@ -136,11 +160,23 @@ fn in_json(Position { slot, index }: Position, data: &[u8]) -> Value {
     json!({"slot": slot, "index": index, "data": STANDARD.encode(data)})
 }
 
-/// Adds what is on the envelope of `payment` to a JSON object.
-pub fn describe(payment: &Payment, object: &mut Value) {
+/// Adds a signed payment's payer, key and topics to a JSON object.
+pub fn describe(payer: &str, envelope: &Envelope, object: &mut Value) {
+    object["payer"] = payer.into();
+    object["key"] = printable(envelope.key()).into();
+    object["topics"] = envelope.topics().map(printable).collect();
+}
+
+/// Adds what is on the envelope of a payment from before the cut-over to a JSON object.
+pub fn describe_unsigned(payment: &Payment, object: &mut Value) {
     object["key"] = printable(payment.key()).into();
     object["topics"] = payment.topics().map(printable).collect();
     object["expiry"] = payment.validity().expiry.0.into();
+}
+
+/// A key with no space in it, so that it cannot pass for what is printed after it.
+pub fn one_word(key: &[u8]) -> Cow<'_, str> {
+    percent_encode(key, NOT_IN_A_WORD).into()
 }
 
 /// Plain text as it is, and all else in base64, so that no transaction can pass for two entries or

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use serde_json::value::RawValue;
-use tidelog_client::text;
-use tidelog_core::{Digest, Payment, Receipt};
+use tidelog_client::{Error, text};
+use tidelog_core::{Account, Digest, Meaning, Receipt, Verifier};
 
 use crate::access::Access;
-use crate::read::{describe, printable};
+use crate::read::{describe, describe_unsigned, one_word, printable};
 use crate::submit::open;
 
 #[derive(clap::Args)]
@@ -32,16 +32,19 @@ pub fn run(args: Args) -> Result<()> {
              remedy: name a file that `submit --receipt` wrote, or the `receipt` of an HTTP answer"
         )
     };
-    let mut receipts = serde_json::Deserializer::from_reader(BufReader::new(open(&args.receipt)?))
-        .into_iter::<Box<RawValue>>()
-        .peekable();
+    let text = BufReader::new(open(&args.receipt)?);
+    let mut receipts =
+        serde_json::Deserializer::from_reader(text).into_iter::<Box<RawValue>>().peekable();
     ensure!(receipts.peek().is_some(), not_a_receipt(&"it is empty"));
 
+    let payers = &cluster.committee.rules().payers;
+    let payer = |account: Account| payers.name(account).ok_or(Error::UnknownPayer(account));
     for receipt in receipts {
         let receipt =
             receipt.and_then(|it| parse(it.get())).map_err(|error| not_a_receipt(&error))?;
         let (position, acks) = (receipt.position(), receipt.acks().len());
-        receipt.verify(&*cluster.committee).map_err(|error| {
+        let meaning = receipt.verify(&*cluster.committee).and_then(|()| receipt.meaning());
+        let meaning = meaning.map_err(|error| {
             anyhow!(
                 "{name} does not prove position {position}: {error}\n\
                  remedy: if {} is the right cluster, do not count this transaction as saved",
@@ -49,29 +52,46 @@ pub fn run(args: Args) -> Result<()> {
             )
         })?;
         let Receipt { slot, index, transaction, .. } = receipt;
-        let (id, payment) = (Digest::of(&transaction), Payment::parse(transaction.clone()));
-        ensure!(
-            payment.as_ref().is_none_or(|payment| payment.validity().contains(slot)),
-            "{name} proves a copy of a payment at {position}, where it is not valid and does not count\n\
-             remedy: do not take it as paid without the receipt of a valid copy"
-        );
-        let line = if args.access.json {
-            let mut line =
-                json!({"valid": true, "id": id, "slot": slot, "index": index, "acks": acks});
-            payment.iter().for_each(|payment| describe(payment, &mut line));
-            line.to_string()
-        } else {
-            let data = payment.as_ref().map_or(transaction, Payment::data);
-            let start = printable(&data);
-            let more = if start.chars().count() > 60 { "…" } else { "" };
-            // One payment can have receipts at several positions, so its holder must go by the id.
-            let what = payment.map(|_| format!("payment {id}, which counts once, "));
-            let what = what.unwrap_or_default();
-            format!("valid: {what}saved at {position} with {acks} of {n} acks: {start:.60}{more}")
+        let id = Digest::of(&transaction);
+        let mut object =
+            json!({"valid": true, "id": id, "slot": slot, "index": index, "acks": acks});
+        let saved = format!("saved at {position} with {acks} of {n} acks");
+        let sentence = match meaning {
+            Meaning::Plain => format!("valid: {saved}: {}", start_of(&transaction)),
+            Meaning::Payment(account, envelope) => {
+                let (payer, key) = (payer(account)?, one_word(envelope.key()));
+                describe(payer, &envelope, &mut object);
+                let data = start_of(&envelope.data());
+                format!("valid: paid by {payer} under the key {key}, {saved}: {data}")
+            }
+            Meaning::Cancellation(account, envelope) => {
+                let (payer, key) = (payer(account)?, one_word(envelope.key()));
+                describe(payer, &envelope, &mut object);
+                object["cancelled"] = true.into();
+                format!("cancelled: {payer} pays nothing under the key {key}, {saved}")
+            }
+            Meaning::Unsigned(payment) => {
+                ensure!(
+                    payment.validity().contains(slot),
+                    "{name} proves a copy of a payment at {position}, where it is not valid and does not count\n\
+                     remedy: do not take it as paid without the receipt of a valid copy"
+                );
+                describe_unsigned(&payment, &mut object);
+                // It can have receipts at several positions, so its holder must go by the id.
+                let data = start_of(&payment.data());
+                format!("valid: payment {id}, which counts once, {saved}: {data}")
+            }
         };
+        let line = if args.access.json { object.to_string() } else { sentence };
         writeln!(io::stdout(), "{line}")?;
     }
     Ok(())
+}
+
+fn start_of(data: &[u8]) -> String {
+    let text = printable(data);
+    let more = if text.chars().count() > 60 { "…" } else { "" };
+    format!("{text:.60}{more}")
 }
 
 /// Serde would also take an array of an object's values for that object, which rule F11 does not.

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use tidelog_api::{self as api, digests, present};
 use tidelog_core::merkle::{self, Branch};
 use tidelog_core::{
-    Ack, Body, ChainProof, CheckpointProof, Committee, Digest, OrderProof, PageProof, Position,
-    ProofError, Receipt, Slot, SlotProof, Statement, TopicPage, Verifier, verify_acks,
+    Ack, Body, ChainProof, CheckpointProof, Committee, Digest, Meaning, OrderProof, PageProof,
+    Position, ProofError, Receipt, Slot, SlotKind, SlotProof, Statement, TopicPage, Verifier,
+    verify_acks,
 };
 
 use crate::error::Lie;
@@ -66,6 +67,7 @@ impl Auditor {
     ) -> Result<Proven, Lie> {
         let log = Arc::new(self.checkpoint(log)?);
         let contents = log.leaf.contents.ok_or(ProofError::InvalidSlot)?;
+        require_meanings(log.leaf.kind, claims)?;
         let verify = |claim: &Claim| {
             let leaves = claim.transactions().map(|bytes| merkle::leaf(bytes)).collect();
             let branch =
@@ -88,6 +90,7 @@ impl Auditor {
         let proof = PageProof::try_from(present(pages, "page proof")?)?;
         let claimed = claims.iter().flat_map(Claim::indexed);
         let pages = proof.verify(self.committee.thresholds(), &order.header, claimed)?;
+        require_meanings(order.kind(), claims)?;
         let slot = order.slot;
         let evidence = Arc::new(Evidence::Pages { order: Box::new(order), pages });
         Ok((slot, vec![evidence; claims.len()]))
@@ -100,10 +103,8 @@ impl Auditor {
             self.acks(chain.verify_links()?, &mut chain.acks)?;
             self.chain = Some(chain);
         }
-        let digest = header.digest();
-        if self.chain.as_ref().and_then(|chain| chain.header(slot)) != Some(digest) {
-            return Err(ProofError::Elsewhere.into());
-        }
+        let kind = self.chain.as_ref().and_then(|chain| chain.kind(slot, &header));
+        let kind = kind.ok_or(ProofError::Elsewhere)?;
         if let Body::Checkpoint { log, .. } = &mut body {
             self.acks(log.checkpoint.statement(), &mut log.acks)?;
         }
@@ -111,7 +112,8 @@ impl Auditor {
         let transactions = batch.iter().flat_map(|batch| {
             batch.transactions().map(|transaction| batch.bytes().slice_ref(transaction))
         });
-        let content = SlotContent::new(slot, digest, batch.is_some(), transactions.collect());
+        let content =
+            SlotContent::new(slot, header.digest(), kind, batch.is_some(), transactions.collect());
         Ok(SlotContent { batch, ..content })
     }
 
@@ -166,6 +168,15 @@ impl Auditor {
         self.verified.push_front((statement, acks.clone()));
         Ok(())
     }
+}
+
+/// The last step of [`Receipt::verify`]: bytes are not saved where readers pass over them.
+fn require_meanings(kind: SlotKind, claims: &[Claim]) -> Result<(), ProofError> {
+    let mut transactions = claims.iter().flat_map(Claim::transactions);
+    transactions
+        .all(|it| Meaning::of(kind, it).is_some())
+        .then_some(())
+        .ok_or(ProofError::Uncounted)
 }
 
 /// Verifies the answer to a request for the receipt of `position`.

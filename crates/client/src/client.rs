@@ -137,7 +137,7 @@ impl Client {
         Search::new(self.validators.clone(), topic, payments.iter(), head, witness)
     }
 
-    /// Starts a read of what counts: each payment once, and plain transactions as they are.
+    /// Starts a read of what counts: each payment once, with its payer.
     pub fn entries(&self, select: Select) -> EntryReader {
         EntryReader::new(self.validators.clone(), select)
     }

@@ -1,4 +1,7 @@
-//! Reading each payment once (rule E3).
+//! Reading each payment once, with its payer (rule X14).
+//!
+//! A signed payment counts where it stands, so its reader remembers nothing and never looks back. Only the
+//! unsigned payments from before the cut-over have copies, and need the counter of rule E3.
 //!
 //! A reader that is resumed again and again polls the log, and a home that is cut off would tell it for ever
 //! that there is nothing new. So once home has had no new slot for [`ATTEMPT_TIMEOUT`], a read that finds
@@ -6,18 +9,20 @@
 //! A new reader does not wait at all, since it may stand in for one that has waited long.
 //! A read also goes on elsewhere if home has new slots, and yet is shown to be behind (`lag`).
 
+use std::collections::HashMap;
 use std::iter::empty;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Payment, Position, Slot, ValidatorId};
+use tidelog_core::{Account, Meaning, Payment, Slot, ValidatorId, Verifier};
 use tokio::time::Instant;
 
 use crate::counting::Counter;
 use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
-use crate::{Error, Page, Read, Reader};
+use crate::{Entry, Error, Origin, Page, Read, Reader};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
@@ -39,31 +44,25 @@ pub struct Select {
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
     // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
     pub current: bool,
+    /// Whether to give also what has no proven payer: plain transactions, and the payments from before the
+    /// cut-over. Without this, a read that begins before the cut-over fails with [`Error::BeforeCutOver`].
+    // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
+    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    pub unsigned: bool,
     /// If false, the read is raw: the rule is applied to what the validator serves, true or not.
     pub verify: bool,
 }
 
 impl Default for Select {
     fn default() -> Self {
-        Self { from: Slot(0), topic: None, follow: false, current: false, verify: true }
-    }
-}
-
-/// A transaction that counts: a plain one, or the first valid copy of a payment.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    /// Where it is.
-    pub position: Position,
-    /// Its bytes in the log.
-    pub transaction: Bytes,
-    /// The same bytes as a payment, unless they are plain.
-    pub payment: Option<Payment>,
-}
-
-impl Entry {
-    /// What the application sent: the bytes without their envelope.
-    pub fn data(&self) -> Bytes {
-        self.payment.as_ref().map_or_else(|| self.transaction.clone(), Payment::data)
+        Self {
+            from: Slot(0),
+            topic: None,
+            follow: false,
+            current: false,
+            unsigned: true,
+            verify: true,
+        }
     }
 }
 
@@ -87,6 +86,9 @@ pub struct Entries {
 pub struct EntryReader {
     source: Source,
     reader: Reader,
+    unsigned: bool,
+    /// The name of each account that has paid so far.
+    names: HashMap<Account, Arc<str>>,
     counter: Counter,
     /// The next slot to return.
     from: Slot,
@@ -102,7 +104,7 @@ pub struct EntryReader {
 
 impl EntryReader {
     pub(crate) fn new(validators: Validators, select: Select) -> Self {
-        let Select { from, topic, follow, current, verify } = select;
+        let Select { from, topic, follow, current, unsigned, verify } = select;
         let memos =
             |folder| Memos::new(folder, validators.committee.id(), topic.as_deref(), verify);
         let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
@@ -110,6 +112,8 @@ impl EntryReader {
         Self {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
             counter: Counter::new(&source.validators, from),
+            names: HashMap::new(),
+            unsigned,
             unjudged: None,
             failed: false,
             home_trusted_at: None,
@@ -120,7 +124,7 @@ impl EntryReader {
         }
     }
 
-    /// Passes over the payments for which `wanted` is false, such as those that no known payer has signed.
+    /// Passes over the unsigned payments for which `wanted` is false, such as those that no known payer has signed.
     /// They cost no memory and no look back. Its answer must depend on the payment alone.
     #[must_use]
     pub fn keep_only(mut self, wanted: impl Fn(&Payment) -> bool + Send + Sync + 'static) -> Self {
@@ -148,7 +152,7 @@ impl EntryReader {
         (self.unjudged, self.left_home_at, self.failed) = (None, None, false);
     }
 
-    /// How many payments it remembers, at 20 to 40 bytes each.
+    /// How many unsigned payments it remembers, at 20 to 40 bytes each.
     pub fn remembered(&self) -> usize {
         self.counter.remembered()
     }
@@ -172,7 +176,7 @@ impl EntryReader {
         loop {
             if self.unjudged.is_none() {
                 let page = self.next_page().await?;
-                self.unjudged = page.map(|page| parse(&page, &self.source.wanted));
+                self.unjudged = page.map(|page| self.select(&page)).transpose()?;
             }
             let Some(page) = &self.unjudged else { return Ok(None) };
             self.source.witness = Some(page.validator);
@@ -196,6 +200,35 @@ impl EntryReader {
                 (self.source.open(from, self.source.witness, read), None);
             self.counter.prepare(&self.source, (from, from), empty()).await?;
         }
+    }
+
+    /// All of `page` that this read is about, with every copy of an unsigned payment.
+    fn select(&mut self, page: &Page) -> Result<Entries, Error> {
+        if page.is_before_cut_over && !self.unsigned {
+            return Err(Error::BeforeCutOver);
+        }
+        let mut entries = Vec::new();
+        for (position, transaction, meaning) in page.meanings() {
+            let origin = match meaning {
+                Meaning::Payment(account, envelope) => {
+                    Origin::Payer { name: self.name(account)?, account, envelope }
+                }
+                Meaning::Unsigned(it) if self.unsigned && (self.source.wanted)(&it) => {
+                    Origin::Unsigned(it)
+                }
+                Meaning::Plain if self.unsigned => Origin::Plain,
+                _ => continue,
+            };
+            entries.push(Entry { position, transaction: transaction.clone(), origin });
+        }
+        let Page { next, retrieved, current, validator, .. } = *page;
+        Ok(Entries { entries, next, retrieved, current, validator })
+    }
+
+    fn name(&mut self, account: Account) -> Result<Arc<str>, Error> {
+        let name = self.source.validators.committee.rules().payers.name(account);
+        let name = name.ok_or(Error::UnknownPayer(account))?;
+        Ok(self.names.entry(account).or_insert_with(|| name.into()).clone())
     }
 
     async fn next_page(&mut self) -> Result<Option<Page>, Error> {
@@ -236,16 +269,5 @@ impl EntryReader {
 }
 
 fn copy(entry: &Entry) -> Option<(Slot, &Payment)> {
-    Some((entry.position.slot, entry.payment.as_ref()?))
-}
-
-fn parse(page: &Page, wanted: &dyn Fn(&Payment) -> bool) -> Entries {
-    let entry = |(position, bytes): (_, &Bytes)| Entry {
-        position,
-        transaction: bytes.clone(),
-        payment: Payment::parse(bytes.clone()),
-    };
-    let Page { next, retrieved, current, validator, .. } = *page;
-    let entries = page.entries().map(entry).filter(|it| it.payment.as_ref().is_none_or(wanted));
-    Entries { entries: entries.collect(), next, retrieved, current, validator }
+    Some((entry.position.slot, entry.unsigned_payment()?))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_api::{Malformed, RETRY_ADVICE};
-use tidelog_core::{MAX_TRANSACTION_BYTES, ProofError, Slot, ValidatorId};
+use tidelog_core::{Account, MAX_TRANSACTION_BYTES, ProofError, Slot, ValidatorId};
 use tonic::Code;
 
 use crate::text;
@@ -17,6 +17,9 @@ pub enum Error {
     /// A transaction is empty or too large. Nothing of its group was sent.
     #[error("a transaction must have 1 to {MAX_TRANSACTION_BYTES} bytes, and this has {0}")]
     Size(usize),
+    /// A transaction is the envelope of a signed batch. Nothing of its group was sent.
+    #[error("an envelope pays only in its payer's signed batch; pay through a gateway")]
+    Envelope,
     /// The validator does not know this client, or does not let it do this. A submission ends so only if
     /// none of what is unsaved has left. Otherwise this is the `trouble` of a `Timeout` or an `Unpaid`.
     #[error("validator {validator} denies access: {reason}")]
@@ -87,6 +90,18 @@ pub enum Error {
     /// A payment's validity was not counted from a true head, and has not begun.
     #[error("the payment is not valid before slot {0}; send it again once the log is that long")]
     Early(Slot),
+    /// A read of signed payments has met a slot in which unsigned ones count, and would have missed those.
+    #[error(
+        "the read begins before the cut-over to signed payments, and would miss the unsigned ones \
+         that count there"
+    )]
+    BeforeCutOver,
+    /// A payment is proven to come from an account that is newer than the reader's cluster file.
+    #[error(
+        "account {0} has paid, and the cluster file does not list it; get the cluster's current \
+         file, and start again with that"
+    )]
+    UnknownPayer(Account),
     /// The pipeline has failed, or its [`Saves`](crate::Saves) were dropped.
     #[error("the pipeline has stopped")]
     Stopped,

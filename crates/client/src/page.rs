@@ -1,7 +1,7 @@
 //! What a read returns.
 
 use bytes::Bytes;
-use tidelog_core::{Batch, Digest, Position, Slot, ValidatorId};
+use tidelog_core::{Batch, Digest, Meaning, Payment, Position, Slot, SlotKind, ValidatorId};
 
 /// Consecutive slots of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -9,7 +9,9 @@ pub struct Page {
     /// The slots, empty and invalid ones too. The first page of a read may have none.
     pub slots: Vec<SlotContent>,
     /// In a read by topic, what the slots hold of it, and then `slots` is empty.
-    pub(crate) matches: Vec<(Position, Bytes)>,
+    pub(crate) matches: Vec<Match>,
+    /// Whether unsigned payments count in any of the slots (rule X17).
+    pub(crate) is_before_cut_over: bool,
     /// The slot after them.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
@@ -23,11 +25,38 @@ pub struct Page {
 }
 
 impl Page {
-    /// Every transaction with its position.
+    /// Every transaction with its position, also those that mean nothing.
     pub fn entries(&self) -> impl Iterator<Item = (Position, &Bytes)> {
-        let matches = self.matches.iter().map(|(position, bytes)| (*position, bytes));
-        self.slots.iter().flat_map(SlotContent::entries).chain(matches)
+        self.with_kinds().map(|(position, bytes, _)| (position, bytes))
     }
+
+    /// The transactions that have a meaning in their slots, with that.
+    pub fn meanings(&self) -> impl Iterator<Item = (Position, &Bytes, Meaning)> {
+        self.with_kinds().filter_map(|(at, it, kind)| Some((at, it, Meaning::of(kind, it)?)))
+    }
+
+    /// The copies of unsigned payments that rules E2 and E3 apply to.
+    pub(crate) fn unsigned_copies(&self) -> impl Iterator<Item = (Position, Payment)> {
+        self.meanings().filter_map(|(position, _, meaning)| match meaning {
+            Meaning::Unsigned(payment) => Some((position, payment)),
+            _ => None,
+        })
+    }
+
+    fn with_kinds(&self) -> impl Iterator<Item = (Position, &Bytes, SlotKind)> {
+        let whole = self.slots.iter().flat_map(|content| {
+            content.entries().map(|(position, bytes)| (position, bytes, content.kind))
+        });
+        whole.chain(self.matches.iter().map(|it| (it.position, &it.transaction, it.kind)))
+    }
+}
+
+/// A transaction that is listed under the topic of a read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Match {
+    pub position: Position,
+    pub transaction: Bytes,
+    pub kind: SlotKind,
 }
 
 /// What one slot holds.
@@ -39,6 +68,8 @@ pub struct SlotContent {
     pub header: Digest,
     /// False if its batch is invalid, and so empty.
     pub valid: bool,
+    /// What its block says of the batch: whether it counts, and who pays in it.
+    pub kind: SlotKind,
     /// The index of the first of `transactions`: 0, unless the read began inside this slot.
     pub first_index: u32,
     /// Its transactions, as far as the read's limit goes. A lying owner's batch can have empty
@@ -53,8 +84,15 @@ pub struct SlotContent {
 
 impl SlotContent {
     /// A whole slot.
-    pub(crate) fn new(slot: Slot, header: Digest, valid: bool, transactions: Vec<Bytes>) -> Self {
-        Self { slot, header, valid, first_index: 0, transactions, repeats: Vec::new(), batch: None }
+    pub(crate) fn new(
+        slot: Slot,
+        header: Digest,
+        kind: SlotKind,
+        valid: bool,
+        transactions: Vec<Bytes>,
+    ) -> Self {
+        let (first_index, repeats, batch) = Default::default();
+        Self { slot, header, valid, kind, first_index, transactions, repeats, batch }
     }
 
     /// Every transaction with its position. Empty indices are left out.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_core::{MAX_TRANSACTION_BYTES, ValidatorId};
+use tidelog_core::{Envelope, MAX_TRANSACTION_BYTES, ValidatorId};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::driver::Driver;
@@ -50,6 +50,9 @@ impl Sender {
         let mut lengths = transactions.iter().map(Bytes::len);
         if let Some(length) = lengths.find(|length| !(1..=MAX_TRANSACTION_BYTES).contains(length)) {
             return Err(Error::Size(length));
+        }
+        if transactions.iter().any(|it| Envelope::parse(it.clone()).is_some()) {
+            return Err(Error::Envelope);
         }
         let group = Run::new(self.next, transactions);
         let numbers = group.numbers();

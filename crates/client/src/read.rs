@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_api::{self as api, ReadRequest, digest, present};
+use tidelog_api::{self as api, ReadRequest, digest, kind, present};
 use tidelog_core::{CheckpointProof, Position, Slot, ValidatorId};
 use tokio::time::Instant;
 use tonic::Streaming;
@@ -25,6 +25,7 @@ use crate::connection::Arrived;
 use crate::error::Lie;
 use crate::head::Head;
 use crate::lag::TURN;
+use crate::page::Match;
 use crate::page_timer::{Interruption, PageTimer};
 use crate::repeats::Repeats;
 use crate::rotation::Rotation;
@@ -338,13 +339,14 @@ impl Reader {
         if self.must_be_current() {
             self.verify_barrier(&mut page, challenge)?;
         }
-        let (slots, matches) = match self.scope.topic.clone() {
+        let (slots, (matches, lists_legacy)) = match self.scope.topic.clone() {
             Some(topic) => (Vec::new(), self.accept_topic(&topic, &mut page)?),
-            None => (self.accept_slots(&mut page)?, Vec::new()),
+            None => (self.accept_slots(&mut page)?, Default::default()),
         };
         // A liar could overstate its prefix, and keep whoever reads up to there waiting for ever.
         let proven = self.barrier.filter(|_| !self.read.follow);
         Ok(Page {
+            is_before_cut_over: lists_legacy || slots.iter().any(|it| it.kind.is_legacy()),
             slots,
             matches,
             next: self.next.max(self.read.from.slot),
@@ -354,29 +356,37 @@ impl Reader {
         })
     }
 
+    /// What the page lists, and whether any of its slots is a legacy one.
     fn accept_topic(
         &mut self,
         topic: &[u8],
         page: &mut api::Page,
-    ) -> Result<Vec<(Position, Bytes)>, Lie> {
-        let (matches, next) = if self.read.verify {
-            let Some(proof) = page.topic.take() else { return Ok(Vec::new()) };
+    ) -> Result<(Vec<Match>, bool), Lie> {
+        let mut matches = Vec::new();
+        let (next, has_legacy) = if self.read.verify {
+            let Some(proof) = page.topic.take() else { return Ok((matches, false)) };
             let proven = self.auditor.topic(self.next, topic, proof)?;
             if self.scope.keeps_first_leaf && self.first_leaf.is_none() {
                 self.first_leaf = Some(proven.prove_first(self.next, topic)?);
             }
-            let matches = proven.payments(self.next).map(|(at, bytes)| (at, bytes.clone()));
-            (matches.collect(), self.next.plus(proven.slots.len() as u64))
+            for (offset, slot) in (0..).zip(&proven.slots) {
+                for (position, bytes) in slot.payments(self.next.plus(offset)) {
+                    matches.push(Match { position, transaction: bytes.clone(), kind: slot.kind });
+                }
+            }
+            let has_legacy = proven.slots.iter().any(|it| it.kind.is_legacy());
+            (self.next.plus(proven.slots.len() as u64), has_legacy)
         } else {
-            let read = |api::Match { slot, index, transaction }| {
-                (Position { slot: Slot(slot), index }, transaction)
-            };
-            (page.matches.drain(..).map(read).collect(), Slot(page.next))
+            for it in page.matches.drain(..) {
+                let position = Position { slot: Slot(it.slot), index: it.index };
+                matches.push(Match { position, transaction: it.transaction, kind: kind(it.kind)? });
+            }
+            (Slot(page.next), page.before_cut_over)
         };
         if next > self.next {
             self.advance_to(next);
         }
-        Ok(matches)
+        Ok((matches, has_legacy))
     }
 
     fn accept_slots(&mut self, page: &mut api::Page) -> Result<Vec<SlotContent>, Lie> {
@@ -428,6 +438,6 @@ impl Reader {
 }
 
 fn unverified(content: api::SlotContent) -> Result<SlotContent, Lie> {
-    let api::SlotContent { slot, header, valid, transactions, .. } = content;
-    Ok(SlotContent::new(Slot(slot), digest(&header)?, valid, transactions))
+    let (header, kind) = (digest(&content.header)?, kind(content.kind)?);
+    Ok(SlotContent::new(Slot(content.slot), header, kind, content.valid, content.transactions))
 }

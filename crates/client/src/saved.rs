@@ -45,7 +45,10 @@ impl Saved {
         content: SlotContent,
         validator: ValidatorId,
     ) -> Option<Self> {
-        let batch = content.batch?;
+        // Each of them must be able to have a receipt.
+        let is_void = |(_, it)| tidelog_core::Meaning::of(content.kind, it).is_none();
+        let has_void = content.entries().any(is_void);
+        let batch = content.batch.filter(|_| !has_void)?;
         let evidence = Arc::new(match proof {
             Proof::Pages { order, .. } => {
                 let pages = Pages::under(thresholds, &order.header, &batch)?;

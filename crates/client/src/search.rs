@@ -79,11 +79,12 @@ impl Search {
             return Ok(None);
         }
         let Some(page) = self.scan.next().await? else { return Ok(None) };
-        let first_copy = |(position, bytes): (Position, &Bytes)| {
+        let first_copy = |(position, payment): (Position, Payment)| {
+            let bytes = payment.bytes();
             self.missing.get(bytes).filter(|validity| validity.contains(position.slot))?;
             self.missing.remove_entry(bytes).map(|(bytes, _)| (position, bytes))
         };
-        let copies = page.entries().filter_map(first_copy).collect();
+        let copies = page.unsigned_copies().filter_map(first_copy).collect();
         Ok(Some(FirstCopies { copies, validator: page.validator }))
     }
 

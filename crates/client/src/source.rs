@@ -37,11 +37,9 @@ impl Source {
         Reader::new(self.validators.clone(), read, Scope { topic: self.topic.clone(), ..scope })
     }
 
-    /// The copies before `end`. A liar can send more than was asked for.
+    /// The copies of unsigned payments before `end`. A liar can send more than was asked for.
     pub fn copies(&self, page: &Page, end: Slot) -> impl Iterator<Item = (Slot, Payment)> {
-        let parse =
-            |(at, bytes): (Position, &Bytes)| Some((at.slot, Payment::parse(bytes.clone())?));
-        let copies = page.entries().filter(move |(at, _)| at.slot < end).filter_map(parse);
-        copies.filter(|(_, payment)| (self.wanted)(payment))
+        let copies = page.unsigned_copies().map(|(position, payment)| (position.slot, payment));
+        copies.filter(move |(slot, payment)| *slot < end && (self.wanted)(payment))
     }
 }

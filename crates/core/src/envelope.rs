@@ -1,6 +1,8 @@
 //! Envelopes (rule X14): the transactions of a signed batch. Each uses up one key of the batch's
 //! account, as a payment or as a cancellation. Outside a batch that counts, an envelope means nothing.
 
+use std::borrow::Cow;
+
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::topic_list::TopicList;
@@ -101,6 +103,11 @@ impl Envelope {
     /// The payer's name for it, which an honest payer uses once in an account.
     pub fn key(&self) -> &[u8] {
         &self.bytes[KEY_START..self.key_end]
+    }
+
+    /// Its key as text. Gateways take only UTF-8, so two keys read the same only if their own payer lies.
+    pub fn key_as_text(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(self.key())
     }
 
     /// Its topics, rising.

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    CheckpointProof, Digest, Envelope, Invalid, OrderProof, PageProof, Payment, Position, Slot,
-    SlotKind, ValidatorId, Verifier,
+    CheckpointProof, Digest, Invalid, Meaning, OrderProof, PageProof, Position, Slot, SlotKind,
+    ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -122,14 +122,11 @@ impl Receipt {
             }
         };
         holds.then_some(()).ok_or(ProofError::Elsewhere)?;
-        let is_envelope = Envelope::parse(self.transaction.clone()).is_some();
-        let is_unsigned_payment = Payment::parse(self.transaction.clone()).is_some();
-        let counts = match self.kind() {
-            SlotKind::Legacy => !is_envelope,
-            SlotKind::Plain => !is_envelope && !is_unsigned_payment,
-            SlotKind::Stale => false,
-            SlotKind::Counted(_) => !is_unsigned_payment,
-        };
-        counts.then_some(()).ok_or(ProofError::Uncounted)
+        self.meaning().map(drop)
+    }
+
+    /// What the transaction is to its readers, if the receipt [verifies](Self::verify).
+    pub fn meaning(&self) -> Result<Meaning, ProofError> {
+        Meaning::of(self.kind(), &self.transaction).ok_or(ProofError::Uncounted)
     }
 }

@@ -1,8 +1,8 @@
 //! Verified reads, cut into pages: what HTTP and gRPC have in common.
 //!
-//! To return each payment once, a reader must know the copies in the slots before its start. So when a
-//! read ends its cursor is kept, and an application that asks for the next page does not cause those
-//! slots to be downloaded again.
+//! When a read ends its cursor is kept, so that an application that asks for the next page does not cause
+//! slots to be downloaded again: those that were read ahead, and before the cut-over those in which the
+//! reader has looked back for earlier copies.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Read, Select};
-use tidelog_core::{Payment, Position, Slot};
+use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Read, Select};
+use tidelog_core::{Envelope, Position, Slot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -23,7 +23,7 @@ const READS: usize = 64;
 /// kept in any case.
 const KEPT: usize = 64;
 const KEPT_BYTES: usize = 4_000_000 * REMEMBERED_BYTES;
-/// About what a reader takes for each payment that it remembers.
+/// About what a reader takes for each unsigned payment that it remembers.
 const REMEMBERED_BYTES: usize = 40;
 /// A page ends with the batch that takes it past this.
 const PAGE_BYTES: usize = 8 << 20;
@@ -62,6 +62,7 @@ pub struct Reads {
 pub struct Cursor {
     reader: EntryReader,
     topic: Option<Bytes>,
+    unsigned: bool,
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,
@@ -131,17 +132,18 @@ impl Reads {
 impl Cursor {
     /// It begins at `index` in the first slot of `select`.
     pub fn new(client: &Client, select: Select, index: u32) -> Result<Self, Refusal> {
-        let Select { from, ref topic, .. } = select;
-        let checked = topic.as_deref().map_or(Ok(()), Payment::check_topic);
+        let Select { from, ref topic, unsigned, .. } = select;
+        let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let ahead = Ahead { entries: Vec::new(), next: from, retrieved: from, current: false };
         let from = Position { slot: from, index };
         let (topic, told_at) = (topic.clone(), Instant::now());
-        Ok(Self { topic, from, ahead, told_at, reader: client.entries(select) })
+        Ok(Self { topic, unsigned, from, ahead, told_at, reader: client.entries(select) })
     }
 
     fn is_at(&self, select: &Select) -> bool {
-        (self.from.slot, &self.topic) == (select.from, &select.topic)
+        (self.from.slot, &self.topic, self.unsigned)
+            == (select.from, &select.topic, select.unsigned)
     }
 
     /// Reads on, and returns false at the end. Cancelling this loses nothing.
@@ -246,12 +248,25 @@ impl Cursor {
     }
 }
 
+/// At least what `entry` takes in protobuf.
 fn framed_bytes(entry: &Entry) -> usize {
-    entry.transaction.len() + ENTRY_FRAME_BYTES
+    let beyond = match &entry.origin {
+        Origin::Payer { name, envelope, .. } => {
+            name.len() + envelope.key_as_text().len() - envelope.key().len()
+        }
+        _ => 0,
+    };
+    entry.transaction.len() + ENTRY_FRAME_BYTES + beyond
 }
 
-/// The topics of `entry` that are text, which leaves out those that gateways add for themselves.
+/// The topics of `entry` that are text, which leaves out those that earlier gateways added for themselves.
 pub fn topics(entry: &Entry) -> Vec<String> {
-    let topics = entry.payment.iter().flat_map(Payment::topics);
+    let topics = entry.topics().into_iter();
     topics.filter_map(|topic| str::from_utf8(topic).ok()).map(String::from).collect()
+}
+
+/// Those of a signed payment. The key of an unsigned one proves nothing, and is not shown.
+pub fn payer_and_key(entry: &Entry) -> Option<(String, String)> {
+    let Origin::Payer { name, envelope, .. } = &entry.origin else { return None };
+    Some((name.to_string(), envelope.key_as_text().into()))
 }

@@ -85,6 +85,11 @@ pub enum Refusal {
     Unreadable(String),
     #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
     ReadFailed(String),
+    #[error(
+        "the read begins before the cut-over to signed payments; add `unsigned=true` to get the \
+         unsigned payments there too, which name no payer"
+    )]
+    BeforeCutOver,
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
     Cluster(String),
     #[error(
@@ -111,7 +116,9 @@ impl Refusal {
 
     fn codes(&self) -> (StatusCode, Code) {
         match self {
-            Self::Invalid(_) => (StatusCode::BAD_REQUEST, Code::InvalidArgument),
+            Self::Invalid(_) | Self::BeforeCutOver => {
+                (StatusCode::BAD_REQUEST, Code::InvalidArgument)
+            }
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
@@ -140,7 +147,10 @@ impl Refusal {
 
 impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
-        Self::Cluster(error.to_string())
+        match error {
+            tidelog_client::Error::BeforeCutOver => Self::BeforeCutOver,
+            error => Self::Cluster(error.to_string()),
+        }
     }
 }
 

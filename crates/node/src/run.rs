@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidelog_core::{Thresholds, Verifier};
+use tidelog_core::{Payers, Thresholds, Verifier};
 use tidelog_net::{Inbox, Mesh};
 use tidelog_protocol::{Ordering, Setup};
 use tidelog_store::{Disk, FolderDisk, Found, Store};
@@ -198,7 +198,8 @@ async fn serve(
         hand_over(mesh.clone(), &setup(config));
     }
 
-    let long_lived = LongLived { store, board, mesh, reading, port, clients };
+    let payers = &committee.rules().payers;
+    let long_lived = LongLived { store, board, mesh, reading, port, clients, payers };
     let (mut inbox, epoch) = (inboxes.ordering, committee.charter().epoch);
     loop {
         let setup = setup(config);
@@ -259,6 +260,7 @@ struct LongLived<'a> {
     reading: &'a Reading,
     port: Arc<Port>,
     clients: &'a Handle,
+    payers: &'a Payers,
 }
 
 impl LongLived<'_> {
@@ -279,6 +281,7 @@ impl LongLived<'_> {
             ordered,
             log: self.reading.reader(),
             store: store.clone(),
+            payers: self.payers.clone(),
         });
         drop(on_its_own_threads);
         let outlet = Outlet {

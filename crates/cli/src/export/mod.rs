@@ -1,4 +1,4 @@
-//! `tidelog export`: copies the verified log into PostgreSQL, with each payment once.
+//! `tidelog export`: copies the verified log into PostgreSQL, with each payment once and with its payer.
 //!
 //! The exporter needs nothing of its own. It takes its position from the database each time that it
 //! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
@@ -11,6 +11,7 @@ mod table;
 mod watch;
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use anyhow::Result;
 use futures::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::json;
 use tidelog_client::{Client, Entries, Error, Options, Right, Select};
-use tidelog_core::{Payment, Slot, Validity};
+use tidelog_core::{Envelope, Slot, Validity};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
@@ -46,6 +47,11 @@ pub struct Args {
     /// Export only the payments with this topic
     #[arg(long)]
     topic: Option<String>,
+    /// Let the new table of a topic begin before the cut-over, with payments that have no payer
+    // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
+    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    #[arg(long)]
+    unsigned: bool,
     /// Where a new table begins [default: 0]
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
@@ -64,8 +70,8 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { database, table: names, topic, from, follow, state, access } = args;
-    topic.iter().try_for_each(|topic| Payment::check_topic(topic.as_bytes()))?;
+    let Args { database, table: names, topic, unsigned, from, follow, state, access } = args;
+    topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let cluster = access.load()?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, ..Options::default() };
@@ -74,6 +80,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut export = Export {
         client: access.client(&cluster, options, &[Right::Read], follow).await?,
         table,
+        unsigned,
         follow,
         rows: 0,
     };
@@ -130,6 +137,7 @@ pub async fn run(args: Args) -> Result<()> {
 struct Export<'a> {
     client: Client,
     table: Table<'a>,
+    unsigned: bool,
     follow: bool,
     /// How many this process knows that it has written.
     rows: u64,
@@ -142,7 +150,10 @@ impl Export<'_> {
         connection: &mut tokio_postgres::Client,
         watch: Watch<'_>,
     ) -> Result<Slot> {
-        let from = watch.over(self.table.open(connection)).await?;
+        let Range { start: first, end: from } = watch.over(self.table.open(connection)).await?;
+        // A table that has begun before the cut-over goes on across it.
+        self.unsigned |=
+            self.table.source.topic.is_none() || first < from || Select::default().unsigned;
         if self.follow {
             say(&format!("exporting to {} from slot {from}", self.table.names.rows));
         }
@@ -163,7 +174,7 @@ impl Export<'_> {
                 watch.patience.reset();
             }
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
-            // which has to look back for earlier copies of payments.
+            // which before the cut-over has to look back for earlier copies of payments.
             let near = rows.next..rows.next.plus(Validity::LONGEST.into());
             if !near.contains(&written.next) {
                 say(&format!("the table's position has moved to slot {}", written.next));
@@ -183,8 +194,8 @@ impl Export<'_> {
 
     fn feed(&self, from: Slot) -> Feed {
         let topic = self.table.source.topic.clone().map(Into::into);
-        let select =
-            Select { from, topic, follow: self.follow, current: !self.follow, verify: true };
+        let Self { follow, unsigned, .. } = *self;
+        let select = Select { from, topic, follow, current: !follow, unsigned, verify: true };
         let rows = Rows { from, next: from, entries: Vec::new() };
         let pages = stream::unfold(self.client.entries(select), async |mut reader| {
             Some((reader.next().await?, reader))

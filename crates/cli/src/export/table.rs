@@ -4,15 +4,17 @@
 //! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::str::FromStr;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_client::Entry;
 use tidelog_core::{Digest, Slot};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Transaction};
+use tokio_postgres::{Client, GenericClient, Transaction};
 
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
 use crate::read::printable;
@@ -22,8 +24,10 @@ const SUFFIX: &str = "_position";
 const MAX_NAME_BYTES: usize = 63;
 /// The advisory lock under which tables are created: "tidelog" in ASCII.
 const CREATION_LOCK: i64 = 0x74_69_64_65_6c_6f_67;
-const COLUMNS: [Type; 6] =
-    [Type::INT8, Type::INT4, Type::BYTEA, Type::BYTEA_ARRAY, Type::INT8, Type::BYTEA];
+/// That of the tables' columns. Those of earlier releases name none.
+const VERSION: i32 = 2;
+const COLUMNS: [Type; 7] =
+    [Type::INT8, Type::INT4, Type::BYTEA, Type::BYTEA_ARRAY, Type::INT8, Type::BYTEA, Type::TEXT];
 
 /// The names of the two tables, quoted for SQL.
 #[derive(Clone)]
@@ -73,14 +77,21 @@ pub struct Written {
     pub rows: u64,
 }
 
+/// The one row of NAME_position.
+struct Position {
+    first: Slot,
+    next: Slot,
+    has_version: bool,
+}
+
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
 }
 
 impl Table<'_> {
-    /// Creates the tables if neither exists, and returns the position.
-    pub async fn open(&self, client: &mut Client) -> Result<Slot> {
+    /// Creates the tables if neither exists, or migrates those of an earlier release. Returns the slots that they hold.
+    pub async fn open(&self, client: &mut Client) -> Result<Range<Slot>> {
         let Names { rows, position } = self.names;
         let transaction = client.transaction().await?;
         transaction.execute("SELECT pg_advisory_xact_lock($1)", &[&CREATION_LOCK]).await?;
@@ -100,9 +111,47 @@ impl Table<'_> {
         }
         // Waiting for another exporter's write must not hold up those of other tables.
         transaction.commit().await?;
+        let first = self.migrate(client).await?;
         // An empty write changes nothing, and finds the position.
         let nothing = Rows { from: Slot(0), next: Slot(0), entries: Vec::new() };
-        Ok(self.append(client, &nothing, || ()).await?.next)
+        Ok(first..self.append(client, &nothing, || ()).await?.next)
+    }
+
+    /// Adds the column `payer` to the table of an earlier release, and returns the first slot. The rows stay as
+    /// they are, since none from before the cut-over has a payer.
+    ///
+    /// `version` tells that the column is there. A `payer` without it is the table's owner's own.
+    async fn migrate(&self, client: &mut Client) -> Result<Slot> {
+        let Names { rows, position } = self.names;
+        let found = self.position(client, "").await?;
+        if found.has_version {
+            return Ok(found.first);
+        }
+        let transaction = client.transaction().await?;
+        transaction.batch_execute(&format!("LOCK TABLE {position}")).await?;
+        // Another exporter may have been first.
+        if !self.position(&transaction, "").await?.has_version {
+            let alter = format!(
+                "ALTER TABLE {position} ADD version integer NOT NULL DEFAULT {VERSION}; \
+                 ALTER TABLE {rows} ADD payer text"
+            );
+            transaction.batch_execute(&alter).await.map_err(|error| {
+                let remedy = match error.code() {
+                    Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
+                        format!("have its owner run: {alter}")
+                    }
+                    Some(&SqlState::DUPLICATE_COLUMN) => {
+                        "rename your own column `payer` or `version`, and run this again".into()
+                    }
+                    _ => return error.into(),
+                };
+                anyhow!(
+                    "{rows} is an earlier release's, and needs two new columns\nremedy: {remedy}"
+                )
+            })?;
+        }
+        transaction.commit().await?;
+        Ok(found.first)
     }
 
     async fn create(&self, transaction: &Transaction<'_>) -> Result<()> {
@@ -111,10 +160,10 @@ impl Table<'_> {
         let tables = format!(
             "CREATE TABLE {rows} (
                  slot bigint, index integer, key bytea, topics bytea[], expiry bigint, data bytea NOT NULL,
-                 PRIMARY KEY (slot, index));
+                 payer text, PRIMARY KEY (slot, index));
              CREATE TABLE {position} (
                  cluster text PRIMARY KEY, topic text, first_slot bigint NOT NULL, next_slot bigint NOT NULL,
-                 moved_at timestamptz NOT NULL)"
+                 moved_at timestamptz NOT NULL, version integer NOT NULL DEFAULT {VERSION})"
         );
         transaction.batch_execute(&tables).await?;
         let first = i64::try_from(first.unwrap_or_default().0)?;
@@ -136,9 +185,9 @@ impl Table<'_> {
         let (transaction, next) = loop {
             let transaction = client.transaction().await?;
             transaction.batch_execute(LIMIT_WAIT).await?;
-            match self.lock_position(&transaction).await {
+            match self.position(&transaction, "FOR UPDATE").await {
                 Err(error) if is_lock_timeout(&error) => transaction.rollback().await?,
-                next => break (transaction, next?),
+                found => break (transaction, found?.next),
             }
             copiers.end_frozen(client, &self.names.rows).await;
         };
@@ -161,38 +210,41 @@ impl Table<'_> {
         on_row: impl Fn(),
     ) -> Result<u64> {
         let rows = &self.names.rows;
-        let copy =
-            format!("COPY {rows} (slot, index, key, topics, expiry, data) FROM STDIN BINARY");
+        let copy = format!(
+            "COPY {rows} (slot, index, key, topics, expiry, data, payer) FROM STDIN BINARY"
+        );
         let mut writer = pin!(BinaryCopyInWriter::new(transaction.copy_in(&copy).await?, &COLUMNS));
         for entry in entries {
             let (slot, index) =
                 (i64::try_from(entry.position.slot.0)?, i32::try_from(entry.position.index)?);
-            let payment = entry.payment.as_ref();
-            let key = payment.map(|it| it.key());
-            let topics = payment.map(|it| Vec::from_iter(it.topics()));
+            let (payer, key) = (entry.payer(), entry.key());
+            let topics = key.map(|_| entry.topics());
             // That of a payment which counts is near its slot.
-            let expiry = payment.map(|it| i64::try_from(it.validity().expiry.0)).transpose()?;
+            let expiry = entry
+                .unsigned_payment()
+                .map(|it| i64::try_from(it.validity().expiry.0))
+                .transpose()?;
             writer
                 .as_mut()
-                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..]])
+                .write(&[&slot, &index, &key, &topics, &expiry, &&entry.data()[..], &payer])
                 .await?;
             on_row();
         }
         Ok(writer.finish().await?)
     }
 
-    /// The next slot. The source is checked each time, since the table may have been replaced meanwhile.
-    async fn lock_position(&self, transaction: &Transaction<'_>) -> Result<Slot> {
+    /// The position, read with the clause `lock`. The source is checked each time, since the table may have been replaced meanwhile.
+    async fn position(&self, client: &impl GenericClient, lock: &str) -> Result<Position> {
         let (Names { rows, position }, source) = (self.names, self.source);
-        let select =
-            format!("SELECT cluster, topic, first_slot, next_slot FROM {position} FOR UPDATE");
-        let [row] = &transaction.query_typed(&select, &[]).await?[..] else {
+        let select = format!("SELECT * FROM {position} {lock}");
+        let [row] = &client.query_typed(&select, &[]).await?[..] else {
             bail!(
                 "{position} must have exactly one row\nremedy: restore it, or drop it and {rows}"
             );
         };
-        let slot = |column| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
-        let (cluster, topic): (&str, Option<&str>) = (row.try_get(0)?, row.try_get(1)?);
+        let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
+        let (cluster, topic): (&str, Option<&str>) =
+            (row.try_get("cluster")?, row.try_get("topic")?);
         ensure!(
             cluster == source.cluster.to_string(),
             "the table {rows} is a copy of another cluster, whose fingerprint is {cluster}\n\
@@ -206,12 +258,13 @@ impl Table<'_> {
                 printable(it.as_bytes())
             ))
         );
-        let first = slot(2)?;
+        let first = slot("first_slot")?;
         ensure!(
             source.first.is_none_or(|it| it == first),
             "the table {rows} begins at slot {first}\n\
              remedy: leave --from out, or name another table with --table"
         );
-        slot(3)
+        let has_version = row.columns().iter().any(|it| it.name() == "version");
+        Ok(Position { first, next: slot("next_slot")?, has_version })
     }
 }

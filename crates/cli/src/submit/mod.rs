@@ -21,7 +21,7 @@ use tidelog_core::{Cluster, Digest, MAX_TRANSACTION_BYTES, Position, Receipt, Ve
 
 use self::payer::{Payer, Terms};
 use crate::access::{Access, with_remedy};
-use crate::read::describe;
+use crate::read::describe_unsigned;
 use crate::status;
 
 /// How long to wait before asking whether any validator is there at all.
@@ -169,7 +169,7 @@ async fn submit_one(job: Job, transaction: Bytes) -> Result<()> {
         let mut line = json!({
             "id": id, "slot": slot, "index": index, "acks": acks, "ms": ms, "receipt": receipt,
         });
-        payment.iter().for_each(|payment| describe(payment, &mut line));
+        payment.iter().for_each(|payment| describe_unsigned(payment, &mut line));
         line.to_string()
     } else {
         format!("saved at {position} with {acks} of {n} acks in {ms} ms")

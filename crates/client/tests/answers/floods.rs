@@ -57,7 +57,7 @@ pub fn pages(log: &Log, request: &ReadRequest, slots: usize) -> Vec<tonic::Resul
         header: vec![0; 32].into(),
         valid: true,
         transactions: payments.iter().map(|it| it.bytes().clone()).collect(),
-        proof: None,
+        ..SlotContent::default()
     };
     let all = Vec::from_iter((0..).zip(&log[..]).skip(request.from as usize).map(content));
     all.chunks(slots).map(|slots| Ok(Page { slots: slots.to_vec(), ..Page::default() })).collect()
@@ -167,7 +167,7 @@ async fn readers_that_look_back_at_once_do_not_block_their_connection() {
             header: vec![0; 32].into(),
             valid: true,
             transactions: vec![vec![0; 100_000].into()],
-            proof: None,
+            ..SlotContent::default()
         };
         let page = move |slot| Ok(Page { slots: vec![bulk(slot)], ..Page::default() });
         pages.chain(stream::iter((3..).map(page))).boxed()

@@ -37,7 +37,7 @@ fn key(id: u8) -> SigningKey {
     SigningKey::from_bytes(&[id; 32])
 }
 
-fn acks(statement: Statement) -> Vec<Ack> {
+pub fn acks(statement: Statement) -> Vec<Ack> {
     let signature = |id| Signature(key(id).sign(&COMMITTEE.message(&statement)).to_bytes());
     [1, 2].map(|id| Ack { signer: ValidatorId(id.into()), signature: signature(id) }).into()
 }

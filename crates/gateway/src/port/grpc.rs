@@ -84,10 +84,17 @@ async fn read(
     Extension(permit): Extension<Permit>,
     body: Body,
 ) -> Result<Response, Failed> {
-    let api::ReadRequest { from, limit, topic, follow, current, parts, from_index } =
+    let api::ReadRequest { from, limit, topic, follow, current, parts, from_index, unsigned } =
         only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let select = Select { from: Slot(from), topic, follow, current, verify: true };
+    let select = Select {
+        from: Slot(from),
+        topic,
+        follow,
+        current,
+        unsigned: unsigned || Select::default().unsigned,
+        verify: true,
+    };
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = Cursor::new(&shared.reads.client.separate(), select, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
@@ -148,11 +155,10 @@ impl Read {
             self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
         self.remaining = self.remaining.saturating_sub(entries.len() as u64);
         self.shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
-        let entries = entries.iter().map(|entry| api::Entry {
-            slot: entry.position.slot.0,
-            index: entry.position.index,
-            data: entry.data(),
-            topics: reads::topics(entry),
+        let entries = entries.iter().map(|entry| {
+            let (payer, key) = reads::payer_and_key(entry).unwrap_or_default();
+            let (slot, index) = (entry.position.slot.0, entry.position.index);
+            api::Entry { slot, index, data: entry.data(), topics: reads::topics(entry), payer, key }
         });
         api::Page {
             entries: entries.collect(),

@@ -73,6 +73,10 @@ struct Entry {
     index: u32,
     data: String,
     topics: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payer: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -145,7 +149,7 @@ async fn read(
     Extension(permit): Extension<Permit>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<Entries>, Refusal> {
-    let query = Parameters::new(query, &["from", "limit", "topic", "current"])?;
+    let query = Parameters::new(query, &["from", "limit", "topic", "current", "unsigned"])?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
@@ -155,6 +159,7 @@ async fn read(
         from: Slot(query.one("from")?.unwrap_or(0)),
         topic: query.one::<String>("topic")?.map(Into::into),
         current: must_be_current,
+        unsigned: query.one("unsigned")?.unwrap_or(true),
         ..Select::default()
     };
     wait_for_room(&permit).await?;
@@ -180,11 +185,10 @@ async fn read(
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, next, retrieved, current } = cursor.page(limit);
     shared.payments.metrics.entries_read.inc_by(entries.len() as u64);
-    let entries = entries.iter().map(|entry| Entry {
-        slot: entry.position.slot,
-        index: entry.position.index,
-        data: STANDARD.encode(entry.data()),
-        topics: reads::topics(entry),
+    let entries = entries.iter().map(|entry| {
+        let (payer, key) = reads::payer_and_key(entry).unzip();
+        let (data, topics) = (STANDARD.encode(entry.data()), reads::topics(entry));
+        Entry { slot: entry.position.slot, index: entry.position.index, data, topics, payer, key }
     });
     Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))
 }

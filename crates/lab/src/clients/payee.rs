@@ -40,8 +40,8 @@ pub async fn read(
                 Err(error) => return scene.reader_failed(node, &error),
             };
             let now_ms = scene.now_ms();
-            for Entry { position, payment, .. } in &page.entries {
-                let Some(payment) = payment else { continue };
+            for entry @ Entry { position, .. } in &page.entries {
+                let Some(payment) = entry.unsigned_payment() else { continue };
                 let Some(Label { due_ms, .. }) = scene.traffic.recognise(&payment.data()) else {
                     continue;
                 };

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Batch, MAX_BATCH_BYTES, Pages, Position, Proof, Receipt, Slot, codec};
+use tidelog_core::{Batch, MAX_BATCH_BYTES, Meaning, Pages, Position, Proof, Receipt, Slot, codec};
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
 
@@ -67,13 +67,18 @@ async fn prove(
     let mut bill = permit.bill();
     let mut charge = bill.room(permit.answers(), WORKING_COPIES * MAX_BATCH_BYTES).await;
     bill.begin(PAGE_BYTES);
-    let Entry { header, batch, .. } = entry(&services.log, slot, permit.payer(Right::Read)).await?;
+    let Entry { header, batch, leaf, .. } =
+        entry(&services.log, slot, permit.payer(Right::Read)).await?;
     charge.shrink_to(WORKING_COPIES * header.length as usize);
     // It is the disk and the coding that such a request costs, however little of the batch it gets.
     bill.add(header.length as usize);
     bill.pay().await;
     let batch = batch.unwrap_or_default();
     let transaction = transaction_at(&batch, slot, index)?;
+    if Meaning::of(leaf.kind, &transaction).is_none() {
+        let why = tidelog_core::ProofError::Uncounted;
+        return Err(Rejection::NotFound(format!("{slot}.{index} has no receipt, since {why}")));
+    }
 
     let thresholds = services.order.store.thresholds();
     let pages_or_path = move || {

@@ -196,7 +196,11 @@ impl ReadStream {
             let proven = self.in_time(found.prove(services)).await??;
             Page { topic: Some(proven.into()), ..Page::default() }
         } else {
-            Page { matches: found.matches(), ..Page::default() }
+            Page {
+                matches: found.matches(),
+                before_cut_over: found.has_legacy(),
+                ..Page::default()
+            }
         };
         self.bill.add(page.encoded_len());
         (self.next, self.remaining) = (end, self.remaining.saturating_sub(payments));
@@ -326,6 +330,7 @@ fn content(entry: &Entry) -> SlotContent {
         slot: entry.slot().0,
         header: entry.leaf.header.0.to_vec().into(),
         valid: entry.batch.is_some(),
+        kind: entry.leaf.kind.number(),
         transactions: transactions.collect(),
         proof: None,
     }

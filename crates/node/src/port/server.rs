@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tidelog_core::{Quota, Slot};
+use tidelog_core::{Payers, Quota, Slot};
 use tidelog_listener::{AccessList, Listener};
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
@@ -37,6 +37,8 @@ pub struct Backend {
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
+    /// Who may pay, for the names in a read.
+    pub payers: Payers,
 }
 
 /// The open port. Dropping it closes every connection.
@@ -105,7 +107,7 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, ordered, log, store } = backend;
+        let Backend { inputs, events, ordered, log, store, payers } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
@@ -120,6 +122,6 @@ impl Port {
         );
         let topics = TopicIndexes::new(log.clone(), self.shared.metrics.clone());
         *self.shared.services.write() =
-            Some(Arc::new(Services { submissions, ordered, receipts, log, order, topics }));
+            Some(Arc::new(Services { submissions, ordered, receipts, log, order, topics, payers }));
     }
 }

@@ -12,7 +12,7 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::sync::Arc;
 use tidelog_api::State;
-use tidelog_core::{Quota, Slot};
+use tidelog_core::{Payers, Quota, Slot};
 use tokio::sync::watch;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
@@ -24,6 +24,7 @@ pub struct Services {
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
+    pub payers: Payers,
 }
 
 /// What all connections share.

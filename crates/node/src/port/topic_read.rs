@@ -75,13 +75,19 @@ impl Found {
     }
 
     pub fn matches(&self) -> Vec<Match> {
-        let slots = (0..).map(|offset| self.first.plus(offset)).zip(&self.slots);
-        let write = |(Position { slot, index }, transaction): (_, &Bytes)| Match {
-            slot: slot.0,
-            index,
-            transaction: transaction.clone(),
-        };
-        slots.flat_map(|(slot, it)| it.payments(slot)).map(write).collect()
+        let mut matches = Vec::new();
+        for (offset, it) in (0..).zip(&self.slots) {
+            for (Position { slot, index }, bytes) in it.payments(self.first.plus(offset)) {
+                let (transaction, kind) = (bytes.clone(), it.kind.number());
+                matches.push(Match { slot: slot.0, index, transaction, kind });
+            }
+        }
+        matches
+    }
+
+    /// Whether any of the slots is before the cut-over.
+    pub fn has_legacy(&self) -> bool {
+        self.slots.iter().any(|it| it.kind.is_legacy())
     }
 
     /// Waits until f + 1 validators have retrieved these slots.

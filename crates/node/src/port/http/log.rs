@@ -11,8 +11,6 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_LENGTH;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures::StreamExt;
 use percent_encoding::percent_decode_str;
@@ -22,6 +20,7 @@ use tidelog_api::{Match, ReadRequest, digests};
 use tidelog_core::{Digest, OrderProof, Position, Receipt, Slot, SlotProof, TopicPage};
 use utoipa::{IntoParams, ToSchema};
 
+use super::entry::Entry;
 use super::failure::Failure;
 use crate::port::Right;
 use crate::port::permit::Permit;
@@ -37,6 +36,8 @@ const MOST_BYTES: usize = 8 << 20;
 const MOST_SLOTS: u64 = 100_000;
 /// A rare topic could fill none of those for minutes.
 const LONGEST_SEARCH: Duration = Duration::from_secs(2);
+const BEFORE_CUT_OVER: &str = "the read begins before the cut-over to signed payments; add \
+    `unsigned=true` to get the unsigned payments there too, which name no payer";
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -60,27 +61,22 @@ pub struct Range {
     // on unless the validator is your own; the client libraries do. See journal/reads-by-order-acks.md.
     #[param(nullable = false)]
     proofs: Option<bool>,
-    /// Sends only the payments of this topic: every copy, in its envelope. With `proofs` they come as
-    /// `topic_pages`. It may be any bytes, percent-encoded. The empty topic stands for payments that have none.
+    /// Sends only the payments of this topic. With `proofs` they come as `topic_pages`. It may be any bytes,
+    /// percent-encoded. The empty topic stands for payments that have none.
     #[param(nullable = false)]
     topic: Option<String>,
-}
-
-/// A transaction in the log.
-#[derive(Serialize, ToSchema)]
-struct Entry {
-    /// The slot of its batch.
-    slot: u64,
-    /// Its place in that batch.
-    index: u32,
-    /// Its bytes, in base64.
-    data: String,
+    /// Whether `entries` of a topic may come from before the cut-over, where they are every copy of its
+    /// unsigned payments. Without this, such a read gets 400.
+    // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
+    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    #[param(nullable = false)]
+    unsigned: Option<bool>,
 }
 
 /// Whole batches, in order.
 #[derive(Serialize, ToSchema)]
 pub struct Entries {
-    /// Their transactions, unless they are in `proofs`.
+    /// Their transactions, unless they are in `proofs`. Cancellations and stale batches are left out.
     entries: Vec<Entry>,
     /// The next `from`. It equals `retrieved` at the end of this validator's prefix.
     next: u64,
@@ -117,9 +113,10 @@ pub async fn read(
     let (from, current) = (range.from.unwrap_or(0), range.current.unwrap_or(false));
     let limit = range.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MOST_ENTRIES);
     let proofs = range.proofs.unwrap_or(false);
+    let unsigned = range.unsigned.unwrap_or(true);
     let topic = range.0.topic.and(request.uri.query().and_then(topic_in));
     let request = ReadRequest { from, limit, current, proofs, topic, ..ReadRequest::default() };
-    let budget = permit.answers().clone();
+    let (budget, services) = (permit.answers().clone(), shared.services()?);
     let mut read_stream = ReadStream::open(&shared, permit, &request).await?.impatient(shared);
 
     let mut answer = Entries {
@@ -134,15 +131,18 @@ pub async fn read(
     let (mut bytes, mut charges) = (0, Vec::new());
     let mut next = read_stream.next().await?;
     while let Some((page, charge)) = next {
+        if page.before_cut_over && !unsigned {
+            return Err(Rejection::Invalid(BEFORE_CUT_OVER.into()));
+        }
         charges.push(charge);
         (answer.next, answer.retrieved) = (page.next, page.retrieved);
         if let Some((pages, page)) = answer.topic_pages.as_mut().zip(page.topic) {
             bytes += page.encoded_len();
             pages.push(page.try_into().map_err(|_| Rejection::away())?);
         }
-        for Match { slot, index, transaction } in page.matches {
+        for Match { slot, index, transaction, kind } in page.matches {
             bytes += transaction.len();
-            answer.entries.push(Entry { slot, index, data: STANDARD.encode(transaction) });
+            answer.entries.extend(Entry::of(&services.payers, slot, index, kind, &transaction)?);
         }
         for content in page.slots {
             if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
@@ -153,8 +153,14 @@ pub async fn read(
             let indices = (0..).zip(content.transactions);
             for (index, transaction) in indices.filter(|(_, bytes)| !bytes.is_empty()) {
                 bytes += transaction.len();
-                let data = STANDARD.encode(transaction);
-                answer.entries.push(Entry { slot: content.slot, index, data });
+                let (slot, kind) = (content.slot, content.kind);
+                answer.entries.extend(Entry::of(
+                    &services.payers,
+                    slot,
+                    index,
+                    kind,
+                    &transaction,
+                )?);
             }
         }
         let searched = request.topic.is_some() && Instant::now() >= deadline;
@@ -192,7 +198,7 @@ pub struct Head {
     path: Vec<Digest>,
 }
 
-/// A slot that was ordered just now, from which to count a payment's lifetime.
+/// A slot that was ordered just now, and so comes after all that was saved before.
 #[utoipa::path(
     get,
     path = "/v1/head",

@@ -1,5 +1,6 @@
 //! The HTTP/JSON routes, and the OpenAPI document that is made from them.
 
+mod entry;
 mod failure;
 mod log;
 mod page;

@@ -1,0 +1,70 @@
+//! What `GET /v1/log` shows of one transaction (rule X14).
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use serde::Serialize;
+use tidelog_core::{Meaning, Payers, SlotKind};
+use utoipa::ToSchema;
+
+use crate::port::rejection::Rejection;
+
+/// A transaction in the log.
+#[derive(Serialize, ToSchema)]
+pub struct Entry {
+    /// The slot of its batch.
+    slot: u64,
+    /// Its place in that batch.
+    index: u32,
+    /// In base64: a signed payment's data, or all the bytes of any other transaction.
+    data: String,
+    // A batch can have two million plain transactions, which should not each have room for this.
+    #[serde(flatten)]
+    #[schema(value_type = Signed)]
+    signed: Option<Box<Signed>>,
+}
+
+/// What only a signed payment has.
+#[derive(Serialize, ToSchema)]
+struct Signed {
+    /// The name of its payer.
+    #[schema(required = false)]
+    payer: String,
+    /// That payer's key for it.
+    #[schema(required = false)]
+    key: String,
+    /// Its topics, as far as they are text.
+    #[schema(required = false)]
+    topics: Vec<String>,
+}
+
+impl Entry {
+    /// The entry of `transaction` in a slot whose kind has the number `kind`, unless readers pass over it.
+    pub fn of(
+        payers: &Payers,
+        slot: u64,
+        index: u32,
+        kind: u32,
+        transaction: &Bytes,
+    ) -> Result<Option<Self>, Rejection> {
+        let kind = SlotKind::from_number(kind).ok_or_else(Rejection::away)?;
+        let (data, signed) = match Meaning::of(kind, transaction) {
+            None | Some(Meaning::Cancellation(..)) => return Ok(None),
+            Some(Meaning::Plain | Meaning::Unsigned(_)) => (transaction.clone(), None),
+            Some(Meaning::Payment(account, envelope)) => {
+                let unlisted = || {
+                    let why = format!("this validator's cluster file lacks account {account}");
+                    Rejection::Unavailable(why)
+                };
+                let topics = envelope.topics().filter_map(|it| str::from_utf8(it).ok());
+                let signed = Signed {
+                    payer: payers.name(account).ok_or_else(unlisted)?.into(),
+                    key: envelope.key_as_text().into(),
+                    topics: topics.map(String::from).collect(),
+                };
+                (envelope.data(), Some(Box::new(signed)))
+            }
+        };
+        Ok(Some(Self { slot, index, data: STANDARD.encode(data), signed }))
+    }
+}
