@@ -9,6 +9,7 @@ from functools import partial
 from zlib import crc32
 
 import tidelog
+import tidelog.entries
 import tidelog.log
 
 from promises.harness import clients, payers
@@ -112,7 +113,7 @@ def python_streamer(world, dice, cluster):
 def _short_of_memory(client, start, topic):
     # The package has no option for its limit, so this goes one level below `Client.entries`.
     scan = partial(tidelog.log.scan, client._cluster, client._servers, topic and topic.encode())
-    return tidelog.log.counted(scan, start, REMEMBERED)
+    return tidelog.entries.all_entries(client._cluster, scan, start, REMEMBERED)
 
 
 # By the judge's name for its view, each way to read.

@@ -10,7 +10,7 @@ import jsonpatch
 import pytest
 
 from tidelog import Cluster, Entry, Payment, Unproven, verify, verify_payment
-from tidelog.log import outcome
+from tidelog.counting import outcome
 from tidelog.order import barrier_slot
 from tidelog.proofs import Run, by_checkpoint, by_pages
 from tidelog.reads import Slots
@@ -53,7 +53,8 @@ def never(cluster, value):
 
 
 def topic(cluster, value):
-    return sum(topic_page(cluster, value["from"], value["topic"].encode(), value["page"]), [])
+    slots = topic_page(cluster, value["from"], value["topic"].encode(), value["page"])
+    return [it for held in slots for it in held.entries]
 
 
 def head(cluster, value):

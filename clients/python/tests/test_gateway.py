@@ -29,7 +29,8 @@ def test_a_key_gives_the_same_answer_for_ever_and_a_receipt_that_a_payee_can_ver
     with pytest.raises(Refused) as refusal:
         gateway.pay(key, b"pay bob 11")
     assert refusal.value.status == 422
-    assert [*gateway.read(topic="a&b é", current=True)] == [(paid.slot, paid.index, payment.data)]
+    [entry] = gateway.read(topic="a&b é", current=True)
+    assert entry[:3] == (paid.slot, paid.index, payment.data)
     assert [*gateway.read(topic="carol", current=True)] == []
 
 
@@ -49,7 +50,8 @@ def test_payers_and_a_follower_outlast_kills_of_the_gateway(local):
     assert sorted(it.data.decode() for it in entries) == sorted(keys)
     assert [*gateway.read(current=True)] == entries
     # This reader trusts no gateway.
-    assert [it[:3] for it in islice(Client(local.cluster).entries(topic="bob"), 200)] == entries
+    direct = islice(Client(local.cluster).entries(topic="bob"), 200)
+    assert [it[:3] for it in direct] == [it[:3] for it in entries]
 
 
 def test_a_payment_that_expires_is_told_apart_from_other_refusals(local):

@@ -121,11 +121,11 @@ def test_a_gateway_s_page_may_be_as_long_as_that_of_a_batch_of_the_most_transact
 
 
 def test_a_page_of_many_crowded_batches_is_taken_one_batch_at_a_time(monkeypatch):
-    monkeypatch.setattr(log.Slots, "entries", lambda _, slot, proof: [slot] * 400_000)
+    monkeypatch.setattr(log.Slots, "held", lambda _, slot, proof: log.Held(0, [slot] * 400_000))
 
     with port(lambda _: [OK + json.dumps({"proofs": [{}] * 6}).encode()]) as liar:
         pages = log.scan(CLUSTER, servers.Servers([liar], None, None, 60), None, 0, 3)
-        assert [[entries[0] for entries in page] for page in pages] == [[0], [1], [2]]
+        assert [[entries[0] for _, entries in page] for page in pages] == [[0], [1], [2]]
 
 
 def test_a_page_that_is_still_arriving_gets_more_time(monkeypatch):
@@ -154,7 +154,7 @@ def test_and_a_gateway_s_page_that_takes_longer_than_the_timeout():
 @pytest.mark.parametrize("until", [1000, None])
 def test_a_validator_that_trickles_loses_its_turn(until, monkeypatch):
     monkeypatch.setattr(log, "TURN_SECONDS", 0.5)
-    monkeypatch.setattr(log, "topic_page", lambda *_: [[]])
+    monkeypatch.setattr(log, "topic_page", lambda *_: [(0, [])])
 
     def slots(number: int):
         return [OK + json.dumps({"topic_pages": [{}] * number}).encode()]

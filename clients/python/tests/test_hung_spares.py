@@ -22,7 +22,7 @@ def short_turns(monkeypatch):
     monkeypatch.setattr(log, "TURN_SECONDS", 0.05)
     monkeypatch.setattr(log, "IDLE_SECONDS", 0.02)
     monkeypatch.setattr(log, "PAUSE_SECONDS", 0.01)
-    monkeypatch.setattr(log, "topic_page", lambda *_: [[]])
+    monkeypatch.setattr(log, "topic_page", lambda *_: [(0, [])])
     monkeypatch.setattr(silences, "PROMPT_SECONDS", 0.3)
     monkeypatch.setattr(servers, "ATTEMPT_SECONDS", LONG_SECONDS)
 

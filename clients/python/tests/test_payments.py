@@ -10,10 +10,21 @@ import pytest
 from test_vectors import CLUSTER, VECTORS
 
 from tidelog import Client, Entry, Expired, Payment, Saved, Status, Unproven, verify_payment
-from tidelog.log import counted
+from tidelog.entries import all_entries
+from tidelog.kinds import LEGACY
 from tidelog.memos import Memos
 from tidelog.payments import Deduplicator, ValidCopy
+from tidelog.proofs import Held
 from tidelog.topics import topic_page
+
+
+def counted(read, *args, **named):
+    """What counts in a made-up log, all of which is before the cut-over."""
+
+    def held(first, until):
+        return ([Held(LEGACY, it) for it in page] for page in read(first, until))
+
+    return all_entries(CLUSTER, held, *args, **named)
 
 
 @pytest.mark.parametrize("published", VECTORS["envelopes"])
@@ -42,8 +53,8 @@ def test_the_published_copies_count():
 @pytest.mark.parametrize("published", VECTORS["topic_pages"])
 def test_a_published_page_holds_for_its_topic(published):
     topic = published["topic"].encode()
-    for entry in sum(topic_page(CLUSTER, published["from"], topic, published["page"]), []):
-        assert topic in (Payment.parse(entry.data).topics or [b""])
+    for _, entries in topic_page(CLUSTER, published["from"], topic, published["page"]):
+        assert all(topic in (Payment.parse(it.data).topics or [b""]) for it in entries)
 
 
 @pytest.mark.parametrize(("seed", "most"), [*enumerate([1000] * 10), (0, 3), (1, 10)])

@@ -94,13 +94,19 @@ fn start_of(data: &[u8]) -> String {
     format!("{text:.60}{more}")
 }
 
-/// Serde would also take an array of an object's values for that object, which rule F11 does not.
+/// Serde would also take an array of an object's values for that object, and a default for a field that
+/// is absent. Rule F11 takes neither.
 fn parse(text: &str) -> serde_json::Result<Receipt> {
     let receipt = serde_json::from_str(text)?;
-    // No string in a receipt has a brace.
-    let objects = |json: &str| json.matches('{').count();
-    if objects(text) != objects(&serde_json::to_string(&receipt)?) {
-        return Err(serde::de::Error::custom("it has an array in place of an object"));
+    let again = serde_json::to_string(&receipt)?;
+    // No string in a receipt has a brace or a colon.
+    let differs = |mark| text.matches(mark).count() != again.matches(mark).count();
+    let problems = [
+        ('{', "it has an array in place of an object"),
+        (':', "it has a field that must be absent"),
+    ];
+    match problems.into_iter().find(|(mark, _)| differs(*mark)) {
+        Some((_, problem)) => Err(serde::de::Error::custom(problem)),
+        None => Ok(receipt),
     }
-    Ok(receipt)
 }

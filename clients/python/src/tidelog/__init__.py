@@ -2,9 +2,10 @@
 
 from .client import Client
 from .cluster import Cluster
-from .errors import Expired, Refused, Unproven
+from .entries import Counted
+from .envelopes import SignedPayment
+from .errors import Expired, Refused, UnknownPayer, Unproven
 from .gateway import Gateway, Paid
-from .log import Counted
 from .payments import Payment, Status
 from .proofs import Entry, Saved, verify, verify_payment
 
@@ -19,7 +20,9 @@ __all__ = [
     "Payment",
     "Refused",
     "Saved",
+    "SignedPayment",
     "Status",
+    "UnknownPayer",
     "Unproven",
     "verify",
     "verify_payment",

@@ -11,8 +11,10 @@ from typing import Any
 
 from .batch import check_size
 from .cluster import Cluster
+from .counting import outcome
+from .entries import Counted, all_entries, signed_entries
 from .errors import Expired, Refused, in_doubt
-from .log import Counted, counted, outcome, scan
+from .log import scan
 from .memos import Memos
 from .order import barrier_slot
 from .payments import Payment, Status, as_bytes
@@ -121,15 +123,18 @@ class Client:
         return self._servers.ask(f"/v1/receipts/{slot}/{index}", check, large=True)
 
     def follow(self, slot: int = 0) -> Iterator[Entry]:
-        """Yields every transaction from `slot` on, copies of payments too, and waits for more at the end.
+        """Yields the log as it is from `slot` on, whether it counts or not, and waits for more at the end.
 
         Empty and invalid slots are proven too, so a validator can hold the log back but cannot
         leave anything out of it.
         """
         for page in scan(self._cluster, self._servers, None, slot, None):
-            for entries in page:
+            for _, entries in page:
                 yield from entries
 
+    # `unsigned` gains the history of a cluster that an earlier release founded. Off because any member
+    # can make such an entry in another's name. Turn it on to read across the cut-over. See
+    # journal/reading-signed-payments.md.
     # `memos` gains a look back over up to 32,768 slots that outlasts restarts; the time saved was
     # not measured. Off because a library should write nowhere unasked. Turn it on for a reader that
     # may be restarted often. See journal/bug-look-back-begins-anew.md.
@@ -138,19 +143,24 @@ class Client:
         slot: int = 0,
         *,
         topic: str | bytes | None = None,
+        unsigned: bool = True,
         memos: str | os.PathLike[str] | None = None,
     ) -> Iterator[Counted]:
-        """Like `follow`, but yields each payment once, where it counts. Every reader finds the same.
+        """Yields each payment once, with its `payer` and its `key`, and waits for more at the end.
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
         out is proven too, which waits until f + 1 validators have downloaded them.
 
-        It first looks back for earlier copies, and any submitter can make that 32,768 slots long. Given a
-        folder of its own for `memos`, it keeps its progress there, so that a restart does not begin anew.
+        An `unsigned` read also yields plain transactions, and the payments from before the cut-over. Any
+        other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768
+        slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
         """
         wanted = None if topic is None else as_bytes(topic)
+        read = partial(scan, self._cluster, self._servers, wanted)
+        if not unsigned:
+            return signed_entries(self._cluster, read, slot)
         kept = None if memos is None else Memos(Path(memos), self._cluster.id, wanted)
-        return counted(partial(scan, self._cluster, self._servers, wanted), slot, memos=kept)
+        return all_entries(self._cluster, read, slot, memos=kept)
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""

@@ -2,10 +2,13 @@
 
 import tomllib
 from base64 import b64decode
-from dataclasses import dataclass
+from codecs import BOM_UTF16_BE, BOM_UTF16_LE
+from dataclasses import dataclass, field
 from os import PathLike
+from pathlib import Path
 from typing import Any
 
+from .errors import UnknownPayer
 from .hashing import digest
 
 FILE_VERSION = 2
@@ -19,14 +22,18 @@ class Cluster:
     epoch: int
     signing_keys: list[bytes]
     addresses: list[str]
+    # The name of each account's payer (rule X1).
+    payers: dict[int, str] = field(default_factory=dict)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
         """Reads a cluster file."""
-        with open(path, "rb") as file:
-            contents = tomllib.load(file)
+        text = Path(path).read_bytes()
+        is_wide = text.startswith((BOM_UTF16_LE, BOM_UTF16_BE))
+        contents = tomllib.loads(text.decode("utf-16" if is_wide else "utf-8-sig"))
         if contents.get("version") != FILE_VERSION:
             raise ValueError(f"{path} is not a cluster file of version {FILE_VERSION}")
+        contents["rules"]["payers"] = contents.get("payer", [])
         cluster = cls.of(contents, contents["validator"])
         if cluster.id.hex() != contents["fingerprint"]:
             raise ValueError(f"{path} does not match its fingerprint: get a fresh copy")
@@ -41,8 +48,11 @@ class Cluster:
         rules = [charter["epoch"], charter["rules"]["window"], charter["rules"]["leader_views"]]
         coin_key = b64decode(charter["coin_key"])
         cluster_id = digest(b"tidelog/cluster/", *rules, len(validators), *keys, coin_key)
+        if (protocol := charter["rules"].get("protocol", 1)) > 1:
+            cluster_id = digest(b"tidelog/founding/", protocol, cluster_id)
+        payers = {it["account"]: it["name"] for it in charter["rules"].get("payers", [])}
         addresses = [validator.get("client", "") for validator in validators]
-        return cls(cluster_id, charter["epoch"], signing, addresses)
+        return cls(cluster_id, charter["epoch"], signing, addresses, payers)
 
     @property
     def n(self) -> int:
@@ -58,6 +68,15 @@ class Cluster:
     def k(self) -> int:
         """The number of chunks that rebuild a batch."""
         return self.n - 2 * self.f
+
+    def payer(self, account: int) -> str:
+        """The name of the payer that holds `account`."""
+        if account not in self.payers:
+            raise UnknownPayer(
+                f"account {account} has paid, and the cluster file does not list it; "
+                "get the cluster's current file, and start again with that"
+            )
+        return self.payers[account]
 
     def statement(self, kind: int, *fields: bytes | int) -> bytes:
         """The bytes that a validator signs (rule F7)."""

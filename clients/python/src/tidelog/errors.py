@@ -13,6 +13,10 @@ class Unproven(Exception):
     """A receipt, or a validator's answer, does not prove what it claims."""
 
 
+class UnknownPayer(Exception):
+    """A payment is proven to come from an account that is newer than the cluster file."""
+
+
 class Refused(Exception):
     """The server will not do this, and trying again would not help. `status` is HTTP's."""
 

@@ -9,9 +9,10 @@ from ssl import SSLContext
 from typing import Any
 from urllib.parse import quote, urlencode
 
+from .entries import Counted
+from .envelopes import SignedPayment
 from .errors import Expired, Refused
 from .payments import Payment, Status, as_topics
-from .proofs import Entry
 from .servers import PAUSE_SECONDS, Servers
 from .untrusted import Json
 
@@ -103,23 +104,30 @@ class Gateway:
                 return None
             raise
 
+    # `unsigned` is off, and worth turning on, for the same reasons as in `Client.entries`.
     # `current` gains a read that cannot be stale. Off because it takes about as long as saving, and
     # a slow validator refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in
     # third-slow-16. Its latency was not measured. Turn it on to conclude that something is not in
     # the log. See journal/read-barriers.md.
     def read(
-        self, slot: int = 0, *, topic: str | None = None, current: bool = False
-    ) -> Iterator[Entry]:
-        """Yields each payment once, from `slot` to the end of what the gateway can read now.
+        self,
+        slot: int = 0,
+        *,
+        topic: str | None = None,
+        current: bool = False,
+        unsigned: bool = True,
+    ) -> Iterator[Counted]:
+        """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
 
-        A `current` read covers all that was saved before it began.
+        A `current` read covers all that was saved before it began. An `unsigned` one also yields plain
+        transactions, and the payments from before the cut-over. Any other is refused if it begins there.
         """
         end = BEYOND_THE_LOG
         if current:
             # This page only proves the end, so no request lasts as long as the whole read.
-            _, _, end = self._page(BEYOND_THE_LOG, topic, current=True)
+            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True)
         while slot < end:
-            entries, slot, retrieved = self._page(slot, topic, current=False)
+            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False)
             yield from entries
             if not current:
                 # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
@@ -127,10 +135,12 @@ class Gateway:
             if not entries and slot < end:
                 time.sleep(PAUSE_SECONDS)
 
-    def follow(self, slot: int = 0, *, topic: str | None = None) -> Iterator[Entry]:
-        """Yields each payment once, from `slot` on, and waits for more at the end."""
+    def follow(
+        self, slot: int = 0, *, topic: str | None = None, unsigned: bool = True
+    ) -> Iterator[Counted]:
+        """Yields the same from `slot` on, and waits for more at the end."""
         while True:
-            entries, slot, end = self._page(slot, topic, current=False)
+            entries, slot, end = self._page(slot, topic, unsigned, current=False)
             yield from entries
             if slot >= end:
                 time.sleep(PAUSE_SECONDS)
@@ -152,14 +162,21 @@ class Gateway:
                 "if so, use that key, and if not, a new one",
             )
 
-    def _page(self, slot: int, topic: str | None, current: bool) -> tuple[list[Entry], int, int]:
-        query = {"from": slot, "topic": topic, "current": "true" if current else None}
+    def _page(
+        self, slot: int, topic: str | None, unsigned: bool, current: bool
+    ) -> tuple[list[Counted], int, int]:
+        flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
+        query = {"from": slot, "topic": topic, **flags}
 
-        def page(answer: Any) -> tuple[list[Entry], int, int]:
-            entries = [
-                Entry(it["slot"], it["index"], b64decode(it["data"])) for it in answer["entries"]
-            ]
-            return entries, answer["next"], answer["retrieved"]
+        def entry(it: Json) -> Counted:
+            data, payment = b64decode(it["data"]), None
+            if "payer" in it:
+                topics = tuple(map(str.encode, it["topics"]))
+                payment = SignedPayment(it["payer"], it["key"].encode(), topics, data)
+            return Counted(it["slot"], it["index"], data, payment)
+
+        def page(answer: Any) -> tuple[list[Counted], int, int]:
+            return [*map(entry, answer["entries"])], answer["next"], answer["retrieved"]
 
         path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
         return self._server.ask(path, page, large=True, most_bytes=MOST_PAGE_BYTES)

@@ -1,43 +1,61 @@
-"""Headers (rule F5), blocks (rule F9) and acks (rule F7)."""
+"""Headers (rule F5), blocks (rule F9), marks (rule X5) and acks (rule F7)."""
 
 from nacl.exceptions import CryptoError
 from nacl.signing import VerifyKey
 
 from .cluster import Cluster
 from .errors import Unproven
-from .hashing import digest, path_root
+from .hashing import digest, join, path_root
+from .kinds import kind_of
 from .untrusted import Json, as_digest, as_hex, as_list, as_number, as_object, as_path, require
 
 ORDER_ACK = 1
 SIGNATURE_BYTES = 64
 HEADER = "lane generation height parent length count root prints nonce".split()
 BLOCK = "number parent first_slot slot_count slots_root tips_root cut".split()
+PAYER = "account term previous elapsed topics signature".split()
 DIGESTS = {"parent", "root", "prints", "nonce", "slots_root", "tips_root", "cut"}
 
 
 def header_digest(header: Json) -> bytes:
-    return _hash(b"tidelog/header/", header, HEADER)
+    fields = _fields(as_object(header, HEADER, ["part"]), HEADER)
+    part = _part(header["part"]) if "part" in header else b""
+    return digest(b"tidelog/header/", fields, part)
 
 
 def block_hash(block: Json) -> bytes:
-    return _hash(b"tidelog/block/", block, BLOCK)
+    fields = _fields(as_object(block, BLOCK, ["accounts_root"]), BLOCK)
+    table = as_digest(block["accounts_root"]) if "accounts_root" in block else b""
+    return digest(b"tidelog/block/", fields, table)
 
 
-def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json]:
-    """The slot of an order proof, and the header that it shows to be there."""
-    as_object(proof, ["block", "acks", "slot", "header", "path"])
+def marked_leaf(header: bytes, mark: Json) -> bytes:
+    """What `slots_root` has for a signed batch that counts, in place of its `header`'s digest."""
+    as_object(mark, ["before", "account", "key", "topics"])
+    counted = digest(b"tidelog/counted/", header, as_digest(mark["before"]))
+    numbers = as_number(mark["account"]), as_number(mark["key"])
+    return join(counted, *numbers, as_digest(mark["topics"]))
+
+
+def ordered_header(cluster: Cluster, proof: Json) -> tuple[int, Json, int]:
+    """The slot of an order proof, the header that it shows to be there, and the slot's kind."""
+    as_object(proof, ["block", "acks", "slot", "header", "path"], ["before"])
     slot, block, header = as_number(proof["slot"]), proof["block"], proof["header"]
     check_order_acks(cluster, block_hash(block), proof["acks"])
+    leaf = header_digest(header)
+    if is_marked := "before" in proof:
+        payer = header["part"]["payer"]
+        mark = {"account": payer["account"], "key": payer["term"]["key"], "topics": payer["topics"]}
+        leaf = marked_leaf(leaf, {"before": proof["before"], **mark})
     index, path = slot - block["first_slot"], as_path(proof["path"])
-    found = path_root(header_digest(header), index, block["slot_count"], path)
-    holds = found == as_digest(block["slots_root"])
+    holds = path_root(leaf, index, block["slot_count"], path) == as_digest(block["slots_root"])
     require(holds, f"the block does not have that header in slot {slot}")
-    return slot, header
+    return slot, header, kind_of(block, header, is_marked)
 
 
 def barrier_slot(cluster: Cluster, challenge: bytes, proof: Json) -> int:
     """A slot that was ordered after `challenge` was drawn (rule O6)."""
-    slot, header = ordered_header(
+    slot, header, _ = ordered_header(
         cluster, as_object(proof, ["order", "index", "count", "path"])["order"]
     )
     place = as_number(proof["index"]), as_number(proof["count"])
@@ -67,6 +85,20 @@ def check_acks(cluster: Cluster, statement: bytes, acks: list[Json]) -> None:
             raise Unproven(f"the ack of validator {ack['signer']} does not verify") from None
 
 
-def _hash(label: bytes, fields: Json, names: list[str]) -> bytes:
-    as_object(fields, names)
-    return digest(label, *((as_digest if it in DIGESTS else as_number)(fields[it]) for it in names))
+def _fields(fields: Json, names: list[str]) -> bytes:
+    return join(*((as_digest if it in DIGESTS else as_number)(fields[it]) for it in names))
+
+
+def _part(part: Json) -> bytes:
+    if "charter" in part:
+        return join(2, as_digest(as_object(part, ["charter"])["charter"]))
+    payer = as_object(as_object(part, ["payer"])["payer"], PAYER)
+    term = as_object(payer["term"], ["key", "counter"])
+    return join(
+        1,
+        *map(as_number, [payer["account"], term["key"], term["counter"]]),
+        as_digest(payer["previous"]),
+        as_number(payer["elapsed"]),
+        as_digest(payer["topics"]),
+        as_hex(payer["signature"], SIGNATURE_BYTES),
+    )

@@ -5,17 +5,16 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from hashlib import sha256
 from heapq import heappop, heappush
-from itertools import pairwise
 from typing import Literal, NamedTuple
 
 from .batch import check_size
+from .envelopes import MAX_KEY_BYTES, MAX_TOPIC_BYTES, MAX_TOPICS, fits, key_topics_and_data
 from .untrusted import Json
 
 MAGIC = b"\xfftidepay"
 # The magic, the expiry, the lifetime, and the length of the key.
 START = struct.Struct(">8sQHH")
 LONGEST_LIFETIME = 32_768
-MAX_KEY_BYTES, MAX_TOPICS, MAX_TOPIC_BYTES = 1024, 8, 64
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,6 +31,8 @@ class Payment:
     expiry: int
     lifetime: int
     envelope: bytes = field(repr=False)
+    # Anybody can have made it.
+    payer: None = field(default=None, init=False, repr=False)
 
     @classmethod
     def after(
@@ -47,7 +48,7 @@ class Payment:
         key, names = as_bytes(key), tuple(sorted(set(map(as_bytes, as_topics(topics)))))
         if not 1 <= lifetime <= LONGEST_LIFETIME:
             raise ValueError(f"a lifetime is 1 to {LONGEST_LIFETIME:,} slots, not {lifetime:,}")
-        if not _fits(key, names):
+        if not fits(key, names):
             raise ValueError(
                 f"a payment has a key of 1 to {MAX_KEY_BYTES:,} bytes, "
                 f"and up to {MAX_TOPICS} topics of 1 to {MAX_TOPIC_BYTES} bytes"
@@ -65,18 +66,10 @@ class Payment:
         """The payment that `transaction` is, or None if it is plain."""
         if not transaction.startswith(MAGIC):
             return None
-        try:
-            _, expiry, lifetime, key_bytes = START.unpack_from(transaction)
-            at, topics = START.size + key_bytes + 1, []
-            key = transaction[START.size : at - 1]
-            for _ in range(transaction[at - 1]):
-                start, at = at + 1, at + 1 + transaction[at]
-                topics.append(transaction[start:at])
-        except (IndexError, struct.error):
+        if (parts := key_topics_and_data(transaction, START.size - 2)) is None:
             return None
-        if at > len(transaction) or not _fits(key, tuple(topics)):
-            return None
-        return cls(key, tuple(topics), transaction[at:], expiry, lifetime, transaction)
+        _, expiry, lifetime, _ = START.unpack_from(transaction)
+        return cls(*parts, expiry, lifetime, transaction)
 
     @property
     def first_topic(self) -> bytes:
@@ -160,12 +153,3 @@ def as_topics(topics: Iterable[str | bytes]) -> Iterable[str | bytes]:
     if isinstance(topics, str | bytes):
         raise TypeError(f"topics are a list: write topics=[{topics!r}]")
     return topics
-
-
-def _fits(key: bytes, topics: tuple[bytes, ...]) -> bool:
-    return (
-        1 <= len(key) <= MAX_KEY_BYTES
-        and len(topics) <= MAX_TOPICS
-        and all(1 <= len(it) <= MAX_TOPIC_BYTES for it in topics)
-        and all(one < other for one, other in pairwise(topics))
-    )

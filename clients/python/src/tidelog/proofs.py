@@ -10,8 +10,10 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from .cluster import Cluster
+from .envelopes import Envelope, SignedPayment
 from .errors import Unproven
 from .hashing import ZERO, Branch, join, path_root, whole_branch
+from .kinds import COUNTED, LEGACY, kind_in, meaning
 from .order import check_acks, ordered_header
 from .pages import Pages
 from .payments import Payment
@@ -28,6 +30,7 @@ from .untrusted import (
 )
 
 CHECKPOINT_ACK = 2
+UNCOUNTED = "the transaction does not count there: its batch is stale, or is not one that can pay"
 PARTS = {"pages": ["order", "pages"], "compact": ["log", "path"]}
 
 
@@ -39,13 +42,24 @@ class Entry(NamedTuple):
     data: bytes
 
 
+class Held(NamedTuple):
+    """What one slot holds, or lists under a topic, and the slot's kind."""
+
+    kind: int
+    entries: list[Entry]
+
+
 class Saved:
     """A transaction whose position has been verified."""
 
-    __slots__ = ("_prove", "data", "index", "slot")
+    __slots__ = ("_prove", "data", "index", "kind", "slot")
 
-    def __init__(self, slot: int, index: int, data: bytes, prove: Callable[[int], Json]):
+    def __init__(
+        self, slot: int, index: int, data: bytes, prove: Callable[[int], Json], kind: int = LEGACY
+    ):
+        require(meaning(kind, data) is not None, UNCOUNTED)
         self.slot, self.index, self.data, self._prove = slot, index, data, prove
+        self.kind = kind
 
     @property
     def entry(self) -> Entry:
@@ -78,22 +92,38 @@ class Run(NamedTuple):
 
 def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
     """What a receipt proves, be it parsed or still text. Raises `Unproven` if that is nothing."""
-    with untrusted():
-        return by_receipt(
-            cluster, parse(receipt) if isinstance(receipt, str | bytes) else receipt
-        ).entry
+    return _verified(cluster, receipt).entry
 
 
-def verify_payment(cluster: Cluster, receipt: Json | str | bytes) -> Payment:
-    """The payment that a receipt shows to count, at its position or at an earlier copy (rule E4).
+def verify_payment(cluster: Cluster, receipt: Json | str | bytes) -> SignedPayment | Payment:
+    """The payment that a receipt shows to count, with its `payer` and its `key`.
 
-    Raises `Unproven` also for a true receipt of a plain transaction, or of a copy that came too late.
+    One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
+    Raises `Unproven` also for a true receipt of a plain transaction or of a cancellation.
     """
-    entry = verify(cluster, receipt)
-    if (payment := Payment.parse(entry.data)) is None:
-        raise Unproven("the transaction is plain, and no payment")
-    require(entry.slot in payment.valid_slots, f"the payment is not valid in slot {entry.slot}")
-    return payment
+    saved = _verified(cluster, receipt)
+    match meaning(saved.kind, saved.data):
+        case Envelope() as envelope:
+            payment = signed_payment(cluster, saved.kind, envelope)
+            if envelope.is_cancellation:
+                raise Unproven(f"{payment.payer} has cancelled that key, and pays nothing")
+            return payment
+        case Payment() as unsigned:
+            require(saved.counts, f"the payment is not valid in slot {saved.slot}")
+            return unsigned
+    raise Unproven("the transaction is plain, and no payment")
+
+
+def signed_payment(cluster: Cluster, kind: int, envelope: Envelope) -> SignedPayment:
+    """The payment that `envelope` is in a counted slot of that kind."""
+    return SignedPayment(
+        cluster.payer(kind - COUNTED), envelope.key, envelope.topics, envelope.data
+    )
+
+
+def _verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
+    with untrusted():
+        return by_receipt(cluster, parse(receipt) if isinstance(receipt, str | bytes) else receipt)
 
 
 def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
@@ -116,18 +146,18 @@ def by_pages(cluster: Cluster, order: Json, proof: Json, runs: Sequence[Run]) ->
     claimed = dict(claims)
     # The same bytes, sent twice, get one index. Different ones must not.
     require(all(claimed[index] == data for index, data in claims), "an index is given out twice")
-    slot, header = ordered_header(cluster, order)
+    slot, header, kind = ordered_header(cluster, order)
     pages = Pages(cluster, header, claimed, proof)
 
     def prove(index: int) -> Json:
         return {"pages": {"order": order, "pages": pages.proof(index)}}
 
-    return [Saved(slot, index, data, prove) for index, data in claims]
+    return [Saved(slot, index, data, prove, kind) for index, data in claims]
 
 
 def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Saved]:
     """The transactions of `runs` in order, if each run has a path to the contents in `log`."""
-    slot, count, root = contents_of(cluster, log)
+    slot, kind, count, root = contents_of(cluster, log)
     require(count > 0, "the batch holds no transactions")
 
     def prove(branch: Branch, index: int) -> Json:
@@ -140,17 +170,17 @@ def by_checkpoint(cluster: Cluster, log: Json, runs: Sequence[Run]) -> list[Save
         holds = all(run.transactions) and branch.root == root
         require(holds, "the transaction is not at that index of its batch")
         prove_one = partial(prove, branch)
-        saved += [Saved(slot, index, data, prove_one) for index, data in claimed.items()]
+        saved += [Saved(slot, index, data, prove_one, kind) for index, data in claimed.items()]
     return saved
 
 
-def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, bytes]:
-    """A slot, with the count and the root of its transactions. An invalid batch has none."""
+def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, int, bytes]:
+    """A slot, with its kind, and the count and the root of its transactions. An invalid batch has none."""
     slots, root = acked_checkpoint(
         cluster, as_object(proof, ["checkpoint", "acks", "leaf", "path"])
     )
-    leaf = as_object(proof["leaf"], ["slot", "header", "contents"])
-    slot, contents = as_number(leaf["slot"]), None
+    leaf = as_object(proof["leaf"], ["slot", "header", "contents"], ["kind"])
+    slot, kind, contents = as_number(leaf["slot"]), kind_in(leaf), None
     if (fields := leaf["contents"]) is not None:
         as_object(fields, ["count", "root", "topics"])
         contents = (
@@ -158,10 +188,10 @@ def contents_of(cluster: Cluster, proof: Json) -> tuple[int, int, bytes]:
             as_digest(fields["root"]),
             as_digest(fields["topics"]),
         )
-    data = slot_leaf(slot, as_digest(leaf["header"]), contents)
+    data = slot_leaf(slot, kind, as_digest(leaf["header"]), contents)
     found = path_root(data, slot, slots, as_path(proof["path"]))
     require(found == root, f"the checkpoint has something else in slot {slot}")
-    return (slot, *contents[:2]) if contents else (slot, 0, ZERO)
+    return (slot, kind, *contents[:2]) if contents else (slot, kind, 0, ZERO)
 
 
 def acked_checkpoint(cluster: Cluster, proof: Json) -> tuple[int, bytes]:
@@ -172,6 +202,9 @@ def acked_checkpoint(cluster: Cluster, proof: Json) -> tuple[int, bytes]:
     return slots, root
 
 
-def slot_leaf(slot: int, header: bytes, contents: tuple[int, bytes, bytes] | None) -> bytes:
+def slot_leaf(
+    slot: int, kind: int, header: bytes, contents: tuple[int, bytes, bytes] | None
+) -> bytes:
     """What a checkpoint holds for a slot. A valid batch's `contents` are its count and its two roots."""
-    return join(slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))
+    label = b"" if kind == LEGACY else join(b"tidelog/slot/", kind)
+    return join(label, slot, header, int(contents is not None), *(contents or (0, ZERO, ZERO)))

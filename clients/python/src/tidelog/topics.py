@@ -2,22 +2,24 @@
 
 from .cluster import Cluster
 from .hashing import digest, join, tree_root, whole_branch
-from .proofs import Entry, acked_checkpoint, slot_leaf
+from .kinds import kind_in
+from .proofs import Entry, Held, acked_checkpoint, slot_leaf
 from .untrusted import Json, as_base64, as_digest, as_list, as_number, as_object, as_path, require
 
 
-def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[list[Entry]]:
-    """For each slot of a page that begins at `first`, every copy that it lists under `topic`."""
+def topic_page(cluster: Cluster, first: int, topic: bytes, page: Json) -> list[Held]:
+    """For each slot of a page that begins at `first`, all that it lists under `topic`."""
     as_object(page, ["slots", "path", "checkpoint", "acks"])
     leaves, found = {}, []
     for slot, given in enumerate(as_list(page["slots"]), first):
         contents, entries = None, list[Entry]()
-        if (fields := as_object(given, ["header", "contents"])["contents"]) is not None:
+        if (fields := as_object(given, ["header", "contents"], ["kind"])["contents"]) is not None:
             as_object(fields, ["count", "root", "topic"])
             topics, entries = _topics_root(slot, topic, fields["topic"])
             contents = as_number(fields["count"]), as_digest(fields["root"]), topics
-        leaves[slot] = slot_leaf(slot, as_digest(given["header"]), contents)
-        found.append(entries)
+        kind = kind_in(given)
+        leaves[slot] = slot_leaf(slot, kind, as_digest(given["header"]), contents)
+        found.append(Held(kind, entries))
     slots, root = acked_checkpoint(cluster, page)
     holds = whole_branch(leaves, slots, as_path(page["path"])).root == root
     require(holds, f"the checkpoint has something else for that topic from slot {first} on")

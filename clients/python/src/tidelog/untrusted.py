@@ -65,8 +65,8 @@ def as_number(value: Any) -> int:
     return int(value)
 
 
-def as_object(value: object, keys: Iterable[str]) -> Json:
-    if type(value) is not dict or value.keys() != set(keys):
+def as_object(value: object, keys: Iterable[str], optional: Iterable[str] = ()) -> Json:
+    if type(value) is not dict or value.keys() - optional != set(keys):
         raise Unproven("an object has the wrong fields")
     return value
 

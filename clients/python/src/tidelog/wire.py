@@ -15,6 +15,7 @@ from google.protobuf.descriptor_pb2 import FileDescriptorSet
 from google.protobuf.descriptor_pool import DescriptorPool
 from google.protobuf.message_factory import GetMessages
 
+from .kinds import COUNTED, LEGACY, NAMED
 from .untrusted import Json
 
 SUBMIT = "/tidelog.v1.Tidelog/Submit"
@@ -25,11 +26,12 @@ SubmitResponse: Any = _MESSAGES["tidelog.v1.SubmitResponse"]
 
 
 def order_proof(message: Any) -> Json:
-    return {
+    mark = {"before": message.before.hex()} if message.HasField("before") else {}
+    return mark | {
         "block": _fields(message.block),
         "acks": [_fields(ack) for ack in message.acks],
         "slot": message.slot,
-        "header": _fields(message.header),
+        "header": _header(message.header),
         "path": [sibling.hex() for sibling in message.path],
     }
 
@@ -44,15 +46,32 @@ def page_proof(message: Any) -> Json:
 
 def checkpoint_proof(message: Any) -> Json:
     contents = _fields(message.contents) if message.HasField("contents") else None
+    leaf = {"slot": message.slot, "header": message.header.hex(), "contents": contents}
+    if message.kind != LEGACY:
+        names = {number: name for name, number in NAMED.items()}
+        leaf["kind"] = names.get(message.kind, {"counted": message.kind - COUNTED})
     return {
         "checkpoint": {"slots": message.checkpoint_slots, "root": message.checkpoint_root.hex()},
         "acks": [_fields(ack) for ack in message.acks],
-        "leaf": {"slot": message.slot, "header": message.header.hex(), "contents": contents},
+        "leaf": leaf,
         "path": [sibling.hex() for sibling in message.path],
     }
 
 
+def _header(message: Any) -> Json:
+    header = _fields(message)
+    if "payer" in header:
+        payer = _fields(header.pop("payer"))
+        payer["term"] = {name: payer.pop(name) for name in ("key", "counter")}
+        header["part"] = {"payer": payer}
+    elif "charter" in header:
+        header["part"] = {"charter": header.pop("charter")}
+    return header
+
+
 def _fields(message: Any) -> Json:
-    """A message of only numbers, digests and signatures."""
-    values = ((field.name, getattr(message, field.name)) for field in message.DESCRIPTOR.fields)
+    """The fields of a message that are not absent, with digests and signatures in hex."""
+    fields = message.DESCRIPTOR.fields
+    names = (it.name for it in fields if not it.has_presence or message.HasField(it.name))
+    values = ((name, getattr(message, name)) for name in names)
     return {name: value.hex() if isinstance(value, bytes) else value for name, value in values}
