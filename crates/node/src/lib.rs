@@ -12,6 +12,7 @@ mod hooks;
 mod observer;
 pub mod ordering;
 mod overview;
+mod payers;
 mod peers;
 pub mod port;
 mod quota_use;

@@ -1,15 +1,15 @@
 //! This validator's end of the mesh, and what it lets each peer cost.
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use tidelog_core::{Addresses, Digest, NodeId, Rules, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{Addresses, NodeId, Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{
-    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
+    Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Roster, WIRE_VERSIONS,
 };
 use tidelog_protocol::wire::retrieval::largest_envelope;
 use tidelog_protocol::{ANSWER_BURST_BYTES, answer_bytes_per_s};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::{Config, Error};
+use crate::{Config, Error, payers};
 
 /// Enough for every peer to dial at once after a restart.
 const BACKLOG: u32 = 4096;
@@ -48,8 +48,8 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
         versions: WIRE_VERSIONS,
         cluster: committee.id(),
         quotas: committee.rules().quotas_digest(committee.thresholds()),
-        payers: Digest::ZERO,
-        pin: Pin::InForce,
+        payers: committee.rules().payers.fingerprint(),
+        pin: payers::first_pin(&committee.rules().payers),
     };
     let (me, roster) = (NodeId::founder(config.id()), roster(config, &config.cluster.addresses));
     Ok(Mesh::start(MeshConfig { me, hello, roster, queued_bytes: QUEUED_BYTES }, listener)?)

@@ -25,6 +25,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
 
 use crate::ordering::{self, Environment, Incarnation, Outlet};
+use crate::payers::Binder;
 use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
@@ -178,6 +179,9 @@ async fn serve(
     let opened = store.clone();
     let largest = move || opened.largest_unordered_batch();
     config.check_quota_allows(retry_on_disk(&board, largest, is_transient).await?)?;
+    let opened = store.clone();
+    let pin = retry_on_disk(&board, move || opened.payers_pin(), is_transient).await?;
+    tokio::spawn(Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?.run());
 
     let Setup { verifier, signer, .. } = setup(config);
     let parts = reading::Setup {

@@ -118,6 +118,7 @@ pub(crate) fn inspect(
     inspector.segments::<blocks::Numbers>(blocks::FOLDER)?;
     inspector.segments::<log::Closed>(log::FOLDER)?;
     inspector.blocks(&mut report)?;
+    inspector.try_read(store.payers_pin())?;
     inspector.spilled()?;
     let unmended = inspector.try_read(openings::damaged(&Files::new(disk)))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;

@@ -9,6 +9,7 @@
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
 //! | `spilled` | the names of the archive's packs of chunks | what is not released |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
+//! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
 //! | `set-aside` | damaged files that were given up | four of each kind |
 //! | `reserve` | nothing: a file that keeps room for a start on a full disk | 50 MB |
 //! | `archive` | what the budgets pushed out, unless that goes to a bucket | nothing |
@@ -38,6 +39,7 @@ mod losses;
 mod no_room;
 mod openings;
 mod owner;
+mod payers_pin;
 mod rebuild;
 mod record_log;
 mod release;
@@ -69,6 +71,7 @@ pub use fsck::{Inspection, fsck};
 pub use health::Health;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use owner::Owner;
+pub use payers_pin::PayersPin;
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
 pub use safety::{Found, OwnBatch};

@@ -113,9 +113,14 @@ impl Config {
             [self, new].map(|config| toml::Table::try_from(&config.file).unwrap_or_default());
         let keys: BTreeSet<&str> = old_file.keys().chain(new_file.keys()).map(|it| &**it).collect();
         let changed = keys.into_iter().filter(|key| old_file.get(*key) != new_file.get(*key));
-        let quota_changed = self.cluster.committee.rules() != new.cluster.committee.rules();
+        let (old, new) = (self.cluster.committee.rules(), new.cluster.committee.rules());
+        let quota_changed =
+            (old.default_quota, &old.lane_rates) != (new.default_quota, &new.lane_rates);
         let keys = changed.filter(|key| !RELOADED.contains(key));
-        keys.chain(quota_changed.then_some("quota")).map(|key| format!("`{key}`")).collect()
+        let keys = keys.chain(quota_changed.then_some("quota"));
+        keys.chain((old.payers != new.payers).then_some("payer"))
+            .map(|key| format!("`{key}`"))
+            .collect()
     }
 
     /// The validator that the keys belong to.

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::JoinHandle;
@@ -118,6 +118,10 @@ impl Cluster {
             drop(stop);
             assert!(thread.join().is_ok() || std::thread::panicking(), "validator {id} failed");
         }
+    }
+
+    pub fn config_file(&self, id: usize) -> &Path {
+        &self.configs[id]
     }
 
     pub fn data_folder(&self, id: usize) -> PathBuf {

@@ -3,5 +3,6 @@
 mod cluster;
 mod commits;
 mod config;
+mod payers;
 mod port;
 mod slow_disk;
