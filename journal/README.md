@@ -54,6 +54,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [safety-records](safety-records.md) | A journal of our own, written twice, because a database that rolls back gives the one wrong answer. |
 | [storage-layout](storage-layout.md) | Eviction with no state, an archive with no catalogue, and a start that does not grow with the log. |
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
+| [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
 | [fences](fences.md) | A vote can outlive its chunk, so a validator withdraws its votes through the log. Certificates never expire by age. |
 | [old-disks-and-full-stores](old-disks-and-full-stores.md) | Runs with random names show a roll-back at any later time, and a chunk store that liars could fill is refused. |
 | [read-errors](read-errors.md) | A failed read is an error and never damage, so nothing is given up for it. A bad sector gets a second copy. |

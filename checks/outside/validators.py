@@ -169,6 +169,12 @@ class Validators:
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 
     def roll_back(self, node: int):
+        """Passes a backup off as a folder that was only moved, so that only peers can expose it."""
+        self._put_back(node)
+        command = [self.programs / "tidelog", "node", "--config", self.config(node), "--moved"]
+        subprocess.run(command, capture_output=True)
+
+    def _put_back(self, node: int):
         flipped = self.flipped & {node}
         self.wipe(node)
         self.flipped |= flipped
@@ -176,7 +182,7 @@ class Validators:
 
     def restore(self, node: int):
         """Puts a backup in place as docs/operations.md says."""
-        self.roll_back(node)
+        self._put_back(node)
         (self.data(node) / "safety/journal").unlink()
 
     def lose(self, node: int, pattern: str):

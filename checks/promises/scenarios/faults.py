@@ -38,6 +38,8 @@ def stop_and_move(world, node):
     world.note("waited", promises="N2", what="a stop", seconds=seconds, limit=STOPS_WITHIN)
     copy(world.data(node), world.root / "backup")
     copy(world.root / "backup", world.data(node))
+    said = world.command("node", "--config", world.config(node), "--moved")
+    world.expect("N5", "`node --moved` exits with", said.returncode, 0)
     world.start(node)
 
 

@@ -33,16 +33,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
-    ensure!(
-        !matches!(config.data().try_exists(), Ok(false)),
-        "there is no data folder {}\nremedy: check `data` in {}",
-        config.data().display(),
-        args.config.display()
-    );
-    if args.rebuild {
-        require_its_user(config.data())?;
-    }
-    let disk = Arc::new(FolderDisk::open(config.data())?);
+    let disk = open_stopped(&config, &args.config, args.rebuild)?;
     let (archive, settings) = (config.archive(disk.clone())?, config.store_settings());
     let style =
         ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} slots, {eta} left")?;
@@ -92,13 +83,27 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+/// Opens the data folder of a validator that is not running. `path` is that of its `config`.
+pub fn open_stopped(config: &Config, path: &Path, will_write: bool) -> Result<Arc<FolderDisk>> {
+    ensure!(
+        !matches!(config.data().try_exists(), Ok(false)),
+        "there is no data folder {}\nremedy: check `data` in {}",
+        config.data().display(),
+        path.display()
+    );
+    if will_write {
+        require_its_user(config.data())?;
+    }
+    Ok(Arc::new(FolderDisk::open(config.data())?))
+}
+
 /// Root may write to any folder, and the validator could then not write to the files that it leaves.
 fn require_its_user(data: &Path) -> Result<()> {
     let Ok(user) = data.metadata().map(|folder| folder.uid()) else { return Ok(()) };
     ensure!(
         user == 0 || !rustix::process::geteuid().is_root(),
-        "{} belongs to user {user}, who could not write to files that root has rebuilt\n\
-         remedy: run this as the validator's user, as with `runuser -u tidelog -- tidelog fsck …`",
+        "{} belongs to user {user}, who could not write to files that root has written\n\
+         remedy: run this as the validator's user, as with `runuser -u tidelog -- tidelog …`",
         data.display()
     );
     Ok(())

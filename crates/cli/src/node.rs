@@ -1,11 +1,13 @@
 //! `tidelog node`: one validator, in this process. SIGHUP makes it reload its configuration.
 
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use tidelog_node::Hooks;
+use anyhow::{Result, ensure};
+use tidelog_node::{Config, Hooks, ordering};
 
 use crate::daemon::Daemon;
+use crate::fsck::open_stopped;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,11 +19,35 @@ pub struct Args {
     // of logs. Its gain was not measured, and it has no journal entry.
     #[arg(long)]
     json: bool,
+    /// Note that the data folder, which was copied, is the newest and no backup, and exit
+    // Gains a move without a recovery, which needs n − f others. Off because only the operator knows that the
+    // copy is the newest. Give it once after a stopped validator's folder was copied. See journal/the-witness.md.
+    #[arg(long)]
+    moved: bool,
     #[command(flatten)]
     daemon: Daemon,
 }
 
 pub fn run(args: Args) -> Result<()> {
     args.daemon.start(args.json)?;
+    if args.moved {
+        return note_moved(&args.config);
+    }
     Ok(tidelog_node::run(&args.config, Hooks::default())?)
+}
+
+fn note_moved(path: &Path) -> Result<()> {
+    let config = Config::load(path)?;
+    let disk = open_stopped(&config, path, true)?;
+    let (archive, data) = (config.archive(disk.clone())?, config.data().display());
+    ensure!(
+        ordering::note_moved(disk, archive, config.store_settings())?,
+        "{data} has no intact journal, so the validator will recover from its peers\n\
+         remedy: if the original is still there, empty this folder and copy all of the original again"
+    );
+    Ok(writeln!(
+        io::stdout(),
+        "{data} is now validator {}'s folder: never start the original again",
+        config.id()
+    )?)
 }

@@ -21,6 +21,7 @@ mod reload;
 mod run;
 mod status;
 mod warnings;
+mod witnessing;
 
 pub use config::Config;
 pub use error::Error;

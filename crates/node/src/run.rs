@@ -30,6 +30,7 @@ use crate::port::{Backend, Port, connection_limit};
 use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
+use crate::witnessing::Witnessing;
 use crate::{Config, Error, Hooks, observer, peers, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
@@ -131,6 +132,7 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 struct Running {
     ordering: Option<Incarnation>,
     reading: Option<Reading>,
+    witnessing: Option<Witnessing>,
 }
 
 async fn serve(
@@ -173,6 +175,12 @@ async fn serve(
     let open = move || Store::open(disk.clone(), archive.clone(), settings);
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
+    let witnessing = running.witnessing.insert(Witnessing::start(
+        config,
+        bucket.clone(),
+        &store,
+        board.clone(),
+    )?);
     if let Some(bucket) = bucket {
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }
@@ -203,7 +211,7 @@ async fn serve(
     }
 
     let payers = &committee.rules().payers;
-    let long_lived = LongLived { store, board, mesh, reading, port, clients, payers };
+    let long_lived = LongLived { store, board, mesh, reading, witnessing, port, clients, payers };
     let (mut inbox, epoch) = (inboxes.ordering, committee.charter().epoch);
     loop {
         let setup = setup(config);
@@ -262,6 +270,7 @@ struct LongLived<'a> {
     board: Arc<StatusBoard>,
     mesh: Mesh,
     reading: &'a Reading,
+    witnessing: &'a Witnessing,
     port: Arc<Port>,
     clients: &'a Handle,
     payers: &'a Payers,
@@ -295,8 +304,10 @@ impl LongLived<'_> {
             port,
             ordered: on_ordered,
             quota_use: board.quota_use.clone(),
+            stamps: self.witnessing.stamps.clone(),
         };
-        ordering::begin(orderer, Environment { store, board, peers, clients, outlet })
+        let testimony = self.witnessing.testimony.clone();
+        ordering::begin(orderer, Environment { store, board, peers, clients, testimony, outlet })
     }
 
     /// Waits until the disk works again. What peers send meanwhile is dropped: the next incarnation asks

@@ -26,6 +26,12 @@ const REMEMBERED: Duration = Duration::from_secs(3600);
 /// The whole log is often full for a moment, and a slow archive often makes room for a moment.
 const STEADY_SAMPLES: u32 = 4;
 const NO_ROOM: &str = "its download waits until more of its whole log is archived";
+const AWAITS_WITNESS: &str = "it waits for its witness: mend that, or if this disk is certainly its \
+                              newest, start it once with `witness.wait = false`";
+const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
+                             stop it, and replace that folder's content with the founding's `data`";
+const IS_COPY: &str = "its data folder is a copy: if that is the newest and no backup, stop it, run \
+                       `tidelog node --config FILE --moved`, and start it again";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -362,6 +368,13 @@ fn describe_ordering(summary: &Summary, status: &mut Status, details: &mut Vec<S
                 format!("it abstains up to block {last}")
             }),
         );
+    }
+    if summary.awaits_witness {
+        details.push(AWAITS_WITNESS.into());
+    } else if summary.is_only_a_copy {
+        details.push(IS_COPY.into());
+    } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
+        details.push(LACKS_GENESIS.into());
     }
 }
 

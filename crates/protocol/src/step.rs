@@ -9,7 +9,7 @@ use tidelog_core::{
     Slot, ValidatorId, ValidatorSet,
 };
 
-use crate::wire::Message;
+use crate::wire::{Message, WitnessStamp};
 
 /// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
 pub trait Ordering: Send {
@@ -45,6 +45,9 @@ pub trait Storage: Send {
 
     /// Whether the chunk store takes more chunks.
     fn has_room_for_chunks(&self) -> bool;
+
+    /// Whether the records are in another file than the one that they were bound to (rule X19).
+    fn is_copy(&self) -> bool;
 }
 
 /// A read failed, for this reason. That says nothing about what the disk holds (rule S5).
@@ -69,6 +72,8 @@ pub enum Input {
     },
     /// A connection to the peer is new, so that what was sent before may be lost.
     Connected(ValidatorId),
+    /// Every orderer waits for this before it takes part (rule X18).
+    Witness(Testimony),
     /// The mesh's estimates, in bytes a second. They affect only speed.
     Bandwidth {
         /// What the own uplink carries. It is above zero.
@@ -104,6 +109,15 @@ pub enum Input {
     },
 }
 
+/// What is known of the validator's witness: a place off its disk that keeps its newest stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Testimony {
+    /// It has none, or is not to wait for it. An answer may still follow.
+    Waived,
+    /// The witness was read, and had this stamp. One that is forged counts as none.
+    Read(Option<WitnessStamp>),
+}
+
 /// What one poll asks of the world. Steps take effect in the order in which they were made.
 #[derive(Debug, Default)]
 pub struct Step {
@@ -115,6 +129,8 @@ pub struct Step {
     pub now: Vec<Outgoing>,
     /// To announce together with `after_sync`.
     pub events: Vec<Event>,
+    /// To give the witness once `writes` are durable, in place of any earlier one.
+    pub stamp: Option<WitnessStamp>,
 }
 
 /// One change to the disk.
@@ -147,6 +163,8 @@ pub enum Write {
     },
     /// This step's records answer for so many [losses of chunks](Storage::chunk_losses) (rule K6).
     TakeOverLosses(u64),
+    /// With this step's records, the folder is no longer [a copy](Storage::is_copy) (rule X19).
+    Bind,
 }
 
 /// A message for some peers.
@@ -227,7 +245,7 @@ pub enum Refusal {
 /// Whether a validator votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VotingState {
-    /// It is asking its peers whether its disk is old.
+    /// It is asking its peers and its witness whether its disk is old.
     Checking,
     /// Its disk was old, empty or damaged, and it abstains from agreement.
     Recovering {
@@ -243,8 +261,14 @@ pub enum VotingState {
 pub struct Summary {
     /// Whether it votes.
     pub state: VotingState,
-    /// How often since its start a peer has shown it a promise that its disk does not know (rule K2).
+    /// How often since its start a peer or its witness has shown it a promise that its disk does not
+    /// know (rule K2).
     pub disk_was_old: u64,
+    /// Whether it takes no part until its witness has been read (rule X18).
+    pub awaits_witness: bool,
+    /// Whether nothing is against its folder but that it is a copy, which the operator's word can
+    /// clear (rule X19).
+    pub is_only_a_copy: bool,
     /// Its newest block.
     pub block: BlockNumber,
     /// The oldest of the W blocks that its next start needs with their decisions.

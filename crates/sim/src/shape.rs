@@ -37,6 +37,8 @@ pub struct Shape {
     pub kept_archives: Option<f64>,
     /// Whether archived slots get tags, which earlier releases did not give them.
     pub has_tags: bool,
+    /// Whether each validator has a witness (rule X18).
+    pub has_witnesses: bool,
 }
 
 impl Shape {
@@ -56,6 +58,7 @@ impl Shape {
             log_budget: None,
             kept_archives: None,
             has_tags: true,
+            has_witnesses: false,
         }
     }
 
@@ -79,10 +82,13 @@ impl Shape {
         Thresholds::of(self.n)
     }
 
+    pub(crate) fn archive_key(id: ValidatorId) -> ArchiveKey {
+        ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO)
+    }
+
     pub(crate) fn settings(&self, id: ValidatorId) -> Settings {
-        let key = ArchiveKey::derive(&Digest::of(&id.0.to_le_bytes()).0, Digest::ZERO);
         Settings {
-            archive_key: self.has_tags.then_some(key),
+            archive_key: self.has_tags.then(|| Self::archive_key(id)),
             chunk_budget: self.chunk_budget,
             log_budget: self.log_budget,
             // Small, so that short runs see many segments.

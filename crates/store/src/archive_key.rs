@@ -1,4 +1,4 @@
-//! The key by which a validator knows its own verdicts in an archive that others can write to (rule S10).
+//! The key by which a validator knows its own verdicts and stamps in places that others can write to (rules S10 and X18).
 
 use std::fmt;
 
@@ -32,9 +32,19 @@ impl ArchiveKey {
         self.mac(archived, b"").verify_slice(&tag.0).is_ok()
     }
 
+    /// The MAC of a witness's `stamp`. Its key is derived once more, so that no tag can pass for it.
+    pub(crate) fn mac_of_stamp(&self, stamp: &[u8]) -> Hmac<Sha256> {
+        let key = Self(Hasher::new(b"tidelog/witness/").bytes(&self.0.0).finish());
+        key.hmac().chain_update(stamp)
+    }
+
+    fn hmac(&self) -> Hmac<Sha256> {
+        Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length")
+    }
+
     /// The leaf names the slot and the header. These and the recoding's root decide all other bytes.
     fn mac(&self, archived: &Archived, form: &[u8]) -> Hmac<Sha256> {
-        let mut mac = Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length");
+        let mut mac = self.hmac();
         mac.update(&archived.leaf().hash().0);
         if let Some(recoding) = archived.recoding() {
             mac.update(&recoding.root.0);

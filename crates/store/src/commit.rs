@@ -16,6 +16,7 @@ pub struct Commit {
     pub(crate) blocks: Vec<Arc<FullBlock>>,
     pub(crate) own: Vec<(Digest, OwnChange)>,
     pub(crate) chunk_losses: u64,
+    pub(crate) binds: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -61,9 +62,14 @@ impl Commit {
         self.chunk_losses = self.chunk_losses.max(count);
     }
 
+    /// Ends the folder's being [a copy](crate::Store::is_copy), together with the records (rule X19).
+    pub fn bind(&mut self) {
+        self.binds = true;
+    }
+
     /// Whether there is nothing to write.
     pub fn is_empty(&self) -> bool {
-        let Self { records, chunks, blocks, own, chunk_losses: _ } = self;
-        records.is_empty() && chunks.is_empty() && blocks.is_empty() && own.is_empty()
+        let Self { records, chunks, blocks, own, chunk_losses: _, binds } = self;
+        records.is_empty() && chunks.is_empty() && blocks.is_empty() && own.is_empty() && !binds
     }
 }

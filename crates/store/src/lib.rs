@@ -56,13 +56,14 @@ mod survey;
 mod turns;
 mod unlisted;
 mod upgrade;
+mod witness;
 mod writer;
 
 pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;
-pub use disk::{Disk, FolderDisk, durable};
+pub use disk::{Disk, FileId, FolderDisk, durable};
 #[cfg(feature = "memory-disk")]
 pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
@@ -78,3 +79,4 @@ pub use safety::{Found, OwnBatch};
 pub use settings::{Retention, Settings};
 pub use store::{Maintenance, Store};
 pub use turns::Turns;
+pub use witness::Witness;

@@ -55,7 +55,8 @@ impl Settings {
         }
     }
 
-    pub(crate) fn owner(&self) -> Owner {
+    /// Whose store it is.
+    pub fn owner(&self) -> Owner {
         Owner { cluster: self.cluster, validator: self.me }
     }
 

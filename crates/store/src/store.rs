@@ -242,6 +242,12 @@ impl Store {
         Ok(())
     }
 
+    /// Whether the journal is not the file that it was at its last start, and no commit has
+    /// [bound](Commit::bind) it since. It may then be a backup (rule X19).
+    pub fn is_copy(&self) -> bool {
+        self.safety.is_copy()
+    }
+
     /// Has the archive name its owner now, rather than before its first pack. Fails if it is another's.
     pub fn claim_archive(&self) -> Result<()> {
         self.packs.claim()

@@ -18,6 +18,11 @@ use super::table::Row;
 /// Long enough to pass over a few validators that are silent.
 const BARRIER_TIME: Duration = Duration::from_secs(10);
 
+const TOO_MANY_RECOVER: &str = "too many are recovering at once. If this cluster has never run, give each \
+    the `data` folder of its founding, which holds the genesis record. If their newest folders were \
+    copied, run `tidelog node --config FILE --moved` on each. Otherwise see \"When more than f are lost\" \
+    in docs/operations.md";
+
 /// Judges `rows`. `others` are the validators that `client` may ask, and that have no row.
 pub async fn require(
     rows: &[Row],
@@ -54,7 +59,7 @@ fn is_working(status: &Status) -> bool {
     has_quorum(status) && status.state() == State::Voting
 }
 
-fn require_in_rows(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<()> {
+fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Result<()> {
     let statuses = rows.iter().filter_map(|row| row.status.as_ref().ok());
     if let [Row { id, status, .. }] = rows {
         ensure!(
@@ -65,12 +70,17 @@ fn require_in_rows(rows: &[Row], Thresholds { n, q, .. }: Thresholds) -> Result<
         return Ok(());
     }
     let voting = statuses.clone().filter(|it| it.state() == State::Voting).count();
-    let working = statuses.filter(|it| is_working(it)).count();
+    let working = statuses.clone().filter(|it| is_working(it)).count();
+    // A recovery needs q others that vote, so waiting mends nothing.
+    let remedy = match statuses.filter(|it| it.state() == State::Recovering).count() > f {
+        true => TOO_MANY_RECOVER,
+        false => "bring back those that are away, with their disks as they are",
+    };
     ensure!(
         working >= q,
         "there is no quorum, so nothing can be saved: it takes {q} of the {n} validators, {voting} are seen \
          to vote, and {working} of those make progress\n\
-         remedy: bring back those that are away, with their disks as they are"
+         remedy: {remedy}"
     );
     Ok(())
 }

@@ -100,6 +100,8 @@ fn a_validator_notices_that_its_disk_is_an_old_copy() {
     cluster.kill(1);
     fs::remove_dir_all(cluster.data(1)).unwrap();
     fs::rename(cluster.path("copy"), cluster.data(1)).unwrap();
+    // Only its peers can tell it now.
+    cluster.say_moved(1);
     cluster.start(1);
     assert_full_member(&mut cluster, 1, 3, [vec![first], forgotten].concat());
     assert!(cluster.logged(1).contains("recovering"));

@@ -85,6 +85,11 @@ impl Cluster {
         self.processes[node] = Some(Process(child));
     }
 
+    /// Gives the operator's word that the folder of `node`, which is stopped, was only moved.
+    pub fn say_moved(&self, node: usize) {
+        self.ok(&["node", "--config", &format!(".tidelog/node-{node}/node.toml"), "--moved"]);
+    }
+
     /// SIGKILL.
     pub fn kill(&mut self, node: usize) {
         self.processes[node] = None;

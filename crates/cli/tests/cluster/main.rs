@@ -10,6 +10,7 @@ mod gateway;
 mod harness;
 mod homes;
 mod liars;
+mod old_disks;
 mod operators;
 mod outsiders;
 mod payments;

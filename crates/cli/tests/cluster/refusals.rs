@@ -138,15 +138,23 @@ fn a_quota_too_low_for_a_batch_that_is_not_yet_ordered_is_refused_with_one_that_
 }
 
 #[test]
-fn a_bucket_that_cannot_be_used_is_reported_at_start_and_stops_nothing() {
+fn a_bucket_that_cannot_be_used_is_reported_at_start_and_stops_nothing_unless_it_is_waited_for() {
     let mut cluster = Cluster::created(4);
     let archive = format!(
         "[archive]\nbucket = 's3://logs'\noptions = {{ endpoint = 'http://127.0.0.1:{}', \
-         allow_http = 'true', skip_signature = 'true' }}",
+         allow_http = 'true', access_key_id = 'test', secret_access_key = 'test' }}",
         cluster.spare_port()
     );
     cluster.edit(NODE_0[2], "[archive]", &archive);
-    cluster.start_all();
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.submit(1, "pay bob 10");
+    until("its status says so", || cluster.detail(0).contains("`witness.wait = false`"));
+    assert_eq!(cluster.status(0)["state"], "starting");
+
+    cluster.kill(0);
+    cluster.edit(NODE_0[2], "[archive]", "[witness]\nwait = false\n[archive]");
+    cluster.start(0);
+    cluster.until_voting(0);
     until("its status says so", || cluster.detail(0).contains("its bucket does not work"));
     cluster.submit(0, "pay alice 10");
 }

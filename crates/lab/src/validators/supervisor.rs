@@ -134,7 +134,13 @@ impl<'a> Supervisor<'a> {
             Fault::Wipe => off_thread(move || disk::wipe(&data)).await,
             Fault::RollBack { to } => {
                 let copy = self.copy_path(to);
-                off_thread(move || disk::copy(&copy, &data)).await
+                off_thread(move || disk::copy(&copy, &data)).await?;
+                // The copy must pass for the original, so that only its peers can expose it.
+                let tidelog = self.programs.tidelog().map_err(io::Error::other)?;
+                let mut moved = self.programs.tethered(&tidelog, None);
+                moved.args(["node", "--moved", "--config"]).arg(&self.validator.config);
+                let said = String::from_utf8_lossy(&moved.output().await?.stderr).into_owned();
+                self.validator.resident.log(time, &format!("passed the copy off as moved {said}"))
             }
             Fault::Corrupt { files } => {
                 let mut rng = self

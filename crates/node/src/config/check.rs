@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use tidelog_core::{Cluster, ValidatorId, Verifier};
 use tidelog_protocol::Tuning;
@@ -33,6 +34,7 @@ pub(super) fn settings(file: &NodeFile) -> Checked {
         );
     }
     archive(&file.archive)?;
+    witness(file)?;
     timers(file.ordering)?;
     file.port.check(file.listen.clients)
 }
@@ -84,6 +86,15 @@ fn archive(Archive { bucket, options, .. }: &Archive) -> Checked {
         ),
         _ => options.get("endpoint").map_or(Ok(()), |url| endpoint(url)),
     }
+}
+
+fn witness(file: &NodeFile) -> Checked {
+    let real = |path: &Path| path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    if file.witness.folder.as_ref().is_some_and(|it| real(it).starts_with(real(&file.data))) {
+        let remedy = "name a folder on another disk, which no backup of this one includes";
+        return wrong("`witness.folder` is inside the data folder", remedy);
+    }
+    Ok(())
 }
 
 fn endpoint(url: &str) -> Checked {

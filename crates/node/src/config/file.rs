@@ -39,6 +39,9 @@ pub struct NodeFile {
     /// Where data goes that is over those budgets.
     #[serde(default)]
     pub archive: Archive,
+    /// Where it keeps proof, off its disk, of how far it has come.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub witness: Witness,
     /// Who may use the client port.
     #[serde(default, skip_serializing_if = "is_default")]
     pub port: PortConfig,
@@ -59,6 +62,7 @@ impl NodeFile {
             dial: BTreeMap::new(),
             limits: Limits::default(),
             archive: Archive::default(),
+            witness: Witness::default(),
             port: PortConfig::default(),
             ordering: Tuning::default(),
         }
@@ -107,4 +111,24 @@ pub struct Archive {
     /// Settings of the S3 client, such as `region` and `endpoint`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub options: BTreeMap<String, String>,
+}
+
+/// The `[witness]` table (rule X18).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Witness {
+    /// A folder that is not restored together with the data folder. Without it, the witness is the
+    /// archive's bucket, if there is one.
+    pub folder: Option<PathBuf>,
+    /// Whether a start waits until the witness has been read.
+    // Turning it off gains a start while the witness is out of reach. It is on because a disk that was put
+    // back in place could then vote at once. Turn it off for one start, on a disk that you know to be the
+    // newest. See journal/the-witness.md.
+    pub wait: bool,
+}
+
+impl Default for Witness {
+    fn default() -> Self {
+        Self { folder: None, wait: true }
+    }
 }

@@ -12,7 +12,7 @@ use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use file::{Archive, Limits, Listen, NodeFile};
+pub use file::{Archive, Limits, Listen, NodeFile, Witness};
 pub use secret::{read_secret, write_secret};
 use tidelog_core::{
     Cluster, FileError, Keyring, SecretKeys, Signer, ValidatorId, Verifier, is_host_and_port,
@@ -148,12 +148,16 @@ impl Config {
         let NodeFile { limits, archive, .. } = &self.file;
         let (committee, bytes) = (&self.cluster.committee, |mb: u64| mb.saturating_mul(1_000_000));
         Settings {
-            archive_key: Some(ArchiveKey::derive(&self.secrets.signing, committee.id())),
+            archive_key: Some(self.archive_key()),
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
             retention: archive.keep,
             ..Settings::new(committee.id(), self.id(), committee.thresholds())
         }
+    }
+
+    pub(crate) fn archive_key(&self) -> ArchiveKey {
+        ArchiveKey::derive(&self.secrets.signing, self.cluster.committee.id())
     }
 
     /// The bucket if one is named, and otherwise a folder on `disk`. Nothing is asked of it yet.
@@ -198,7 +202,10 @@ impl Config {
 }
 
 fn anchor(file: &mut NodeFile, folder: &Path) {
-    for path in [&mut file.cluster, &mut file.key, &mut file.data] {
+    for path in [&mut file.cluster, &mut file.key, &mut file.data]
+        .into_iter()
+        .chain(&mut file.witness.folder)
+    {
         *path = folder.join(&path);
     }
     file.port.anchor(folder);

@@ -84,6 +84,7 @@ fn weight(step: &Step) -> u32 {
         Write::Block(_)
         | Write::Forget { .. }
         | Write::Retire { .. }
+        | Write::Bind
         | Write::TakeOverLosses(_) => 0,
     };
     let total = STEP_BYTES + step.writes.iter().map(bytes).sum::<usize>();

@@ -11,9 +11,9 @@ use std::{io, thread};
 use tidelog_net::pacing::Bandwidth;
 use tidelog_net::{Event, Inbox, Mesh};
 use tidelog_protocol::wire::Message;
-use tidelog_protocol::{Input, Ordering, VotingState};
+use tidelog_protocol::{Input, Ordering, Testimony, VotingState};
 use tidelog_store::{Error, Store};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Outlet;
 use super::commit::{Committer, Failed};
@@ -32,6 +32,7 @@ pub(crate) struct Environment {
     pub board: Arc<StatusBoard>,
     pub peers: Inbox,
     pub clients: mpsc::Receiver<Input>,
+    pub testimony: watch::Receiver<Option<Testimony>>,
     pub outlet: Outlet,
 }
 
@@ -47,7 +48,7 @@ pub(crate) fn begin(
     orderer: Box<dyn Ordering>,
     environment: Environment,
 ) -> io::Result<Incarnation> {
-    let Environment { store, board, peers, clients, outlet } = environment;
+    let Environment { store, board, peers, clients, testimony, outlet } = environment;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let mut driver = Driver {
         orderer,
@@ -59,6 +60,7 @@ pub(crate) fn begin(
         board,
         peers,
         clients,
+        testimony,
         disk_was_old: 0,
         state: VotingState::Checking,
         next_summary: Duration::ZERO,
@@ -99,6 +101,7 @@ struct Driver {
     board: Arc<StatusBoard>,
     peers: Inbox,
     clients: mpsc::Receiver<Input>,
+    testimony: watch::Receiver<Option<Testimony>>,
     reading: Inlet,
     mesh: Mesh,
     epoch: u64,
@@ -111,6 +114,8 @@ struct Driver {
 
 impl Driver {
     async fn run(&mut self) -> Result<Infallible, Failed> {
+        // The witness is read once in a process, and each incarnation judges what it said.
+        self.hear_witness();
         loop {
             let step = self.orderer.poll(self.start.elapsed());
             let wake = self.orderer.deadline().min(self.summarise());
@@ -120,6 +125,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 Err(failed) = self.committer.failed() => return Err(failed),
+                Ok(()) = self.testimony.changed() => self.hear_witness(),
                 event = self.peers.recv() => self.hear(event),
                 Some(input) = self.clients.recv() => self.handle(input),
                 () = tokio::time::sleep_until((self.start + wake).into()) => {}
@@ -153,6 +159,11 @@ impl Driver {
                 Err(error) => tracing::debug!(%peer, "dropped a message: {error}"),
             },
         }
+    }
+
+    fn hear_witness(&mut self) {
+        let testimony = *self.testimony.borrow_and_update();
+        testimony.into_iter().for_each(|it| self.handle(Input::Witness(it)));
     }
 
     fn handle(&mut self, input: Input) {

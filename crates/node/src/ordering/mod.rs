@@ -20,4 +20,4 @@ mod stored;
 
 pub(crate) use driver::{Environment, Incarnation, begin};
 pub(crate) use outlet::Outlet;
-pub use stored::{create, open, stage};
+pub use stored::{create, note_moved, open, stage};

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tidelog_core::Slot;
 use tidelog_net::{Channel, Mesh, Outbox, Urgency};
-use tidelog_protocol::wire::Message;
+use tidelog_protocol::wire::{Message, WitnessStamp};
 use tidelog_protocol::{Event, Outgoing, Step};
 use tokio::sync::{mpsc, watch};
 
@@ -24,6 +24,8 @@ pub(crate) struct Outlet {
     pub port: mpsc::UnboundedSender<Event>,
     /// Tells the port how many slots are ordered.
     pub ordered: watch::Sender<Slot>,
+    /// Has the witness's thread write this stamp next.
+    pub stamps: watch::Sender<Option<WitnessStamp>>,
 }
 
 impl Outlet {
@@ -37,7 +39,10 @@ impl Outlet {
     /// all earlier ones, must be durable.
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
-        for Step { after_sync, events, .. } in steps {
+        for Step { after_sync, events, stamp, .. } in steps {
+            if stamp.is_some() {
+                self.stamps.send_replace(stamp);
+            }
             after_sync.into_iter().for_each(|outgoing| post(&mut outbox, self.epoch, outgoing));
             for event in events {
                 match event {

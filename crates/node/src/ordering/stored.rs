@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header};
 use tidelog_protocol::{Orderer, Setup, Storage, Unreadable, Write};
-use tidelog_store::{Commit, Disk, FolderArchive, Found, Result, Settings, Store};
+use tidelog_store::{Archive, Commit, Disk, FolderArchive, Found, Result, Settings, Store};
 
 /// Writes the genesis record of a validator that has never signed anything (rule K2). Never call it
 /// to replace a lost disk.
@@ -16,6 +16,20 @@ pub fn create(disk: Arc<dyn Disk>, settings: &Settings) -> Result<()> {
     let mut commit = Commit::default();
     Orderer::genesis().into_iter().for_each(|write| stage(&mut commit, write));
     store.commit(&commit)
+}
+
+/// Takes the operator's word that a stopped validator's folder is its newest, though it was copied
+/// (rule X19). Returns whether it has any records for that to matter. No other recovery ends by it.
+pub fn note_moved(
+    disk: Arc<dyn Disk>,
+    archive: Arc<dyn Archive>,
+    settings: Settings,
+) -> Result<bool> {
+    let (store, found) = Store::open(disk, archive, settings)?;
+    let mut commit = Commit::default();
+    commit.bind();
+    store.commit(&commit)?;
+    Ok(matches!(found, Found::Intact(_)))
 }
 
 /// The orderer that goes on from what was `found` in `store`, or recovers if that is nothing. With it
@@ -45,6 +59,7 @@ pub fn stage(commit: &mut Commit, write: Write) {
         Write::OwnBatch(header, bytes) => commit.put_own_batch(header.root, bytes),
         Write::Retire { root, slot } => commit.retire_own_batch(root, slot),
         Write::TakeOverLosses(count) => commit.take_over_chunk_losses(count),
+        Write::Bind => commit.bind(),
     }
 }
 
@@ -73,6 +88,10 @@ impl Storage for Stored {
 
     fn has_room_for_chunks(&self) -> bool {
         self.0.has_room_for_chunks()
+    }
+
+    fn is_copy(&self) -> bool {
+        self.0.is_copy()
     }
 }
 

@@ -44,6 +44,10 @@ impl<W: Fn(Access, &str) -> io::Result<()> + Send + Sync> Disk for SlowDisk<W> {
         self.0.size(path)
     }
 
+    fn identity(&self, path: &str) -> io::Result<tidelog_store::FileId> {
+        self.0.identity(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.0.list(folder)
     }

@@ -85,11 +85,11 @@ impl Orderer {
         let records_intact = decoded.iter().all(Option::is_some);
         let records: Vec<_> = decoded.into_iter().flatten().collect();
         let (ledger, lost_head) = Ledger::new(&cx, &records, storage)?;
-        let recent = ledger.recent();
+        let (recent, is_copy) = (ledger.recent(), ledger.storage().is_copy());
         Ok(Self {
             policy: Policy::new(&cx.env, setup.tuning),
             owner: Owner::new(&mut cx, &records, ledger.head(), ledger.storage())?,
-            recovery: Recovery::new(&mut cx, &records, records_intact, lost_head),
+            recovery: Recovery::new(&mut cx, &records, records_intact, lost_head, is_copy),
             lanes: Lanes::new(&cx, &records, &recent),
             agreement: Agreement::new(&cx, &records, &recent),
             ledger,
@@ -317,6 +317,9 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) => {}
+            Input::Witness(testimony) => {
+                self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
+            }
             Input::Bandwidth { uplink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, uplink, &downlinks)
             }
@@ -350,8 +353,8 @@ impl Ordering for Orderer {
             }
         }
         self.ledger.rewrite_lost_blocks(&mut self.cx);
-        self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
-        self.cx.take_step()
+        let stamp = self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
+        Step { stamp, ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {
@@ -363,6 +366,8 @@ impl Ordering for Orderer {
         Summary {
             state: self.recovery.state(self.head()),
             disk_was_old: self.recovery.disk_was_old,
+            awaits_witness: self.recovery.awaits_witness(),
+            is_only_a_copy: self.recovery.is_only_a_copy(),
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).next(),
             ordered: head.block.end_slot(),

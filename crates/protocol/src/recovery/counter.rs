@@ -16,7 +16,7 @@ use rand::RngExt;
 use tidelog_core::{BlockNumber, Signer, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
-use crate::wire::{Incarnation, Key, Record, RecoveryMessage, Stamp};
+use crate::wire::{Incarnation, Key, Record, RecoveryMessage, Stamp, WitnessStamp};
 
 /// Peers' stamps are written along with other records, or else after this long.
 const SAVE_STAMPS: Duration = Duration::from_millis(500);
@@ -58,11 +58,21 @@ impl Counter {
 
     /// Whether this validator made `stamp` in a history that its disk has lost.
     pub fn is_forgotten(&self, cx: &Context, stamp: &Stamp) -> bool {
+        self.is_ahead((*stamp).into())
+            && make_stamp(&*cx.signer, stamp.incarnation, stamp.counter, stamp.block) == *stamp
+    }
+
+    /// The same for a stamp that is known to be this validator's.
+    pub fn is_ahead(&self, stamp: WitnessStamp) -> bool {
         let listed =
             self.past.iter().chain([&self.current]).find(|it| it.name == stamp.incarnation);
         let oldest = self.past.front().unwrap_or(&self.current).first;
         stamp.counter > listed.map_or(oldest, |it| it.last)
-            && make_stamp(&*cx.signer, stamp.incarnation, stamp.counter, stamp.block) == *stamp
+    }
+
+    /// Whether `stamp` is the last that was made on this disk before this start.
+    pub fn ended_with(&self, stamp: WitnessStamp) -> bool {
+        self.past.back().is_some_and(|it| (it.name, it.last) == (stamp.incarnation, stamp.counter))
     }
 
     /// From now on, no stamp up to `counter` counts as forgotten. That is safe only as part of a
@@ -79,6 +89,11 @@ impl Counter {
         self.unsaved = true;
     }
 
+    /// Has the next step make a new stamp, even if it promises nothing.
+    pub fn renew(&mut self) {
+        self.unsaved = true;
+    }
+
     pub fn leap(&mut self, cx: &mut Context) {
         self.write_off(cx, self.current.last.saturating_add(LEAP));
     }
@@ -89,8 +104,8 @@ impl Counter {
     }
 
     /// Closes a step. If it holds a new promise, the counter rises with it, and whoever hears of
-    /// the promise gets the stamp first.
-    pub fn stamp(&mut self, cx: &mut Context, head: BlockNumber) {
+    /// the promise gets the stamp first. Returns the stamp if it is new.
+    pub fn stamp(&mut self, cx: &mut Context, head: BlockNumber) -> Option<WitnessStamp> {
         let (promised, unsaved) = (cx.take_promised(), std::mem::take(&mut self.unsaved));
         if promised || unsaved {
             self.current.last += 1;
@@ -100,6 +115,7 @@ impl Counter {
         cx.preface_promises(&self.heard, |signer| {
             RecoveryMessage::Stamp(make_stamp(signer, incarnation, counter, head)).into()
         });
+        (promised || unsaved).then_some(WitnessStamp { incarnation, counter, block: head })
     }
 }
 

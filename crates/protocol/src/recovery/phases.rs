@@ -1,4 +1,4 @@
-//! The phases between a start and the first vote (rules K2 to K6).
+//! The phases between a start and the first vote (rules K2 to K6, X18 and X19).
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::ledger::Ledger;
-use crate::step::{VotingState, Write};
-use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp};
+use crate::step::{Testimony, VotingState, Write};
+use crate::wire::{Decision, Newest, Record, RecoveryMessage, Restoration, Stamp, WitnessStamp};
 
 const ASK_AGAIN: Duration = Duration::from_millis(250);
 
@@ -26,12 +26,16 @@ pub(crate) struct Recovery {
     /// The chunk store's count of losses when the lane votes were last checked against the store.
     chunk_losses: Option<u64>,
     ask_again: Backoff,
+    /// `None` while it waits for its witness.
+    testimony: Option<Testimony>,
+    /// Whether the folder is a copy that is not bound yet.
+    is_copy: bool,
     /// How often a forgotten stamp has begun a recovery.
     pub disk_was_old: u64,
 }
 
 enum Phase {
-    /// It asks its peers for its stamps. If the disk is not old, this horizon from the disk holds.
+    /// It asks its peers and its witness for its stamps. If the disk is not old, this horizon from the disk holds.
     Checking(BlockNumber),
     /// The disk is old or empty. It asks how far it may have voted, and which generation it used.
     Asking(Inquiry),
@@ -45,6 +49,9 @@ struct Inquiry {
     answered: ValidatorSet,
     block: BlockNumber,
     generation: Generation,
+    /// The horizon on the disk, if it asks only because the folder is a copy. The disk then does not
+    /// say that it recovers: more than f folders may have been moved at once, and must have a way back.
+    stored_horizon: Option<BlockNumber>,
 }
 
 /// What the rest of the orderer must act on.
@@ -67,6 +74,7 @@ impl Recovery {
         records: &[Record],
         records_intact: bool,
         lost_head: Option<BlockNumber>,
+        is_copy: bool,
     ) -> Self {
         let (mut horizon, mut restoration) = (None, Restoration::NONE);
         for record in records {
@@ -84,6 +92,8 @@ impl Recovery {
             lost_head,
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
+            testimony: None,
+            is_copy,
             disk_was_old: 0,
         };
         if horizon.is_none() || !records_intact {
@@ -110,6 +120,30 @@ impl Recovery {
     pub fn on_head_fetched(&mut self, cx: &mut Context) {
         self.lost_head = None;
         self.end_checking(cx);
+    }
+
+    pub fn awaits_witness(&self) -> bool {
+        self.testimony.is_none()
+    }
+
+    /// Whether it would go on from its disk, were that not a copy.
+    pub fn is_only_a_copy(&self) -> bool {
+        self.is_copy && self.stored_horizon().is_some() && !self.is_vouched_for()
+    }
+
+    /// The horizon on the disk, until it either takes part or has recorded that it recovers.
+    fn stored_horizon(&self) -> Option<BlockNumber> {
+        match self.phase {
+            Phase::Checking(horizon) => Some(horizon),
+            Phase::Asking(Inquiry { stored_horizon, .. }) => stored_horizon,
+            Phase::Beyond(_) => None,
+        }
+    }
+
+    /// Whether the witness has the disk's last stamp. An earlier one says nothing for a copy, since
+    /// the witness may have been out of reach from then on.
+    fn is_vouched_for(&self) -> bool {
+        matches!(self.testimony, Some(Testimony::Read(Some(stamp))) if self.counter.ended_with(stamp))
     }
 
     pub fn state(&self, head: BlockNumber) -> VotingState {
@@ -171,11 +205,16 @@ impl Recovery {
         tracing::warn!("this validator is recovering from its peers: {why}");
         self.lost_head = None;
         cx.store(&Record::Horizon(None));
+        self.inquire(cx, None);
+    }
+
+    fn inquire(&mut self, cx: &mut Context, stored_horizon: Option<BlockNumber>) {
         self.phase = Phase::Asking(Inquiry {
             nonce: cx.env.rng.random(),
             answered: ValidatorSet::default(),
             block: BlockNumber(0),
             generation: Generation(0),
+            stored_horizon,
         });
         self.ask_again = Backoff::new(cx.now(), ASK_AGAIN);
         self.ask(cx, &cx.env.everyone());
@@ -185,10 +224,35 @@ impl Recovery {
     pub fn ask(&self, cx: &mut Context, whom: &ValidatorSet) {
         let unheard = whom.iter().filter(|peer| !self.counter.heard.contains(*peer));
         cx.send_now(unheard, RecoveryMessage::WantStamp(self.counter.incarnation()));
-        if let Phase::Asking(Inquiry { nonce, answered, .. }) = &self.phase {
+        self.ask_for_newest(cx, whom);
+    }
+
+    /// The answers end the wait, so the question is put only once the witness has been heard.
+    fn ask_for_newest(&self, cx: &mut Context, whom: &ValidatorSet) {
+        if let Phase::Asking(Inquiry { nonce, answered, .. }) = &self.phase
+            && !self.awaits_witness()
+        {
             let silent = whom.iter().filter(|peer| !answered.contains(*peer));
             cx.send_now(silent, RecoveryMessage::WantNewest(*nonce));
         }
+    }
+
+    /// Judges the witness's stamp like a peer's. One that is missing or old begins no recovery, or
+    /// one restored bucket service would make more than f recover at once (rule X18).
+    pub fn on_witness(&mut self, cx: &mut Context, head: BlockNumber, testimony: Testimony) {
+        if self.testimony.replace(testimony).is_none() {
+            self.ask_for_newest(cx, &cx.env.everyone());
+        }
+        if let Testimony::Read(stamp) = testimony {
+            if let Some(stamp) = stamp.filter(|stamp| self.counter.is_ahead(*stamp)) {
+                self.on_forgotten_stamp(cx, head, stamp);
+            }
+            self.counter.renew();
+        }
+        if let Some(horizon) = self.stored_horizon().filter(|_| self.is_vouched_for()) {
+            self.phase = Phase::Checking(horizon);
+        }
+        self.end_checking(cx);
     }
 
     pub fn handle(
@@ -232,7 +296,7 @@ impl Recovery {
         stamp: Option<Stamp>,
     ) -> Option<Change> {
         if let Some(stamp) = stamp.filter(|stamp| self.counter.is_forgotten(cx, stamp)) {
-            self.on_forgotten_stamp(cx, head, stamp);
+            self.on_forgotten_stamp(cx, head, stamp.into());
         }
         if nonce != self.counter.incarnation() || !self.counter.heard.insert(from) {
             return None;
@@ -250,9 +314,9 @@ impl Recovery {
         }
     }
 
-    /// A peer has shown a stamp from a history that the disk has lost.
-    fn on_forgotten_stamp(&mut self, cx: &mut Context, head: BlockNumber, stamp: Stamp) {
-        if !matches!(self.phase, Phase::Asking(_)) {
+    /// A peer or the witness has shown a stamp from a history that the disk has lost.
+    fn on_forgotten_stamp(&mut self, cx: &mut Context, head: BlockNumber, stamp: WitnessStamp) {
+        if !matches!(self.phase, Phase::Asking(Inquiry { stored_horizon: None, .. })) {
             // A liar can keep a stamp from before the last recovery, and show it to force another.
             if self.restoration.has_outlived(stamp.block, head, cx.env.window()) {
                 return self.counter.raise(stamp.counter);
@@ -308,12 +372,24 @@ impl Recovery {
         if let Phase::Checking(horizon) = self.phase
             && self.counter.heard.len() >= cx.thresholds().q
             && self.lost_head.is_none()
+            && !self.awaits_witness()
         {
-            self.begin(cx, horizon);
+            if self.is_only_a_copy() {
+                tracing::warn!(
+                    "this validator is recovering from its peers: its folder is a copy. If it was only \
+                     moved, `tidelog node --config FILE --moved` spares it that"
+                );
+                self.inquire(cx, Some(horizon));
+            } else {
+                self.begin(cx, horizon);
+            }
         }
     }
 
     fn begin(&mut self, cx: &mut Context, horizon: BlockNumber) {
+        if std::mem::take(&mut self.is_copy) {
+            cx.write(Write::Bind);
+        }
         self.phase = Phase::Beyond(horizon);
         cx.broadcast(RecoveryMessage::Resend);
     }
@@ -349,13 +425,13 @@ impl Recovery {
         }
     }
 
-    /// Adds to a step the stamps that it must carry and store (rule K2).
-    pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) {
+    /// Adds to a step the stamps that it must carry and store (rule K2). Returns a new stamp for the
+    /// witness, but only once the one that it replaces has been judged.
+    pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) -> Option<WitnessStamp> {
         self.peer_stamps.save(cx);
-        if let Some(horizon) = self.horizon() {
-            // This stamp replaces those from before a loss, when its head may have been higher than
-            // now, though never within W of the horizon.
-            self.counter.stamp(cx, head.max(horizon.minus(cx.env.window())));
-        }
+        // This stamp replaces those from before a loss, when its head may have been higher than
+        // now, though never within W of the horizon.
+        let head = head.max(self.horizon()?.minus(cx.env.window()));
+        self.counter.stamp(cx, head).filter(|_| matches!(self.testimony, Some(Testimony::Read(_))))
     }
 }

@@ -24,4 +24,4 @@ pub use ledger::{Decision, LedgerMessage};
 pub use link::{Complaint, ComplaintReport, LinkMessage, RoundTrips};
 pub use message::{Channel, Message, Unheard};
 pub(crate) use record::{Incarnation, Key, OwnProposal, Record, Restoration, ViewState};
-pub use recovery::{Newest, RecoveryMessage, Stamp};
+pub use recovery::{Newest, RecoveryMessage, Stamp, WitnessStamp};

@@ -38,6 +38,22 @@ pub struct Stamp {
     pub mac: Mac,
 }
 
+/// A [`Stamp`] as the validator's witness keeps it (rule X18). Its MAC is added and checked outside
+/// the orderer, with the archive key, which outlasts a change of the signing key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "they are those of a stamp")]
+pub struct WitnessStamp {
+    pub incarnation: u64,
+    pub counter: u64,
+    pub block: BlockNumber,
+}
+
+impl From<Stamp> for WitnessStamp {
+    fn from(Stamp { incarnation, counter, block, .. }: Stamp) -> Self {
+        Self { incarnation, counter, block }
+    }
+}
+
 /// What a recovering validator needs from each of q others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Newest {

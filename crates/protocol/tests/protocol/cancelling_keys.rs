@@ -15,7 +15,7 @@ use tidelog_protocol::wire::{
     AgreementMessage, Cut, ElectedCertificate, LinkMessage, Message, Proposal, QuorumCertificate,
     RecoveryMessage, ViewChange, ViewMessage,
 };
-use tidelog_protocol::{Event, Input, Orderer, Ordering, Setup, Ticket, Tuning};
+use tidelog_protocol::{Event, Input, Orderer, Ordering, Setup, Testimony, Ticket, Tuning};
 
 use crate::harness::{Disk, FIRST, SECOND};
 
@@ -35,7 +35,9 @@ fn key(limbs: [u64; 4]) -> SecretKey {
 
 fn start(setup: &Setup, disk: &Disk, now: Duration) -> Orderer {
     let records = disk.contents().records.clone().into_values();
-    Orderer::new(setup, now, records, Box::new(disk.clone())).unwrap()
+    let mut orderer = Orderer::new(setup, now, records, Box::new(disk.clone())).unwrap();
+    orderer.handle(now, Input::Witness(Testimony::Waived));
+    orderer
 }
 
 struct Cluster {

@@ -7,6 +7,7 @@ mod damage;
 mod faults;
 mod impersonation;
 mod settling;
+mod witnesses;
 
 use std::time::Duration;
 

@@ -28,6 +28,10 @@ impl Disk for FillableDisk {
         self.disk.size(path)
     }
 
+    fn identity(&self, path: &str) -> io::Result<tidelog_store::FileId> {
+        self.disk.identity(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.disk.list(folder)
     }

@@ -10,10 +10,14 @@ use tidelog_core::{Signer, Slot, ValidatorId};
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
-use tidelog_protocol::{Ordering, Retriever, Retrieving, Setup, Step, Summary, VotingState};
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_protocol::{
+    Input, Ordering, Retriever, Retrieving, Setup, Step, Summary, Testimony, VotingState,
+};
 use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
 
 use super::holding::Holding;
+use super::off_disk::OffDisk;
 use super::tasks::Stall;
 use super::{Alarm, Turn, World};
 use crate::Shape;
@@ -27,6 +31,7 @@ const RETRY: Duration = Duration::from_millis(500);
 pub(crate) struct Host {
     pub id: ValidatorId,
     pub disk: Arc<MemoryDisk>,
+    pub off_disk: Option<OffDisk>,
     /// The longest that a sync takes.
     pub sync_time: Duration,
     pub stall: Option<Stall>,
@@ -60,6 +65,10 @@ pub(super) struct Process {
     /// `None` between a failed commit and the reopening.
     pub orderer: Option<Box<dyn Ordering>>,
     pub orderer_alarm: Alarm,
+    /// What its witness has said, if it has been read or is not waited for.
+    pub testimony: Option<Testimony>,
+    /// The newest stamp that is durable on its disk, and not yet at its witness.
+    pub stamp: Option<WitnessStamp>,
     /// The steps that wait for the disk. While there are any, a sync is scheduled.
     pub unsynced: Vec<Step>,
     pub retriever: Box<dyn Retrieving>,
@@ -85,6 +94,7 @@ impl Host {
         Self {
             id,
             disk,
+            off_disk: shape.has_witnesses.then(|| OffDisk::new(shape)),
             sync_time: shape.sync_time,
             stall: None,
             vote_only: shape.vote_only.contains(&id),
@@ -150,6 +160,7 @@ impl World {
             Err(error) => return self.retry_disk(host, &error),
         };
         let next_slot = store.log().len();
+        let is_waived = self.hosts[host].off_disk.as_ref().is_none_or(|it| !it.is_awaited);
         let retriever = Retriever::new(self.keys.verifier.clone(), signer.clone(), next_slot);
         self.hosts[host].process = Some(Process {
             stores: LogStores::new(store.clone(), *id, self.shape.thresholds())
@@ -165,6 +176,8 @@ impl World {
             started: self.now,
             orderer: None,
             orderer_alarm: Alarm::default(),
+            testimony: is_waived.then_some(Testimony::Waived),
+            stamp: None,
             unsynced: Vec::new(),
             retriever_alarm: Alarm::default(),
             next_slot,
@@ -178,6 +191,7 @@ impl World {
         }
         self.give_turn(self.now, host, Turn::PollRetriever);
         self.give_turn(self.now, host, Turn::Maintenance);
+        self.begin_witnessing(host);
         (0..self.hosts.len()).for_each(|peer| self.reconnect(host, peer));
     }
 
@@ -219,7 +233,7 @@ impl World {
             seed: self.rng.random(),
         };
         let now = self.now - process.started;
-        let (orderer, newest) = match ordering::open(&process.store, found, &setup, now) {
+        let (mut orderer, newest) = match ordering::open(&process.store, found, &setup, now) {
             Ok((orderer, newest)) => (Box::new(orderer), newest),
             Err(error) => return self.retry_disk(host, &error),
         };
@@ -229,6 +243,7 @@ impl World {
             !has_given_up || *harmed || misbehaviour.is_some(),
             "validator {id} gives up a disk that was never harmed"
         );
+        process.testimony.into_iter().for_each(|it| orderer.handle(now, Input::Witness(it)));
         // Damage that struck while it ran takes effect now, with all that it has written since.
         if holding.writes_to_damaged_files {
             witness.pardon_lanes();

@@ -7,6 +7,7 @@ mod holding;
 mod host;
 mod late_answers;
 mod miscoded;
+mod off_disk;
 mod ordering;
 mod reading;
 mod tasks;
@@ -24,6 +25,7 @@ use tidelog_protocol::retrieval::{Input, Job};
 
 pub(crate) use self::host::Host;
 pub(crate) use self::late_answers::LateAnswers;
+pub(crate) use self::off_disk::OffDisk;
 pub(crate) use self::tasks::Stall;
 use crate::Shape;
 use crate::audit::Audit;
@@ -56,6 +58,7 @@ enum Turn {
     },
     Done(Box<Input>),
     Maintenance,
+    Witness,
 }
 
 pub(crate) struct World {
@@ -174,6 +177,7 @@ impl World {
             Turn::Job { job, reported } => self.perform(host, job, reported),
             Turn::Done(done) => self.tell_retriever(host, *done),
             Turn::Maintenance => self.maintain(host),
+            Turn::Witness => self.visit_witness(host),
         }
     }
 

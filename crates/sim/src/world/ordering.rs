@@ -129,6 +129,9 @@ impl World {
     }
 
     fn release(&mut self, host: HostId, step: Step) {
+        if let Some(process) = &mut self.hosts[host].process {
+            process.stamp = step.stamp.or(process.stamp);
+        }
         if let Host { id, misbehaviour: None, .. } = self.hosts[host] {
             self.note_chunks(host, &step.writes);
             for event in &step.events {

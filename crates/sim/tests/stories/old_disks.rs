@@ -1,30 +1,266 @@
-//! What no protocol can do about an old disk. `docs/guarantees.md` has the argument.
+//! Disks that are put back, and what notices that (rules K2, X18 and X19). `docs/guarantees.md` says
+//! what nothing can notice.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_protocol::VotingState;
 use tidelog_sim::{Cluster, Shape};
+use tidelog_store::{Disk, MemoryDisk};
 
 use crate::SECOND;
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_old_disk_that_nobody_can_expose_does_not_fork_the_log_beside_f_liars() {
-    let (liar, witness, absent, restored) = (0, 1, 2, 3);
-    let mut cluster = Cluster::of(Shape::of(4).with_liar(liar));
-    let backups = [liar, restored].map(|id| (id, cluster.disk(id).snapshot()));
-    let first = cluster.kill(absent).submit(witness, "pay alice 10");
-    cluster.run_until("a receipt", |cluster| cluster.is_saved(first)).kill(witness);
+const ALL: [u16; 4] = [0, 1, 2, 3];
+const ASKING: VotingState = VotingState::Recovering { horizon: None };
+/// A backup is put back as new files, or as the very files that it was taken from.
+type Backup = fn(&MemoryDisk) -> MemoryDisk;
+const BY_CP: Backup = MemoryDisk::copy;
+const IN_PLACE: Backup = MemoryDisk::snapshot;
 
-    // The liar pretends that nothing has happened, and the only honest witness is down.
-    for (id, backup) in backups {
+fn four(has_witnesses: bool) -> Shape {
+    Shape { has_witnesses, ..Shape::of(4) }
+}
+
+/// Saves a transaction, and gives the witnesses time to hear of it.
+fn pay(cluster: &mut Cluster, at: u16) {
+    let request = cluster.submit_any(at, 100);
+    cluster.run_until("a receipt", |cluster| cluster.is_saved(request)).run_for(3 * SECOND);
+}
+
+fn start_all(cluster: &mut Cluster) {
+    ALL.into_iter().fold(cluster, Cluster::start).run_for(10 * SECOND);
+}
+
+fn states(cluster: &Cluster) -> [VotingState; 4] {
+    ALL.map(|id| cluster.summary(id).state)
+}
+
+/// Puts back the disk of validator 3, when the only honest peer that knows better is down, and
+/// tries to give the first position out again. The simulator panics if that succeeds.
+fn put_back_unseen_by_peers(has_witnesses: bool, back_up: Backup) -> Cluster {
+    let (liar, peer, absent, restored) = (0, 1, 2, 3);
+    let mut cluster = Cluster::of(four(has_witnesses).with_liar(liar));
+    let backups = [IN_PLACE(cluster.disk(liar)), back_up(cluster.disk(restored))];
+    pay(cluster.kill(absent), peer);
+
+    // The liar pretends that nothing has happened.
+    for (id, backup) in [liar, restored].into_iter().zip(backups) {
         cluster.roll_back(id, backup);
     }
-    cluster.run_for(SECOND).start(liar).start(absent).start(restored);
+    if has_witnesses {
+        cluster.replace_witness(liar, MemoryDisk::new(0));
+    }
+    cluster.kill(peer).run_for(SECOND).start(liar).start(absent).start(restored);
     cluster.submit(absent, "pay bob 10");
-    let Err(broken) = catch_unwind(AssertUnwindSafe(|| _ = cluster.run_for(60 * SECOND))) else {
-        return;
-    };
+    cluster.run_for(60 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_copy_or_a_witness_keeps_an_old_disk_from_voting_though_no_peer_exposes_it() {
+    for (has_witnesses, back_up) in [(false, BY_CP), (true, BY_CP), (true, IN_PLACE)] {
+        let cluster = put_back_unseen_by_peers(has_witnesses, back_up);
+        let summary = cluster.summary(3);
+        assert_eq!((summary.state, summary.disk_was_old), (ASKING, has_witnesses.into()));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_snapshot_with_no_witness_does_not_fork_the_log_beside_f_liars() {
+    let attempt = AssertUnwindSafe(|| drop(put_back_unseen_by_peers(false, IN_PLACE)));
+    let Err(broken) = catch_unwind(attempt) else { return };
     let is_fork = broken.downcast_ref::<String>().is_some_and(|it| it.contains("is both"));
     assert!(!is_fork, "known issue: an old disk that nobody can expose votes, and the log forks");
     resume_unwind(broken);
+}
+
+#[test]
+fn one_disk_that_is_put_back_recovers_and_votes_again() {
+    for has_witnesses in [false, true] {
+        for back_up in [BY_CP, IN_PLACE] {
+            let mut cluster = Cluster::of(four(has_witnesses));
+            let backup = back_up(cluster.disk(3));
+            pay(&mut cluster, 3);
+            cluster.roll_back(3, backup).start(3).run_until("the cue", |it| it.is_restored(3));
+            assert_eq!(cluster.summary(3).disk_was_old, 1);
+
+            // It is bound anew, and its witness is content: it restarts beside a dead validator.
+            pay(cluster.kill(2).restart(3), 3);
+            assert_eq!(cluster.summary(3).disk_was_old, 0);
+        }
+    }
+}
+
+#[test]
+fn when_all_disks_are_put_back_nobody_votes_until_the_newest_return() {
+    for (has_witnesses, back_up) in [(false, BY_CP), (true, BY_CP), (true, IN_PLACE)] {
+        let mut cluster = Cluster::of(four(has_witnesses));
+        let backups = ALL.map(|id| back_up(cluster.disk(id)));
+        pay(&mut cluster, 0);
+        let newest = ALL.map(|id| IN_PLACE(cluster.kill(id).disk(id)));
+        ALL.into_iter().zip(backups).for_each(|(id, it)| _ = cluster.roll_back(id, it));
+        start_all(&mut cluster);
+        cluster.submit(1, "pay bob 10");
+        assert_eq!(states(cluster.run_for(60 * SECOND)), [ASKING; 4]);
+
+        ALL.into_iter().zip(newest).for_each(|(id, it)| _ = cluster.roll_back(id, it));
+        start_all(&mut cluster);
+        pay(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn witnesses_that_are_old_empty_or_forged_start_no_recovery() {
+    let mut cluster = Cluster::of(four(true));
+    let old = ALL.map(|id| cluster.run_for(SECOND).witness(id).snapshot());
+    pay(&mut cluster, 0);
+    let restart_all = |cluster: &mut Cluster| {
+        ALL.into_iter().for_each(|id| _ = cluster.kill(id));
+        start_all(cluster);
+        assert_eq!(states(cluster), [VotingState::Voting; 4]);
+        pay(cluster, 0);
+    };
+    ALL.into_iter().zip(old).for_each(|(id, it)| _ = cluster.replace_witness(id, it));
+    restart_all(&mut cluster);
+
+    ALL.into_iter().for_each(|id| _ = cluster.replace_witness(id, MemoryDisk::new(0)));
+    restart_all(&mut cluster);
+
+    // Another incarnation's name, with a counter that is high enough to count.
+    for id in ALL {
+        let witness = cluster.witness(id);
+        witness.flip_bit(witness.files().keys().next().unwrap(), 0);
+    }
+    restart_all(&mut cluster);
+
+    // Each gets its neighbour's stamp, under its own name.
+    let objects = ALL.map(|id| {
+        let path = cluster.witness(id).files().into_keys().next().unwrap();
+        (cluster.witness(id).read(&path, 0, usize::MAX).unwrap(), path)
+    });
+    for id in ALL {
+        let (own, next) = (&objects[usize::from(id)], &objects[usize::from(id + 1) % 4]);
+        cluster.witness(id).truncate(&own.1, 0).unwrap();
+        cluster.witness(id).write(&own.1, 0, &next.0).unwrap();
+    }
+    restart_all(&mut cluster);
+}
+
+#[test]
+fn a_start_waits_for_its_witness_and_a_running_validator_does_not() {
+    let mut cluster = Cluster::of(four(true));
+    pay(cluster.set_witness_reachable(3, false).kill(2), 3);
+
+    let summary = cluster.start(2).restart(3).run_for(10 * SECOND).summary(3);
+    assert_eq!((summary.state, summary.awaits_witness), (VotingState::Checking, true));
+    let summary = cluster.wipe(3).start(3).run_for(10 * SECOND).summary(3);
+    assert_eq!((summary.state, summary.awaits_witness), (ASKING, true));
+    cluster.set_witness_reachable(3, true).run_until("the cue", |it| it.is_restored(3));
+    pay(cluster.kill(2), 3);
+}
+
+#[test]
+fn a_witness_that_was_not_waited_for_is_judged_before_it_is_overwritten() {
+    let mut cluster = Cluster::of(four(true));
+    let backups = ALL.map(|id| IN_PLACE(cluster.disk(id)));
+    pay(&mut cluster, 0);
+    for (id, backup) in ALL.into_iter().zip(backups) {
+        cluster.roll_back(id, backup).set_witness_reachable(id, false).waive_witness(id);
+    }
+    start_all(&mut cluster);
+    assert_eq!(states(&cluster), [VotingState::Voting; 4]);
+    // It would otherwise recover from three old disks, which is the risk of not waiting.
+    cluster.kill(0).set_witness_reachable(3, true).run_for(2 * SECOND);
+    assert_eq!(cluster.summary(3).state, ASKING);
+}
+
+#[test]
+fn folders_that_were_all_moved_wait_for_the_operators_word() {
+    let mut cluster = Cluster::of(four(false));
+    pay(&mut cluster, 0);
+    ALL.into_iter().for_each(|id| _ = cluster.move_folder(id));
+    // No start makes a copy pass for the original, or closes the way back.
+    for _ in 0..2 {
+        start_all(&mut cluster);
+        assert_eq!(states(&cluster), [ASKING; 4]);
+        assert!(ALL.iter().all(|id| cluster.summary(*id).is_only_a_copy));
+        ALL.into_iter().for_each(|id| _ = cluster.cut_power(id));
+    }
+    ALL.into_iter().for_each(|id| _ = cluster.say_moved(id));
+    start_all(&mut cluster);
+    assert_eq!(states(&cluster), [VotingState::Voting; 4]);
+    pay(&mut cluster, 0);
+}
+
+#[test]
+fn the_operators_word_ends_no_other_recovery() {
+    let mut cluster = Cluster::of(four(false));
+    let backup = BY_CP(cluster.disk(3));
+    pay(&mut cluster, 3);
+    cluster.kill(2).roll_back(3, backup).start(3).run_for(SECOND);
+    assert!(!cluster.summary(3).is_only_a_copy);
+
+    // Nobody is left to tell it again that its disk is old.
+    cluster.kill(0).kill(1).say_moved(3).start(3).run_for(SECOND);
+    assert_eq!(cluster.summary(3).state, ASKING);
+}
+
+#[test]
+fn a_copy_votes_at_once_if_its_witness_has_its_last_stamp() {
+    for is_waived in [false, true] {
+        let mut cluster = Cluster::of(four(true));
+        pay(&mut cluster, 0);
+        for id in ALL {
+            cluster.move_folder(id).set_witness_reachable(id, false);
+            if is_waived {
+                cluster.waive_witness(id);
+            }
+        }
+        start_all(&mut cluster);
+        ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, true));
+        assert_eq!(states(cluster.run_for(2 * SECOND)), [VotingState::Voting; 4]);
+        pay(&mut cluster, 0);
+    }
+}
+
+#[test]
+fn a_witness_does_not_vouch_for_a_copy_that_was_made_during_its_outage() {
+    let mut cluster = Cluster::of(four(true));
+    pay(&mut cluster, 0);
+    ALL.into_iter().for_each(|id| _ = cluster.set_witness_reachable(id, false));
+    pay(&mut cluster, 0);
+    let backups = ALL.map(|id| BY_CP(cluster.disk(id)));
+    pay(&mut cluster, 0);
+    for (id, backup) in ALL.into_iter().zip(backups) {
+        cluster.roll_back(id, backup).set_witness_reachable(id, true);
+    }
+    start_all(&mut cluster);
+    assert_eq!(states(&cluster), [ASKING; 4]);
+}
+
+/// A recovery of more than f would end the cluster, so this fails on any that has no cause.
+#[test]
+fn power_cuts_and_failed_writes_never_make_a_disk_look_old_or_copied() {
+    for seed in 0..30 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut cluster = Cluster::of(Shape { seed, ..four(true) });
+        for _ in 0..40 {
+            let id = rng.random_range(0..4);
+            cluster.submit_any(rng.random_range(0..4), 100);
+            match rng.random_range(0..3) {
+                0 => cluster.disk(id).fail_sync_after(rng.random_range(0..10)),
+                1 => cluster.restart(id).disk(id).cut_power_after(rng.random_range(0..40)),
+                _ => {
+                    cluster.cut_power(id).disk(id).cut_power_after(rng.random_range(0..40));
+                    cluster.start(id);
+                }
+            }
+            cluster.run_for(rng.random_range(SECOND / 100..2 * SECOND));
+            ALL.into_iter().for_each(|id| _ = cluster.cut_power(id));
+            start_all(&mut cluster);
+            assert_eq!(states(&cluster), [VotingState::Voting; 4], "seed {seed}");
+        }
+    }
 }

@@ -6,14 +6,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{Archive, ownership::has_packs};
-use crate::disk::{Disk, if_present, read_whole, replace};
+use crate::disk::{Disk, folder_of, if_present, read_whole, replace};
 
 /// An [`Archive`] in a folder. It goes through [`Disk`], so that its objects are synced before the
 /// originals are deleted, and so that the simulator can cut its power too.
 pub struct FolderArchive {
     disk: Arc<dyn Disk>,
-    /// Held throughout a put, since all objects of a folder are written through one draft.
-    putting: Mutex<()>,
+    /// Held throughout a put, since all objects of a folder are written through one draft. It has
+    /// the path of a put that failed: that object may be there to read, and yet not outlast a power cut.
+    putting: Mutex<Option<String>>,
 }
 
 impl FolderArchive {
@@ -34,8 +35,13 @@ fn path(name: &str) -> String {
 
 impl Archive for FolderArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let _alone = self.putting.lock();
-        replace(&*self.disk, &path(name), &bytes)
+        let mut failed = self.putting.lock();
+        if let Some(path) = &*failed {
+            if_present(self.disk.sync_folder(folder_of(path)))?;
+        }
+        replace(&*self.disk, failed.insert(path(name)), &bytes)?;
+        *failed = None;
+        Ok(())
     }
 
     /// Nobody can come between the look and the put, since one process holds the disk.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{
-    Disk,
+    Disk, FileId,
     failed_reads::{Asked, FailedReads},
     folder_of, if_present, read_whole, replace,
 };
@@ -134,6 +134,10 @@ impl Files {
     pub fn size(&self, path: &str) -> Result<u64> {
         let size = named("measure", path, if_present(self.disk.size(path)));
         Ok(self.watch(path, Asked::Size, size)?.unwrap_or(0))
+    }
+
+    pub fn identity(&self, path: &str) -> Result<FileId> {
+        named("identify", path, self.disk.identity(path))
     }
 
     pub fn list(&self, folder: &str) -> Result<Vec<String>> {

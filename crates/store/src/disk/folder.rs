@@ -12,7 +12,7 @@ use std::{
 use lru::LruCache;
 use parking_lot::Mutex;
 
-use super::{Disk, durable, folder_of, if_present};
+use super::{Disk, FileId, durable, folder_of, if_present};
 use crate::{Error, Result};
 
 /// Several times the number of files that the stores write at once. A file must stay open from a
@@ -143,6 +143,10 @@ impl Disk for FolderDisk {
 
     fn size(&self, path: &str) -> io::Result<u64> {
         Ok(self.find(fs::metadata(self.root.join(path)))?.len())
+    }
+
+    fn identity(&self, path: &str) -> io::Result<FileId> {
+        Ok(FileId::of(&self.find(fs::metadata(self.root.join(path)))?))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Disk, ReadFault, folder_of};
+use super::{Disk, FileId, ReadFault, folder_of};
 
 /// Its files have no holes, so the offset of a write must be limited.
 const LARGEST_FILE: u64 = 1 << 30;
@@ -85,6 +85,21 @@ impl MemoryDisk {
     /// A second disk in the same state, to roll back to.
     pub fn snapshot(&self) -> Self {
         Self(Mutex::new(self.0.lock().clone()))
+    }
+
+    /// A second disk with the same bytes in new files, as `cp` makes them. All of it is durable.
+    pub fn copy(&self) -> Self {
+        let mut state = self.0.lock().clone();
+        let originals = mem::take(&mut state.inodes);
+        for number in state.names.values_mut() {
+            let cached = originals[number].cached.clone();
+            state.next_inode += 1;
+            *number = state.next_inode;
+            let inode = Inode { durable: cached.clone(), cached, unsynced: Vec::new() };
+            state.inodes.insert(*number, inode);
+        }
+        (state.durable_names, state.unsynced_names) = (state.names.clone(), Vec::new());
+        Self(Mutex::new(state))
     }
 
     /// Lets `changes` more writes, syncs, renames and removals through. All later ones fail, until
@@ -302,6 +317,10 @@ impl Disk for MemoryDisk {
         let mut state = self.0.lock();
         state.try_read(path, 0..0)?;
         Ok(state.inode(path)?.cached.len() as u64)
+    }
+
+    fn identity(&self, path: &str) -> io::Result<FileId> {
+        Ok(FileId { inode: self.0.lock().number(path)?, birth: None })
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

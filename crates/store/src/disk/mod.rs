@@ -11,6 +11,7 @@
 
 pub mod durable;
 mod failed_reads;
+mod file_id;
 mod files;
 mod folder;
 #[cfg(feature = "memory-disk")]
@@ -21,6 +22,7 @@ mod scratch;
 
 use std::io;
 
+pub use file_id::FileId;
 pub(crate) use files::Files;
 pub use folder::FolderDisk;
 #[cfg(feature = "memory-disk")]
@@ -38,6 +40,9 @@ pub trait Disk: Send + Sync {
 
     /// The length of a file in bytes.
     fn size(&self, path: &str) -> io::Result<u64>;
+
+    /// What tells a file from a copy of it.
+    fn identity(&self, path: &str) -> io::Result<FileId>;
 
     /// The names of the files and folders in a folder, sorted. A missing folder is empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{Disk, if_present};
+use super::{Disk, FileId, if_present};
 
 const PAGE: u64 = 4096;
 
@@ -73,6 +73,14 @@ impl Disk for ScratchDisk {
             None => self.below.size(path),
             Some(shadow) => Ok(shadow.as_ref().ok_or(io::ErrorKind::NotFound)?.size),
         }
+    }
+
+    /// All files that were changed are alike, since nothing that is written here is read at a start.
+    fn identity(&self, path: &str) -> io::Result<FileId> {
+        if self.changed.lock().contains_key(path) {
+            return self.size(path).map(|_| FileId { inode: 0, birth: None });
+        }
+        self.below.identity(path)
     }
 
     /// Changes do not show in listings, since `fsck` needs none after a change.

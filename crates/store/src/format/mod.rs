@@ -24,9 +24,9 @@ pub(crate) use table::Table;
 const VERSION: u32 = 2;
 
 /// The version that the file at `path` is written with. Every release reads the owner's name first, so a higher
-/// one there keeps out those that would take today's packs for lost.
+/// one there keeps out those that would take today's packs, headers or blocks for lost.
 fn version_of(path: &str) -> u32 {
-    if path == "owner" { 3 } else { VERSION }
+    if path == "owner" { 4 } else { VERSION }
 }
 
 /// What earlier releases have written ends early.

@@ -10,6 +10,9 @@
 //! | one good copy of a group | the group counts |
 //! | no good copy, past the mark | a torn tail: it never counted |
 //! | no good copy before the mark, no mark, or the file ends before it | damaged |
+//!
+//! The first group also names the file that it was written to. So a journal knows when it has been
+//! copied, which may have made an old one pass for the newest (rule X19).
 
 use std::collections::BTreeMap;
 
@@ -18,9 +21,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, Digest, Slot, codec};
 
 use crate::{
-    Owner, Result,
+    FileId, Owner, Result,
     chunks::Footprint,
-    disk::Files,
+    disk::{Files, draft_for},
     format::{Draft, Frame, Location, Scan, Segment},
 };
 
@@ -36,6 +39,17 @@ const LEAST_WORTH_COMPACTING: u64 = 4_000_000;
 pub(crate) enum Loss {
     Empty,
     Damaged,
+}
+
+/// Whether a journal is still where the validator left it (rule X19).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Binding {
+    /// It has had no start, or only under releases that kept no binding. It may be copied freely.
+    #[default]
+    Unbound,
+    Bound,
+    /// It was bound to another file. Every rewriting keeps this, until a [`Change::Bind`].
+    Copied,
 }
 
 /// Where an own batch lies, and its slot once it has one.
@@ -63,6 +77,9 @@ pub(crate) struct State {
     /// How far the chunk store has got. See [`group`] for where that is written.
     #[serde(skip)]
     pub chunks: Footprint,
+    /// This follows the footprint in the first group, together with the file's identity.
+    #[serde(skip)]
+    pub binding: Binding,
 }
 
 /// The first group of a journal is its whole state. The others are lists of these.
@@ -72,29 +89,44 @@ pub(crate) enum Change {
     OwnBatch(Digest, Option<Kept>),
     NewestBlock(BlockNumber),
     LogLength(Slot),
+    Bind,
 }
 
 /// The content of a group, and the footprint of the chunk store that follows it in the same frame. Earlier
-/// releases write none and overlook them, so either can read the other's journal.
+/// releases wrote none.
 fn group<T: DeserializeOwned>(copies: &[Frame]) -> Option<(T, Footprint)> {
     copies
         .iter()
         .find_map(|copy| copy.value().or_else(|| Some((copy.value()?, Footprint::default()))))
 }
 
+/// The binding in the first group, and the file that it was written to. Earlier releases wrote none.
+fn binding(scan: &Scan) -> Option<(Binding, FileId)> {
+    let (_, _, binding, file): (State, Footprint, _, _) =
+        scan.frames.iter().take(2).find_map(Frame::value)?;
+    Some((binding, file))
+}
+
 impl State {
     pub fn new(owner: Owner, loss: Option<Loss>) -> Self {
-        let (newest_block, log_length, records, own, chunks) = Default::default();
-        Self { owner, was_opened: false, loss, newest_block, log_length, records, own, chunks }
+        let (was_opened, newest_block, log_length, records, own, chunks, binding) =
+            Default::default();
+        Self { owner, was_opened, loss, newest_block, log_length, records, own, chunks, binding }
     }
 
     /// Reads the journal, and changes nothing.
     pub fn read(files: &Files) -> Result<Result<Self, Loss>> {
         let Some(file) = files.read_whole(PATH)? else { return Ok(Err(Loss::Empty)) };
         let scan = Scan::new(PATH, &file)?;
-        let state = Self::replay(&scan);
+        let mut state = Self::replay(&scan);
         if scan.is_damaged() || state.is_none() {
             files.report_damage(PATH);
+        }
+        if let Some(state) = state.as_mut().filter(|state| state.binding == Binding::Bound)
+            && let Some((_, written_to)) = binding(&scan)
+            && !written_to.is_same_file(files.identity(PATH)?)
+        {
+            state.binding = Binding::Copied;
         }
         Ok(state.ok_or(Loss::Damaged))
     }
@@ -107,7 +139,7 @@ impl State {
 
     /// Bytes that are equal for equal states.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, &self.chunks)).into()
+        codec::encode(&(self, &self.chunks, self.binding)).into()
     }
 
     /// The own batches that have no slot yet.
@@ -119,7 +151,8 @@ impl State {
     fn replay(scan: &Scan) -> Option<Self> {
         let mut groups = scan.frames.chunks(2);
         let (state, chunks) = group(groups.next()?)?;
-        let mut state = Self { chunks, ..state };
+        let binding = binding(scan).map(|(binding, _)| binding).unwrap_or_default();
+        let mut state = Self { chunks, binding, ..state };
         for copies in groups {
             match group(copies) {
                 Some((changes, grown)) => state.apply(changes, grown),
@@ -143,6 +176,7 @@ impl State {
                 Change::OwnBatch(root, None) => drop(self.own.remove(&root)),
                 Change::NewestBlock(number) => self.newest_block = self.newest_block.max(number),
                 Change::LogLength(slots) => self.log_length = self.log_length.max(slots),
+                Change::Bind => self.binding = Binding::Bound,
             }
         }
     }
@@ -158,9 +192,12 @@ impl Journal {
     /// Replaces the journal with one that says just `state`. Every start does this, which heals a
     /// bad copy, and leaves nothing that only the page cache remembers.
     pub fn rewrite(files: &Files, state: &State, segment_bytes: u64) -> Result<Self> {
+        // The draft keeps its identity when it takes the journal's name.
+        files.truncate(&draft_for(PATH), 0)?;
+        let first_group = (state, &state.chunks, state.binding, files.identity(&draft_for(PATH))?);
         let mut draft = Draft::new(PATH);
-        draft.push(&(state, &state.chunks));
-        draft.push(&(state, &state.chunks));
+        draft.push(&first_group);
+        draft.push(&first_group);
         let compact_at = (GROWTH * draft.end()).max(LEAST_WORTH_COMPACTING.min(segment_bytes));
         Ok(Self { segment: Segment::replace(files, draft)?, compact_at })
     }

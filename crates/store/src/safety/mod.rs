@@ -24,7 +24,7 @@ use tidelog_core::{BlockNumber, Digest, Slot};
 
 use self::{
     copies::Copies,
-    journal::{Change, Journal, Kept, Loss, State},
+    journal::{Binding, Change, Journal, Kept, Loss, State},
 };
 use crate::{
     Commit, Error, Result, Settings,
@@ -51,7 +51,7 @@ const BATCHES_PER_SEGMENT: usize = 2048;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found {
     /// Every record that was committed to this disk: none, at a validator's first start. The disk
-    /// may still be an old copy, which only peers can tell.
+    /// may still be an old copy, as [`Store::is_copy`](crate::Store::is_copy), peers and the witness may tell.
     Intact(BTreeMap<Vec<u8>, Bytes>),
     /// No genesis record: the disk is new, but the validator is not.
     Empty,
@@ -150,7 +150,12 @@ impl Safety {
             // A kill can come between a block and the journal's word of it.
             let decided = state.newest_block.max(blocks.newest_number().unwrap_or_default());
             self.chunks.compare_footprint(&state.chunks, decided)?;
+            // The first opening of a genesis record is the founding's own, whose folder is then copied.
+            let is_start = state.was_opened || state.loss.is_some();
             let mut state = State { was_opened: true, chunks: self.chunks.footprint(0), ..state };
+            if is_start && state.binding == Binding::Unbound {
+                state.binding = Binding::Bound;
+            }
             if log_length < state.log_length {
                 // The log may have grown after the last commit, as far as the blocks go.
                 let ordered = blocks.newest()?.map(|newest| newest.block.end_slot());
@@ -195,6 +200,10 @@ impl Safety {
         let newest = || blocks.newest().map(|it| it.map_or(BlockNumber(0), |it| it.block.number));
         // A process that ran on has listed how long the log was.
         Ok(has_run || newest()? >= state.newest_block || log_length >= state.log_length)
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.state.read().binding == Binding::Copied
     }
 
     /// The newest block that a commit has made durable.
@@ -244,6 +253,7 @@ impl Safety {
         let newest = commit.blocks.iter().map(|full| full.block.number).max();
         let mut changes: Vec<_> =
             own.chain(records).chain(newest.map(Change::NewestBlock)).collect();
+        changes.extend(commit.binds.then_some(Change::Bind));
         // It is not worth a sync of its own.
         if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));

@@ -68,6 +68,10 @@ impl Disk for StickyDisk {
     fn size(&self, path: &str) -> io::Result<u64> {
         self.disk.size(path)
     }
+    fn identity(&self, path: &str) -> io::Result<tidelog_store::FileId> {
+        self.disk.identity(path)
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         self.disk.list(folder)
     }

@@ -203,8 +203,8 @@ fn such_a_start_keeps_earlier_releases_out_before_it_archives_anything() {
         let has_ended = machine.disk.changes() <= before + changes;
         machine.disk.power_cut();
         let format = machine.disk.read("owner", 8, 4).unwrap()[0];
-        assert!(format == 3 || bucket.files_in("archive/").is_empty(), "write {changes}");
-        if format == 3 || has_ended {
+        assert!(format == 4 || bucket.files_in("archive/").is_empty(), "write {changes}");
+        if format == 4 || has_ended {
             break;
         }
     }
@@ -213,7 +213,7 @@ fn such_a_start_keeps_earlier_releases_out_before_it_archives_anything() {
 #[test]
 fn a_power_cut_that_tears_the_new_version_does_not_leave_it_waiting_for_room() {
     let (machine, history) = filled_by_an_earlier_release();
-    machine.disk.write("owner", 8, &3u32.to_le_bytes()).unwrap();
+    machine.disk.write("owner", 8, &4u32.to_le_bytes()).unwrap();
     let store = start_with_a_budget(&machine, Machine::new(settings()).archive).unwrap();
     assert_goes_on(&store, &history);
 }

@@ -143,15 +143,15 @@ fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.
 #[test]
 fn earlier_releases_refuse_a_folder_that_this_one_has_founded_or_opened() {
-    // Each of them reads this file first, and stops unless it has format 2.
+    // Each of them reads this file first, and stops unless it has format 2 or 3.
     let format = |machine: &Machine| machine.disk.read("owner", 8, 4).unwrap()[0];
-    assert_eq!(format(&Machine::new(Workload::settings())), 3);
+    assert_eq!(format(&Machine::new(Workload::settings())), 4);
 
     let machine = old_machine(0);
     machine.fsck();
     assert_eq!(format(&machine), 2);
     machine.open();
     machine.disk.power_cut();
-    assert_eq!(format(&machine), 3);
+    assert_eq!(format(&machine), 4);
     assert!(machine.fsck().is_clean());
 }

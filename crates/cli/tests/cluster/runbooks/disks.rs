@@ -46,12 +46,16 @@ fn every_disk_is_replaced_in_turn_by_an_empty_one() {
 }
 
 #[test]
-fn a_data_folder_is_copied_to_a_new_disk_and_that_is_all() {
+fn a_data_folder_is_copied_to_a_new_disk_and_goes_on_without_a_recovery() {
     let (mut cluster, mut log) = with_a_log();
-    says(OPERATIONS, "If the old disk can be read, copy the data folder over, and that is all.");
+    says(
+        OPERATIONS,
+        "If the old disk can be read, copy the data folder over, and run `tidelog node --config FILE --moved`",
+    );
     assert!(cluster.terminate(3).success());
     fs::rename(cluster.data(3), cluster.path("old-disk")).unwrap();
     copy(&cluster.path("old-disk"), &cluster.data(3));
+    cluster.say_moved(3);
     start_and_restore(&mut cluster, 3, &log);
 
     cluster.kill(2);

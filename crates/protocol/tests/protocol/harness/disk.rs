@@ -19,6 +19,7 @@ pub struct Contents {
     pub chunks: Vec<Header>,
     pub chunk_losses: u64,
     pub is_full: bool,
+    pub is_copy: bool,
     pub reads_fail: bool,
 }
 
@@ -38,6 +39,7 @@ impl Disk {
                 Write::OwnBatch(header, bytes) => _ = disk.own_batches.insert(header.root, bytes),
                 Write::Retire { root, .. } => _ = disk.own_batches.remove(&root),
                 Write::TakeOverLosses(_) => {}
+                Write::Bind => disk.is_copy = false,
             }
         }
     }
@@ -70,5 +72,9 @@ impl Storage for Disk {
 
     fn has_room_for_chunks(&self) -> bool {
         !self.contents().is_full
+    }
+
+    fn is_copy(&self) -> bool {
+        self.contents().is_copy
     }
 }

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::{
     Offer, Proposal, RecoveryMessage, ViewChangeCertificate, ViewMessage,
 };
 use tidelog_protocol::{
-    Input, Orderer, Ordering, Setup, Summary, Ticket, Tuning, Unreadable, VotingState,
+    Input, Orderer, Ordering, Setup, Summary, Testimony, Ticket, Tuning, Unreadable, VotingState,
 };
 
 use super::disk::Disk;
@@ -26,7 +26,9 @@ pub struct Solo {
 
 fn start(setup: &Setup, now: Duration, disk: &Disk) -> Result<Orderer, Unreadable> {
     let records = disk.contents().records.clone().into_values();
-    Orderer::new(setup, now, records, Box::new(disk.clone()))
+    let mut orderer = Orderer::new(setup, now, records, Box::new(disk.clone()))?;
+    orderer.handle(now, Input::Witness(Testimony::Waived));
+    Ok(orderer)
 }
 
 /// Starts, restarts and time.

@@ -1,0 +1,237 @@
+//! Data folders that are put back or moved, with and without a witness (rules X18 and X19).
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{Cluster, until};
+use crate::storage::{caught_up_log, config};
+
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+/// How a backup comes back.
+#[derive(Clone, Copy, PartialEq)]
+enum Restore {
+    /// As new files.
+    ByCp,
+    /// As the very files that it was taken from, like a snapshot of the device.
+    InPlace,
+}
+
+fn cp(flags: &str, from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg(flags).args([from, to]).status().unwrap().success());
+}
+
+fn replace(folder: &Path, with: &Path) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::rename(with, folder).unwrap();
+}
+
+/// Four validators that vote. With `has_witnesses`, those share the folder `witnesses`.
+fn running(has_witnesses: bool) -> Cluster {
+    let mut cluster = Cluster::created(4);
+    if has_witnesses {
+        fs::create_dir(cluster.path("witnesses")).unwrap();
+        let table = "[witness]\nfolder = '../../witnesses'\n[limits]";
+        ALL.iter().for_each(|node| cluster.edit(&config(*node), "[limits]", table));
+    }
+    cluster.start_all();
+    cluster
+}
+
+fn stop_all(cluster: &mut Cluster) {
+    ALL.into_iter().for_each(|node| assert!(cluster.terminate(node).success()));
+}
+
+/// Saves `text` once through each validator, so that each has promised something new, and stops all.
+fn pay_and_stop(cluster: &mut Cluster, text: &str) -> Vec<String> {
+    let saved = ALL.map(|node| cluster.submit(node, &format!("{text} {node}")));
+    stop_all(cluster);
+    saved.into()
+}
+
+/// Backs up a stopped validator. A start replaces its journal, so a link keeps the old file unchanged.
+fn back_up(cluster: &Cluster, node: usize, how: Restore) -> PathBuf {
+    let (data, backup) = (cluster.data(node), cluster.path(&format!("backup-{node}")));
+    cp("-a", &data, &backup);
+    if how == Restore::InPlace {
+        cp("-lf", &data.join("safety/journal"), &backup.join("safety/journal"));
+    }
+    backup
+}
+
+fn until_recovering(cluster: &Cluster, node: usize) {
+    until("it recovers", || cluster.status(node)["state"] == "recovering");
+}
+
+fn one_is_put_back(has_witnesses: bool, how: Restore) {
+    let mut cluster = running(has_witnesses);
+    let mut log = pay_and_stop(&mut cluster, "before");
+    let backup = back_up(&cluster, 3, how);
+    cluster.start_all();
+    log.extend(pay_and_stop(&mut cluster, "after"));
+    replace(&cluster.data(3), &backup);
+
+    cluster.start(3);
+    match (has_witnesses, how) {
+        // It needs no peer to find out.
+        (true, _) => until_recovering(&cluster, 3),
+        (false, Restore::ByCp) => until("it says so", || cluster.detail(3).contains("--moved")),
+        (false, Restore::InPlace) => {}
+    }
+    (0..3).for_each(|node| cluster.start(node));
+    until("it has recovered", || cluster.logged(3).contains("will vote again"));
+    cluster.until_voting(3);
+
+    // Its folder is bound anew, so that it needs no second recovery.
+    cluster.kill(2);
+    cluster.kill(3);
+    cluster.start(3);
+    log.push(cluster.submit(3, "needs its vote"));
+    assert_eq!(caught_up_log(&cluster, 3), log);
+}
+
+#[test]
+fn one_disk_that_is_put_back_with_cp_recovers() {
+    one_is_put_back(false, Restore::ByCp);
+    one_is_put_back(true, Restore::ByCp);
+}
+
+#[test]
+fn one_disk_that_is_put_back_in_place_recovers() {
+    one_is_put_back(false, Restore::InPlace);
+    one_is_put_back(true, Restore::InPlace);
+}
+
+fn all_are_put_back(has_witnesses: bool, how: Restore) {
+    let mut cluster = running(has_witnesses);
+    let mut log = pay_and_stop(&mut cluster, "before");
+    let backups = ALL.map(|node| back_up(&cluster, node, how));
+    cluster.start_all();
+    log.extend(pay_and_stop(&mut cluster, "after"));
+    for (node, backup) in backups.iter().enumerate() {
+        fs::rename(cluster.data(node), cluster.path(&format!("newest-{node}"))).unwrap();
+        fs::rename(backup, cluster.data(node)).unwrap();
+        cluster.start(node);
+    }
+    ALL.into_iter().for_each(|node| until_recovering(&cluster, node));
+    cluster.refusal(&["submit", "pay mallory", "--timeout", "1"]);
+    assert!(cluster.refusal(&["status"]).contains("When more than f are lost"));
+
+    // The old disks have spoilt nothing for the newest, nor at the witnesses.
+    stop_all(&mut cluster);
+    for node in ALL {
+        replace(&cluster.data(node), &cluster.path(&format!("newest-{node}")));
+    }
+    cluster.start_all();
+    log.push(cluster.submit(0, "goes on"));
+    assert_eq!(caught_up_log(&cluster, 0), log);
+}
+
+#[test]
+fn when_all_disks_are_put_back_with_cp_nothing_is_saved() {
+    all_are_put_back(false, Restore::ByCp);
+    all_are_put_back(true, Restore::ByCp);
+}
+
+#[test]
+fn when_all_disks_are_put_back_in_place_their_witnesses_let_nothing_be_saved() {
+    all_are_put_back(true, Restore::InPlace);
+}
+
+fn assert_goes_on_without_a_recovery(cluster: &mut Cluster, mut log: Vec<String>) {
+    cluster.start_all();
+    log.push(cluster.submit(0, "goes on"));
+    assert_eq!(caught_up_log(cluster, 0), log);
+    assert!(ALL.iter().all(|node| !cluster.logged(*node).contains("will vote again")));
+}
+
+#[test]
+fn when_all_witnesses_are_put_back_nobody_recovers() {
+    let mut cluster = running(true);
+    let mut log = pay_and_stop(&mut cluster, "before");
+    cp("-a", &cluster.path("witnesses"), &cluster.path("backup"));
+    assert_eq!(fs::read_dir(cluster.path("backup")).unwrap().count(), 4);
+    cluster.start_all();
+    log.extend(pay_and_stop(&mut cluster, "after"));
+    replace(&cluster.path("witnesses"), &cluster.path("backup"));
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
+fn move_all(cluster: &Cluster) {
+    for node in ALL {
+        replace(&cluster.data(node), &back_up(cluster, node, Restore::ByCp));
+    }
+}
+
+#[test]
+fn folders_that_were_all_moved_name_the_flag_and_go_on_after_it() {
+    let mut cluster = running(false);
+    let log = pay_and_stop(&mut cluster, "before");
+    move_all(&cluster);
+    ALL.into_iter().for_each(|node| cluster.start(node));
+    for node in ALL {
+        until_recovering(&cluster, node);
+        assert!(cluster.detail(node).contains("tidelog node --config FILE --moved"));
+    }
+    assert!(
+        cluster.refusal(&["node", "--config", &config(0), "--moved"]).contains("another process")
+    );
+    stop_all(&mut cluster);
+    ALL.into_iter().for_each(|node| cluster.say_moved(node));
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
+#[test]
+fn folders_that_were_moved_after_a_clean_stop_need_no_flag_if_they_have_witnesses() {
+    let mut cluster = running(true);
+    let log = pay_and_stop(&mut cluster, "before");
+    move_all(&cluster);
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
+#[test]
+fn a_start_waits_for_its_witness_and_serves_meanwhile_but_a_later_outage_only_raises_the_alarm() {
+    let mut cluster = running(true);
+    let (witnesses, away) = (cluster.path("witnesses"), cluster.path("unmounted"));
+    let mut log = vec![cluster.submit(3, "before")];
+    caught_up_log(&cluster, 3);
+    until("all have written", || fs::read_dir(&witnesses).unwrap().count() >= 4);
+    fs::rename(&witnesses, &away).unwrap();
+    log.push(cluster.submit(3, "during the outage"));
+    until("it says so", || cluster.detail(3).contains("cannot write to its witness"));
+    assert!(cluster.has_metric(3, "tidelog_alarm 1"));
+    assert_eq!(caught_up_log(&cluster, 3), log);
+
+    cluster.kill(3);
+    cluster.start(3);
+    until("it says so", || cluster.detail(3).contains("it waits for its witness"));
+    until("it serves", || {
+        let read = cluster.run(&["read", "--node", "3", "--limit", "1"], b"");
+        String::from_utf8_lossy(&read.stdout).contains(&log[0])
+    });
+    assert_eq!(cluster.status(3)["state"], "starting");
+    fs::rename(&away, &witnesses).unwrap();
+    cluster.until_voting(3);
+    until("the alarm ends", || !cluster.detail(3).contains("witness"));
+}
+
+#[test]
+fn a_founding_on_empty_volumes_names_its_remedy_which_works() {
+    let mut cluster = Cluster::created(4);
+    let founded = |cluster: &Cluster, node| cluster.path(&format!("founded-{node}"));
+    for node in ALL {
+        fs::rename(cluster.data(node), founded(&cluster, node)).unwrap();
+        cluster.start(node);
+    }
+    for node in ALL {
+        until("it says so", || cluster.detail(node).contains("the founding's `data`"));
+    }
+    assert!(cluster.refusal(&["status"]).contains("the `data` folder of its founding"));
+    stop_all(&mut cluster);
+    for node in ALL {
+        fs::remove_dir_all(cluster.data(node)).unwrap();
+        cp("-r", &founded(&cluster, node), &cluster.data(node));
+    }
+    assert_goes_on_without_a_recovery(&mut cluster, Vec::new());
+}

@@ -1,0 +1,133 @@
+//! The `witness` thread: reads the witness once, and then keeps the newest stamp there (rule X18).
+//!
+//! It decides nothing. The orderer judges what was read, and only then hands out stamps to write.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use tidelog_protocol::Testimony;
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{Archive, Store, Witness};
+use tokio::sync::watch;
+
+use crate::Config;
+use crate::status::StatusBoard;
+
+/// How often a new stamp is written, and a failed call repeated.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How soon the first stamp after a start or a quiet time is noticed.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// How often a stamp is written again unchanged, in case the witness has lost it.
+const REFRESH: Duration = Duration::from_secs(60);
+const TOPIC: &str = "witness";
+
+/// The orderer's end of the witness. Dropping this writes the last stamp, and waits for that.
+pub(crate) struct Witnessing {
+    /// `None` while the orderer is to wait.
+    pub testimony: watch::Receiver<Option<Testimony>>,
+    /// Takes each stamp once the journal that it stands for is durable.
+    pub stamps: watch::Sender<Option<WitnessStamp>>,
+    thread: Option<(mpsc::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl Witnessing {
+    /// The witness is the folder that `config` names, or else the archive's `bucket`. With neither, the
+    /// orderer goes ahead at once.
+    pub fn start(
+        config: &Config,
+        bucket: Option<Arc<dyn Archive>>,
+        store: &Arc<Store>,
+        board: Arc<StatusBoard>,
+    ) -> io::Result<Self> {
+        let (owner, key) = (config.store_settings().owner(), config.archive_key());
+        let (witness, archive_of) = match config.file.witness.folder.clone() {
+            Some(folder) => (Some(Witness::in_folder(folder, owner, key)), Weak::new()),
+            None => (bucket.map(|it| Witness::in_archive(it, owner, key)), Arc::downgrade(store)),
+        };
+        // Nothing is written to an archive before it names its owner.
+        let claim = move || {
+            archive_of.upgrade().map_or(Ok(()), |it| it.claim_archive()).map_err(io::Error::other)
+        };
+        let is_waived = witness.is_none() || !config.file.witness.wait;
+        let (testify, testimony) = watch::channel(is_waived.then_some(Testimony::Waived));
+        let (stamps, newest) = watch::channel(None);
+        let Some(witness) = witness else {
+            return Ok(Self { testimony, stamps, thread: None });
+        };
+        let (stop, stopped) = mpsc::channel();
+        let keeper = Keeper { witness, board, stopped };
+        let thread = thread::Builder::new().name("witness".into()).spawn(move || {
+            if let Some(stamp) = keeper.repeat("read", || keeper.witness.read()) {
+                testify.send_replace(Some(Testimony::Read(stamp)));
+                if keeper.repeat("write to", &claim).is_some() {
+                    keeper.keep(newest);
+                }
+            }
+        })?;
+        Ok(Self { testimony, stamps, thread: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Witnessing {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.thread.take() {
+            drop(stop);
+            // A thread that panicked has said so already.
+            let _ = thread.join();
+        }
+    }
+}
+
+struct Keeper {
+    witness: Witness,
+    board: Arc<StatusBoard>,
+    stopped: mpsc::Receiver<()>,
+}
+
+impl Keeper {
+    /// Tries `call` until it succeeds, or the validator stops.
+    fn repeat<T>(&self, action: &str, call: impl Fn() -> io::Result<T>) -> Option<T> {
+        loop {
+            let outcome = self.report(action, call());
+            if outcome.is_some() || self.stops_within(INTERVAL) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Writes the `newest` stamp whenever it has changed, and once more when the validator stops.
+    fn keep(&self, newest: watch::Receiver<Option<WitnessStamp>>) {
+        let (mut written, mut is_last) = (None, false);
+        loop {
+            let (began, stamp, mut pause) = (Instant::now(), *newest.borrow(), LOOK_EVERY);
+            let is_there =
+                |it| written.is_some_and(|(last, at)| last == it && began - at < REFRESH);
+            if let Some(stamp) = stamp.filter(|it| !is_there(*it)) {
+                written =
+                    self.report("write to", self.witness.write(&stamp)).map(|()| (stamp, began));
+                pause = INTERVAL.saturating_sub(began.elapsed());
+            }
+            if is_last {
+                return;
+            }
+            is_last = self.stops_within(pause);
+        }
+    }
+
+    fn stops_within(&self, time: Duration) -> bool {
+        self.stopped.recv_timeout(time) != Err(RecvTimeoutError::Timeout)
+    }
+
+    /// Has the status show a failure until the next success, and logs the beginning and the end of that.
+    fn report<T>(&self, action: &str, outcome: io::Result<T>) -> Option<T> {
+        let warning = outcome.is_err().then(|| format!("it cannot {action} its witness"));
+        match (&outcome, self.board.set_warning(TOPIC, warning)) {
+            (Err(error), false) => tracing::warn!("cannot {action} the witness: {error}"),
+            (Ok(_), true) => tracing::info!("the witness works again"),
+            _ => {}
+        }
+        outcome.ok()
+    }
+}

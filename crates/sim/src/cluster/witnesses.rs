@@ -1,0 +1,53 @@
+//! What can happen to a validator's [witness](crate::Shape::has_witnesses), and to a folder that is moved.
+
+use std::sync::Arc;
+
+use tidelog_node::ordering::note_moved;
+use tidelog_store::{FolderArchive, MemoryDisk};
+
+use super::Cluster;
+use crate::world::OffDisk;
+
+impl Cluster {
+    fn off_disk(&mut self, of: u16) -> &mut OffDisk {
+        self.host_mut(of).off_disk.as_mut().expect("the shape has witnesses")
+    }
+
+    /// The bucket that is a validator's witness, to copy or to damage.
+    pub fn witness(&mut self, of: u16) -> &MemoryDisk {
+        &self.off_disk(of).bucket
+    }
+
+    /// Puts another bucket in the place of a validator's witness.
+    pub fn replace_witness(&mut self, of: u16, bucket: MemoryDisk) -> &mut Self {
+        self.off_disk(of).bucket = Arc::new(bucket);
+        self
+    }
+
+    /// Begins or ends an outage of a validator's witness.
+    pub fn set_witness_reachable(&mut self, of: u16, is_reachable: bool) -> &mut Self {
+        self.off_disk(of).is_reachable = is_reachable;
+        self
+    }
+
+    /// Has a validator's later starts go ahead without waiting for its witness.
+    pub fn waive_witness(&mut self, of: u16) -> &mut Self {
+        self.off_disk(of).is_awaited = false;
+        self
+    }
+
+    /// Kills a validator, and copies its folder to another disk. Nothing is lost by that.
+    pub fn move_folder(&mut self, id: u16) -> &mut Self {
+        let host = self.kill(id).host_mut(id);
+        host.disk = Arc::new(host.disk.copy());
+        self
+    }
+
+    /// Kills a validator, and runs `tidelog node --moved` on its folder.
+    pub fn say_moved(&mut self, id: u16) -> &mut Self {
+        let (disk, id) = (self.kill(id).host(id).disk.clone(), self.host(id).id);
+        let archive = Arc::new(FolderArchive::new(disk.clone()));
+        note_moved(disk, archive, self.world.shape.settings(id)).expect("its disk works");
+        self
+    }
+}

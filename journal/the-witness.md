@@ -1,0 +1,45 @@
+# The witness, and folders that are copies
+
+## The problem
+
+An independent review put validators' folders back with `cp`. With two of four, one position got two receipts. With all four, saved data was gone and no alarm was raised.
+Rule K2 asks peers for the validator's newest stamp, and peers that were put back too, or that lie, know nothing. The runbook said to delete the journal of a backup, but a note is no protection.
+
+## The options
+
+| option | why not, or why |
+| --- | --- |
+| Recover at every start. | A recovery needs n − f others. Any restart beside f dead validators would wait for ever, and so would a restart of all. |
+| Wait for more peers' stamps. | A vote goes only to a leader, who may lie. No number of other peers knows of it. |
+| Write to a place off the disk before each vote. | It is exact, but puts a bucket's round trip and its outages on the path of every block. |
+| **Write there once a second (X18).** | A vote waits for nothing. The last second stays uncovered. |
+| **Tell a copy from its original (X19).** | It needs no set-up, and covers the commonest mistake. A snapshot of the device escapes it. |
+
+We built the last two. [guarantees.md](../docs/guarantees.md#what-no-protocol-can-do) lists what remains.
+
+## Decisions
+
+**The journal names its own file.** It is replaced at every start and compaction, so a binding in a second file could not change together with it, and a power cut between the two would
+make a validator a copy of itself. The draft is created first, its identity is written into it, and the rename keeps that. A copy is rewritten at its start like any journal, so it carries a flag that says that it is one.
+
+**The time of birth comes before the inode number.** A file system may hand a deleted file's number to the next file, which after `rm` and `cp` can be the copy. The device's number is left out, since a remount can change it.
+
+**A copy records no recovery until it has its horizon.** K3 has every other recovery recorded first. But all validators may be moved on one day, and more than f recorded recoveries end the cluster.
+Nothing is lost by this, since the folder stays a copy. A stamp that shows it to be old is recorded at once, and `--moved` does not undo that.
+
+**Only the disk's very last stamp vouches for a copy.** The design let any true stamp do so. But take a backup while the witness is out of reach, and put it back with `cp`: the witness's stamp is true and not ahead, so the copy
+would vote at once, where with no witness it would have recovered. A witness would have made things worse. The price is that a folder which is copied after a crash under load needs `--moved` or a recovery.
+`a_witness_does_not_vouch_for_a_copy_that_was_made_during_its_outage` shows the case.
+
+**Every orderer waits for word of its witness,** even if that word is that there is none. A driver that forgets it then does not vote, which is the safe way to fail. The orderer hands out stamps to write
+only after it has judged what was read, so no driver can overwrite the evidence.
+
+**An unchanged stamp is written once a minute,** and not each second as designed, since buckets charge by the request.
+
+## What went wrong
+
+The first test of a waived wait put all four disks back and then let the witnesses answer one by one. The log forked: the first validator to hear its witness recovered from the three that had not yet.
+That is what `wait = false` risks, and the documents name it.
+
+Creating the draft early moved every later write of the store's fault tests by one, and one of them then failed for an older reason. A put to a folder archive that failed after its rename left an object that could be read
+but was not durable. The next put now syncs that folder first.
