@@ -74,9 +74,9 @@ impl From<DropReason> for core::DropReason {
 impl From<CarryEvent> for CarryResponse {
     fn from(event: CarryEvent) -> Self {
         let event = match event {
-            CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes }) => {
+            CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes, block }) => {
                 let interval_us = interval.as_micros().try_into().unwrap_or(u32::MAX);
-                Event::Advice(Advice { interval_us, bytes, count, largest_bytes })
+                Event::Advice(Advice { interval_us, bytes, count, largest_bytes, block: block.0 })
             }
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
@@ -95,9 +95,10 @@ impl CarryResponse {
     /// What this claims to tell. It is not verified.
     pub fn event(self, counting: &core::Counting) -> Result<CarryEvent, Malformed> {
         Ok(match present(self.event, "event")? {
-            Event::Advice(Advice { interval_us, bytes, count, largest_bytes }) => {
+            Event::Advice(Advice { interval_us, bytes, count, largest_bytes, block }) => {
                 let interval = Duration::from_micros(interval_us.into());
-                CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes })
+                let block = core::BlockNumber(block);
+                CarryEvent::Advice(core::Advice { interval, bytes, count, largest_bytes, block })
             }
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),

@@ -1,5 +1,5 @@
 //! The calls with which a payer reads its chain (rules X9 and U7). Each asks one validator once, and verifies
-//! the answer. They need the right to submit or to read, and no validator has to keep up with the log for them.
+//! the answer. No validator has to keep up with the log for them.
 
 use std::time::Duration;
 
@@ -69,6 +69,7 @@ impl Chains {
     }
 
     /// The same with the batch, which the validator rebuilds from its peers' chunks if it does not have it.
+    /// This needs the right to read.
     pub async fn batch(&self, validator: ValidatorId, slot: Slot) -> Result<JudgedBatch, Error> {
         let (mut stub, request) =
             (self.stub(validator)?, BatchRequest { slot: slot.0, body: true });

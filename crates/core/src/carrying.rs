@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Digest, OrderProof};
+use crate::{BlockNumber, Digest, OrderProof};
 
 /// News of one stream of signed batches. A batch is named by its [`digest`](crate::PayerHeader::digest).
 ///
@@ -33,6 +33,8 @@ pub struct Advice {
     pub count: u32,
     /// A batch with more bytes than this is dropped.
     pub largest_bytes: u32,
+    /// The validator's newest block, which tells slow ordering from a slow lane.
+    pub block: BlockNumber,
 }
 
 /// Why a validator has dropped a signed batch. It may be a lie, so the batch can still be ordered.

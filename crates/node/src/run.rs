@@ -11,11 +11,12 @@ use std::fmt::Display;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
-use tidelog_core::{Payers, Thresholds, Verifier};
+use tidelog_core::{Thresholds, Verifier};
 use tidelog_net::{Inbox, Mesh};
 use tidelog_protocol::{Ordering, Setup};
 use tidelog_store::{Disk, FolderDisk, Found, Store};
@@ -210,8 +211,7 @@ async fn serve(
         hand_over(mesh.clone(), &setup(config));
     }
 
-    let payers = &committee.rules().payers;
-    let long_lived = LongLived { store, board, mesh, reading, witnessing, port, clients, payers };
+    let long_lived = LongLived { store, board, mesh, reading, witnessing, port, clients };
     let (mut inbox, epoch) = (inboxes.ordering, committee.charter().epoch);
     loop {
         let setup = setup(config);
@@ -229,7 +229,8 @@ async fn serve(
         if let Some(wrap) = &hooks.ordering {
             orderer = wrap(orderer, &setup);
         }
-        let incarnation = running.ordering.insert(long_lived.begin(orderer, epoch, inbox)?);
+        let incarnation =
+            running.ordering.insert(long_lived.begin(orderer, setup.verifier, epoch, inbox)?);
         let failure;
         (failure, inbox) = incarnation.ended().await.ok_or(Error::Crashed)?;
         found = long_lived.reopen(failure, &mut inbox).await?;
@@ -273,28 +274,30 @@ struct LongLived<'a> {
     witnessing: &'a Witnessing,
     port: Arc<Port>,
     clients: &'a Handle,
-    payers: &'a Payers,
 }
 
 impl LongLived<'_> {
     fn begin(
         &self,
         orderer: Box<dyn Ordering>,
+        verifier: Arc<dyn Verifier>,
         epoch: u64,
         peers: Inbox,
     ) -> io::Result<Incarnation> {
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
+        let is_cut_over = Arc::new(AtomicBool::new(orderer.summary().is_cut_over));
         let (store, board) = (self.store.clone(), self.board.clone());
         let on_its_own_threads = self.clients.enter();
         self.port.attach(Backend {
             inputs,
             events,
             ordered,
+            is_cut_over: is_cut_over.clone(),
+            verifier,
             log: self.reading.reader(),
             store: store.clone(),
-            payers: self.payers.clone(),
         });
         drop(on_its_own_threads);
         let outlet = Outlet {
@@ -303,6 +306,7 @@ impl LongLived<'_> {
             reading: self.reading.inlet(),
             port,
             ordered: on_ordered,
+            is_cut_over,
             quota_use: board.quota_use.clone(),
             stamps: self.witnessing.stamps.clone(),
         };

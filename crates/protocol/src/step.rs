@@ -9,6 +9,7 @@ use tidelog_core::{
     Slot, ValidatorId, ValidatorSet,
 };
 
+use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::wire::{Message, WitnessStamp};
 
 /// The ordering half of a validator, as its driver sees it. Time is any steadily rising duration.
@@ -93,6 +94,12 @@ pub enum Input {
         /// Up to 2 MB in all, counting [`Batch::LENGTH_BYTES`] for each.
         transactions: Vec<Bytes>,
     },
+    /// A client wants a signed batch carried, after those that came before on this stream (rule X6).
+    Carry(StreamId, Box<CheckedBatch>),
+    /// Asks how that stream should send.
+    Advise(StreamId),
+    /// That stream has ended, so its batches that are not sealed are dropped without a word.
+    HangUp(StreamId),
     /// A reader wants to know a slot that lies after all that is saved by now (rule O6).
     Barrier {
         /// Comes back in [`Event::BarrierPassed`] or [`Event::Refused`].
@@ -217,6 +224,8 @@ pub enum Event {
     },
     /// f + 1 order acks are in for an own batch, or for a slot named by [`Input::Prove`].
     Saved(OrderProof),
+    /// News for a stream of signed batches. The events that name an own batch's root are never about those.
+    Carried(StreamId, CarryNews),
     /// A barrier has its slot.
     BarrierPassed {
         /// Which one.
@@ -275,6 +284,8 @@ pub struct Summary {
     pub first_needed_block: BlockNumber,
     /// The length of the log that ends with its newest block.
     pub ordered: Slot,
+    /// Whether no later block can hold an unsigned payment that counts (rule X17).
+    pub is_cut_over: bool,
     /// It may have lost chunks below this slot, which retrieving gives back (rule S7). While it
     /// does not know how far the loss reaches, this is beyond `ordered`.
     pub restore_to: Slot,

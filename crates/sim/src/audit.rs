@@ -143,7 +143,10 @@ impl Audit {
                 assert!(slot >= outcome.floor, "no stale reads: {outcome:?} passed at slot {slot}");
                 outcome.saved = Some(Position { slot, index: 0 });
             }
-            Event::Sealed(..) | Event::Certified { .. } | Event::Ordered { .. } => {}
+            Event::Carried(..)
+            | Event::Sealed(..)
+            | Event::Certified { .. }
+            | Event::Ordered { .. } => {}
         }
     }
 

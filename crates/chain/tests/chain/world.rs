@@ -31,7 +31,13 @@ pub struct World {
 
 impl World {
     pub fn new() -> Self {
-        let advice = Advice { interval: TICK, bytes: 100_000, count: 3, largest_bytes: 8_000_000 };
+        let advice = Advice {
+            interval: TICK,
+            bytes: 100_000,
+            count: 3,
+            largest_bytes: 8_000_000,
+            block: Default::default(),
+        };
         Self {
             now: seconds(1),
             log: Log::new(),

@@ -13,11 +13,13 @@
 //! leave before those are durable (rule K1). When a commit fails both end, and what they held in
 //! memory is dropped.
 
+mod chains;
 mod commit;
 mod driver;
 mod outlet;
 mod stored;
 
+pub use chains::{MissingBlock, find_counted, list_chain};
 pub(crate) use driver::{Environment, Incarnation, begin};
 pub(crate) use outlet::Outlet;
 pub use stored::{create, note_moved, open, stage};

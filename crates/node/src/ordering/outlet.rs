@@ -1,6 +1,7 @@
 //! Where a step's messages and events go.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use tidelog_core::Slot;
@@ -26,6 +27,8 @@ pub(crate) struct Outlet {
     pub ordered: watch::Sender<Slot>,
     /// Has the witness's thread write this stamp next.
     pub stamps: watch::Sender<Option<WitnessStamp>>,
+    /// Tells it that unsigned payments have ceased to count (rule X17).
+    pub is_cut_over: Arc<AtomicBool>,
 }
 
 impl Outlet {
@@ -48,6 +51,7 @@ impl Outlet {
                 match event {
                     Event::Block(block) => {
                         self.quota_use.on_ordered(Instant::now(), &block.headers);
+                        self.is_cut_over.fetch_or(block.block.accounts_root.is_some(), Relaxed);
                         self.ordered.send_modify(|it| *it = block.block.end_slot().max(*it));
                         self.reading.block(block);
                     }

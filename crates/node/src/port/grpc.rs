@@ -10,7 +10,10 @@ use axum::routing::post;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tidelog_api::tidelog_server::SERVICE_NAME;
-use tidelog_api::{DESCRIPTORS, HeadRequest, ReadRequest, Receipt, ReceiptRequest, StatusRequest};
+use tidelog_api::{
+    BatchRequest, ChainPage, ChainRequest, DESCRIPTORS, HeadRequest, ReadRequest, Receipt,
+    ReceiptRequest, StatusRequest,
+};
 use tidelog_core::{Position, Slot};
 use tidelog_listener::grpc::{self, SMALL_REQUEST_BYTES, encode, respond_encoded, respond_with};
 use tokio::sync::mpsc;
@@ -19,6 +22,7 @@ use tonic::service::Routes;
 use tonic_health::ServingStatus;
 
 use super::Right;
+use super::carrying;
 use super::head::head;
 use super::permit::Permit;
 use super::position_receipt;
@@ -58,6 +62,9 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("GetHead"), post(get_head))
         .route(&method("Read"), post(read))
         .route(&method("GetReceipt"), post(get_receipt))
+        .route(&method("Carry"), post(carry))
+        .route(&method("GetChain"), post(get_chain))
+        .route(&method("GetBatch"), post(get_batch))
         .route(&method("GetStatus"), post(get_status))
         .route(&method("GetOverview"), post(get_overview))
         .route(&method("{*other}"), post(async || Failed(Rejection::Method)))
@@ -101,6 +108,43 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
         Some(room) => room.hand_over(encode(&answer)),
         None => encode(&answer),
     })))
+}
+
+async fn carry(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?.require(Right::Submit)?.for_paying();
+    let requests = permit.messages(request.into_body());
+    let (answers, mut receiver) = mpsc::channel(ANSWERS);
+    tokio::spawn(carrying::serve(shared.services()?, permit, requests, answers));
+    Ok(grpc::respond(stream::poll_fn(move |context| receiver.poll_recv(context))))
+}
+
+async fn get_chain(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?.for_paying();
+    let asked: ChainRequest = only_message(request, &permit).await?;
+    let query = asked.try_into().map_err(Rejection::from)?;
+    let page = carrying::chain(&shared.services()?, &permit, query).await?;
+    Ok(respond_with(ChainPage::from(page)))
+}
+
+async fn get_batch(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let mut permit = Permit::of(request.extensions())?.for_paying();
+    let asked: BatchRequest = only_message(request, &permit).await?;
+    if asked.body {
+        permit = permit.require(Right::Read)?;
+    }
+    let mut bill = permit.bill();
+    bill.admit().await;
+    let (answer, room) = carrying::batch(&*shared.services()?, &permit, asked).await?;
+    let Some(room) = room else { return Ok(respond_with(answer)) };
+    let answer = room.hand_over(encode(&answer));
+    bill.add(answer.len());
+    Ok(respond_encoded(bill.pace(answer, permit.answers()).map(Ok::<_, Rejection>)))
 }
 
 async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {

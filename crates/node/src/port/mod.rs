@@ -3,6 +3,7 @@
 //! ```text
 //! listener ──▶ grpc, http ──┬─▶ session ──▶ submissions ──▶ the orderer
 //!                           │       └─────▶ receipts ─────▶ batch_cache
+//!                           ├─▶ carrying ─────────────────▶ the orderer, the blocks
 //!                           └─▶ read_stream ──────────────▶ the retrieved log
 //!                                   └─────▶ order_proofs ─▶ order_acks ─▶ the orderer
 //! ```
@@ -14,8 +15,10 @@
 
 mod access;
 mod batch_cache;
+mod carrying;
 mod config;
 mod error;
+mod events;
 mod grpc;
 mod head;
 mod http;

@@ -4,11 +4,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Extensions;
 use parking_lot::Mutex;
 use tidelog_api::Window;
+use tidelog_core::{Advice, PayerHeader};
 use tidelog_listener::{Budget, Charge, Messages, Role};
 use tidelog_net::RateLimiter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -23,6 +25,11 @@ use crate::reading::{Payer, Share};
 /// for each run of them.
 const UNANSWERED: usize = 2_000_000;
 
+/// The memory for one client's signed batches that are not yet dispersed, with their chunks.
+const CARRIED_BYTES: usize = 64 << 20;
+/// How many pages of chains may be read from the disk for one client at a time.
+const LISTINGS: usize = 2;
+
 /// What the port keeps for each client.
 pub struct Client {
     id: u64,
@@ -30,8 +37,11 @@ pub struct Client {
     unanswered: Arc<Semaphore>,
     receipt_reserve: Arc<Budget>,
     submit_rate: RateLimiter,
-    read_rate: Mutex<Arc<ReadRate>>,
-    turn: tokio::sync::Mutex<()>,
+    carried: Arc<Budget>,
+    listings: Arc<Budget>,
+    /// Like `turn`, one for what it reads as a payer and one for all else, by [`Purpose`].
+    read_rate: Mutex<[Arc<ReadRate>; 2]>,
+    turn: [tokio::sync::Mutex<()>; 2],
     archive_turn: tokio::sync::Mutex<()>,
     /// Apart from `read_share`, so that the receipt of a retry does not wait for the client's reads.
     submit_share: Share,
@@ -48,6 +58,8 @@ impl Client {
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             receipt_reserve: Budget::new(shares * RESERVE_BYTES),
             submit_rate: RateLimiter::new(BURST),
+            carried: Budget::new(shares * CARRIED_BYTES),
+            listings: Budget::new(shares * LISTINGS),
             read_rate: Mutex::default(),
             turn: Default::default(),
             archive_turn: Default::default(),
@@ -60,8 +72,8 @@ impl Client {
         self.entry.lock().clone()
     }
 
-    fn bill(&self) -> Bill {
-        Bill::new(self.read_rate.lock().clone(), self.entry().read_bytes_per_s)
+    fn bill(&self, purpose: Purpose) -> Bill {
+        Bill::new(self.read_rate.lock()[purpose as usize].clone(), self.entry().read_bytes_per_s)
     }
 }
 
@@ -72,7 +84,7 @@ impl Role for Client {
         if keeps_rights {
             if new.read_bytes_per_s != self.entry().read_bytes_per_s {
                 // Its debts are times at the old rate.
-                *self.read_rate.lock() = Arc::default();
+                *self.read_rate.lock() = Default::default();
             }
             *self.entry.lock() = new;
         }
@@ -80,14 +92,22 @@ impl Role for Client {
     }
 }
 
+/// A gateway pays and reads for its payees as one client. Its payees must not hold up its payments, so it has
+/// separate queues and rates for the two.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Other,
+    Paying,
+}
+
 /// Shows that a request was admitted, and gives access to the budgets of its client.
 #[derive(Clone)]
-pub struct Permit(tidelog_listener::Permit<Client>);
+pub struct Permit(tidelog_listener::Permit<Client>, Purpose);
 
 impl Permit {
     /// The permit that a request was given when it arrived, or why it has none.
     pub fn of(request: &Extensions) -> Result<Self, Rejection> {
-        Ok(Self(tidelog_listener::Permit::of(request)?))
+        Ok(Self(tidelog_listener::Permit::of(request)?, Purpose::Other))
     }
 
     /// The same permit, if its client has `right`.
@@ -98,6 +118,12 @@ impl Permit {
         }
         let verb = if right == Right::Submit { "submit" } else { "read" };
         Err(Rejection::Forbidden(format!("client \"{name}\" has no right to {verb}")))
+    }
+
+    /// The same permit, charged to what its client has for paying if that may submit.
+    pub fn for_paying(self) -> Self {
+        let may_pay = self.0.role().entry().rights.contains(&Right::Submit);
+        Self(self.0, if may_pay { Purpose::Paying } else { Purpose::Other })
     }
 
     /// Names its client to the orderer, which gives each a share of the pending queue.
@@ -126,16 +152,63 @@ impl Permit {
         ReceiptRoom::take(self.answers(), &self.0.role().receipt_reserve, bytes).await
     }
 
+    /// The same for any large answer. Only one that is for paying may take the reserve.
+    pub async fn answer_room(&self, bytes: usize) -> ReceiptRoom {
+        match self.1 {
+            Purpose::Paying => self.receipt_room(bytes).await,
+            Purpose::Other => ReceiptRoom::Shared(self.answers().charge(bytes).await),
+        }
+    }
+
+    /// Waits for the memory of a signed batch. One that needs none, as a takeover does, never waits.
+    pub async fn room_to_carry(&self, bytes: usize) -> Charge {
+        let carried = &self.0.role().carried;
+        if bytes == 0 { carried.overdraw(0) } else { carried.charge(bytes).await }
+    }
+
+    /// Waits until the client's rates of submission allow the batch of `header`, and charges it.
+    pub async fn pay_to_carry(&self, header: &PayerHeader) {
+        if let Some(cost) =
+            self.cost(header.count, header.length as usize).filter(|it| !it.is_zero())
+        {
+            let rate = &self.0.role().submit_rate;
+            rate.spend(Duration::ZERO).await;
+            rate.overdraw(cost);
+        }
+    }
+
+    /// No more of `advice` than the client's rates allow in its interval, or in half a burst.
+    pub fn narrow_advice(&self, advice: Advice) -> Advice {
+        let (entry, seconds) =
+            (self.0.role().entry(), advice.interval.max(BURST / 2).as_secs_f64());
+        let most =
+            |rate: Option<u64>| rate.map_or(u32::MAX, |it| (it as f64 * seconds).ceil() as u32);
+        Advice {
+            bytes: advice.bytes.min(most(entry.submit_bytes_per_s)),
+            count: advice.count.min(most(entry.submit_transactions_per_s)),
+            ..advice
+        }
+    }
+
+    /// Hold this while a chain is read from the disk.
+    pub async fn turn_to_list(&self) -> Charge {
+        self.0.role().listings.charge(1).await
+    }
+
+    /// For how long `count` transactions of `bytes` use up the client's rates, if it has any.
+    fn cost(&self, count: u32, bytes: usize) -> Option<Duration> {
+        let entry = self.0.role().entry();
+        let for_bytes = entry.submit_bytes_per_s.map(|rate| time_for(bytes, rate));
+        for_bytes.max(entry.submit_transactions_per_s.map(|rate| time_for(count as usize, rate)))
+    }
+
     /// Room for `count` transactions of `bytes` in all, until they are answered.
     pub fn room(&self, count: u32, bytes: usize) -> Result<OwnedSemaphorePermit, Rejection> {
         let Client { unanswered, submit_rate, .. } = self.0.role();
         let over = |what| Rejection::from(self.0.busy(what));
         let room = unanswered.clone().try_acquire_many_owned(count);
         let room = room.map_err(|_| over("has too many transactions waiting"))?;
-        let entry = self.0.role().entry();
-        let for_bytes = entry.submit_bytes_per_s.map(|rate| time_for(bytes, rate));
-        let for_count = entry.submit_transactions_per_s.map(|rate| time_for(count as usize, rate));
-        if for_bytes.max(for_count).is_some_and(|cost| !submit_rate.try_spend(cost)) {
+        if self.cost(count, bytes).is_some_and(|cost| !submit_rate.try_spend(cost)) {
             return Err(over("is above its rate of submission"));
         }
         Ok(room)
@@ -145,7 +218,7 @@ impl Permit {
     /// is not held back, since that would leave a client in doubt of what is saved. Its next request is.
     pub fn charge_proof(&self, right: Right, bytes: usize) {
         let (client, entry) = (self.0.role(), self.0.role().entry());
-        let read_rate = client.read_rate.lock().clone();
+        let read_rate = client.read_rate.lock()[self.1 as usize].clone();
         let (limiter, rate) = match right {
             Right::Submit => (&client.submit_rate, entry.submit_bytes_per_s),
             Right::Read => (&read_rate.sent, entry.read_bytes_per_s),
@@ -169,7 +242,7 @@ impl Permit {
     /// Hold this while queueing for something that all clients share. Each client then has one place
     /// in that queue, however many requests it makes.
     pub async fn turn(&self) -> tokio::sync::MutexGuard<'_, ()> {
-        self.0.role().turn.lock().await
+        self.0.role().turn[self.1 as usize].lock().await
     }
 
     /// The same for the archive. That may hang, and the client's other requests should not wait for it.
@@ -187,16 +260,19 @@ impl Permit {
         Payer { share, bytes_per_s }
     }
 
+    /// The same by the purpose of this permit.
+    pub fn own_payer(&self) -> Payer<'_> {
+        self.payer(if self.1 == Purpose::Paying { Right::Submit } else { Right::Read })
+    }
+
     /// An empty bill for an answer that counts against the client's rate of reading.
     pub fn bill(&self) -> Bill {
-        self.0.role().bill()
+        self.0.role().bill(self.1)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     fn reading_at(bytes_per_s: u64) -> Client {
@@ -207,9 +283,9 @@ mod tests {
     #[tokio::test]
     async fn a_higher_rate_does_not_turn_earlier_waste_into_a_long_wait() {
         let client = reading_at(20_000);
-        client.bill().add(44_000_000);
+        client.bill(Purpose::Other).add(44_000_000);
         assert!(client.update(&reading_at(20_000_000)));
-        let (bill, budget) = (client.bill(), Budget::new(1));
+        let (bill, budget) = (client.bill(Purpose::Other), Budget::new(1));
         assert!(tokio::time::timeout(Duration::from_secs(60), bill.room(&budget, 1)).await.is_ok());
     }
 }

@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tidelog_api::RETRY_ADVICE;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Payment, Slot};
+use tidelog_core::{Envelope, MAX_TRANSACTION_BYTES, Payment, Slot};
 use tidelog_listener::{Denial, problem};
 use tonic::Code;
 
@@ -50,6 +50,23 @@ impl Rejection {
         }
     }
 
+    /// Whether `transaction` is no payment that only a signed batch could make (rule X17).
+    pub fn check_unsigned(transaction: &Bytes, is_cut_over: bool) -> Result<(), Self> {
+        let what = match transaction.clone() {
+            it if Envelope::parse(it.clone()).is_some() => {
+                "an envelope pays only in a signed batch"
+            }
+            it if is_cut_over && Payment::parse(it.clone()).is_some() => {
+                "unsigned payments no longer count in this log"
+            }
+            _ => return Ok(()),
+        };
+        Err(Self::Invalid(format!(
+            "{what}, so it was not submitted; pay through a gateway that has your payer's key \
+             (`tidelog gateway --payer-key FILE`)"
+        )))
+    }
+
     /// Whether `transaction` cannot be a payment's copy that comes too early, if it gets the slot `next`
     /// or a later one. The retry cache would answer its payer with that copy (rule E4).
     pub fn check_start(transaction: &Bytes, next: Slot) -> Result<(), Self> {
@@ -93,6 +110,12 @@ impl From<Denial> for Rejection {
             Denial::Misframed => Self::Misframed,
             Denial::Unavailable(why) => Self::Unavailable(why),
         }
+    }
+}
+
+impl From<tidelog_api::Malformed> for Rejection {
+    fn from(error: tidelog_api::Malformed) -> Self {
+        Self::Invalid(error.to_string())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Opens the port, and connects it to the validator behind it.
 
+use super::carrying::Streams;
 use super::config::PortConfig;
 use super::error::PortError;
 use super::member_metrics::OverviewSource;
@@ -12,13 +13,14 @@ use super::shared::{Services, Shared};
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use super::{access, grpc, http};
+use super::{access, events, grpc, http};
 use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use tidelog_core::{Payers, Quota, Slot};
+use std::sync::atomic::AtomicBool;
+use tidelog_core::{Quota, Slot, Verifier};
 use tidelog_listener::{AccessList, Listener};
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
@@ -33,12 +35,14 @@ pub struct Backend {
     pub events: mpsc::UnboundedReceiver<Event>,
     /// How many slots are ordered here, from the first moment on.
     pub ordered: watch::Receiver<Slot>,
+    /// Whether unsigned payments have ceased to count, as far as the log is ordered here (rule X17).
+    pub is_cut_over: Arc<AtomicBool>,
+    /// The committee, and who may pay.
+    pub verifier: Arc<dyn Verifier>,
     /// The retrieved log.
     pub log: Reader,
     /// For the blocks, and the validator's own recent batches.
     pub store: Arc<Store>,
-    /// Who may pay, for the names in a read.
-    pub payers: Payers,
 }
 
 /// The open port. Dropping it closes every connection.
@@ -107,21 +111,32 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, ordered, log, store, payers } = backend;
+        let Backend { inputs, events, ordered, is_cut_over, verifier, log, store } = backend;
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone()));
         let order = OrderProofs { store: store.clone(), acks: acks.clone() };
+        let streams = Arc::new(Streams::new(inputs.clone()));
+        let (for_submissions, its_events) = mpsc::unbounded_channel();
+        tokio::spawn(events::route(events, acks, streams.clone(), for_submissions));
         let submissions = Submissions::start(
             inputs,
-            events,
+            its_events,
             store,
             receipts.clone(),
-            acks,
             self.shared.metrics.clone(),
             self.shared.status.clone(),
         );
         let topics = TopicIndexes::new(log.clone(), self.shared.metrics.clone());
-        *self.shared.services.write() =
-            Some(Arc::new(Services { submissions, ordered, receipts, log, order, topics, payers }));
+        *self.shared.services.write() = Some(Arc::new(Services {
+            submissions,
+            streams,
+            verifier,
+            is_cut_over,
+            ordered,
+            receipts,
+            log,
+            order,
+            topics,
+        }));
     }
 }

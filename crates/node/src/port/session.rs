@@ -114,9 +114,16 @@ impl Session {
         let mut transactions = request
             .transactions
             .into_iter()
-            .map(|it| (Rejection::check_start(&it, next_slot), it))
+            .map(|it| {
+                (
+                    self.services
+                        .check_plain(&it)
+                        .and_then(|()| Rejection::check_start(&it, next_slot)),
+                    it,
+                )
+            })
             .peekable();
-        // Payments that come too early get groups of their own, so that no other is refused with them.
+        // Payments that are refused get groups of their own, so that no other is refused with them.
         while let Some((start, head)) = transactions.next() {
             let (mut bytes, mut group) = (head.len(), vec![head]);
             while group.len() < most_transactions

@@ -1,5 +1,6 @@
 //! What the handlers of all requests share.
 
+use super::carrying::Streams;
 use super::member_metrics::OverviewSource;
 use super::metrics::{Metrics, StatusSource};
 use super::order_proofs::OrderProofs;
@@ -9,22 +10,34 @@ use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
 use crate::reading::Reader;
+use bytes::Bytes;
 use parking_lot::RwLock;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidelog_api::State;
-use tidelog_core::{Payers, Quota, Slot};
+use tidelog_core::{Quota, Slot, Verifier};
 use tokio::sync::watch;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
 pub struct Services {
     pub submissions: Submissions,
+    pub streams: Arc<Streams>,
+    pub verifier: Arc<dyn Verifier>,
+    /// Whether unsigned payments have ceased to count (rule X17).
+    pub is_cut_over: Arc<AtomicBool>,
     /// How many slots are ordered here. Whatever is submitted from now on gets a later one.
     pub ordered: watch::Receiver<Slot>,
     pub receipts: Arc<Receipts>,
     pub log: Reader,
     pub order: OrderProofs,
     pub topics: TopicIndexes,
-    pub payers: Payers,
+}
+
+impl Services {
+    /// Whether `transaction` may be submitted as plain bytes: nobody should take its receipt for a payment's.
+    pub fn check_plain(&self, transaction: &Bytes) -> Result<(), Rejection> {
+        Rejection::check_unsigned(transaction, self.is_cut_over.load(Relaxed))
+    }
 }
 
 /// What all connections share.

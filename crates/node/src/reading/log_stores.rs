@@ -397,10 +397,6 @@ impl Storage for LogStores {
         self.store.log().download_end().map_or(wanted, |end| end.min(wanted))
     }
 
-    fn is_vote_only(&self) -> bool {
-        self.vote_only
-    }
-
     fn root(&self, slots: Slot) -> Option<Digest> {
         or_later(self.store.log().root(slots))
     }

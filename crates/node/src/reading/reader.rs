@@ -244,19 +244,25 @@ impl Reader {
     /// The entry at an ordered `slot`. A validator that only votes fetches that one slot from its peers,
     /// and does not keep it (rule S8). Any other waits until it is retrieved.
     pub async fn entry(&self, slot: Slot, payer: Payer<'_>) -> Result<Entry, Stopped> {
-        let (mut news, mut retrieved) = (self.0.news.subscribe(), self.retrieved());
+        if !self.0.stores.is_vote_only() {
+            self.retrieved().wait_for(|end| *end > slot).await.map_err(|_| Stopped)?;
+        }
+        self.fetch(slot, payer).await
+    }
+
+    /// The entry at an ordered `slot`. If the download has not come that far, the slot is rebuilt from the peers'
+    /// chunks ahead of it, and not kept (rule U7).
+    pub async fn fetch(&self, slot: Slot, payer: Payer<'_>) -> Result<Entry, Stopped> {
+        let mut news = self.0.news.subscribe();
         loop {
-            if let Some(entry) = self.read(slot, 1, payer).await?.into_iter().next() {
+            let read = self.read(slot, 1, payer).await?.into_iter().next();
+            if let Some(entry) =
+                read.or_else(|| self.in_memory(slot, payer.share.ask(slot).as_deref()))
+            {
                 return Ok(entry);
             }
-            if !self.0.stores.is_vote_only() {
-                retrieved.wait_for(|end| *end > slot).await.map_err(|_| Stopped)?;
-            } else if let Some(entry) = self.in_memory(slot, payer.share.ask(slot).as_deref()) {
-                return Ok(entry);
-            } else {
-                self.recall(slot..slot.next(), payer).await?;
-                let _ = tokio::time::timeout(REPEAT, news.changed()).await;
-            }
+            self.recall(slot..slot.next(), payer).await?;
+            let _ = tokio::time::timeout(REPEAT, news.changed()).await;
         }
     }
 

@@ -149,7 +149,7 @@ impl Dispersing {
             return false;
         }
         let Some(certificate) = self.rounds.certificate(cx) else { return false };
-        if certificate.header.length > 0 {
+        if certificate.header.length > 0 && certificate.header.part.is_none() {
             cx.emit(Event::Certified { root: certificate.header.root });
         }
         (self.certificate, self.encoding) = (Some(certificate), None);

@@ -3,26 +3,31 @@
 //!
 //! A sealed batch stays here until a block gives it a slot. If the lane's ordered tip passes it
 //! without that, it is void, and its bytes are sealed again.
+//!
+//! Of a payer's signed batch it keeps only the header (rule X6). The bytes are its gateway's to send again,
+//! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
-    Batch, BatchId, BlockNumber, Digest, Encoding, FullBlock, Generation, Header, Pages, Quota,
-    Slot, Tip, ValidatorId,
+    Batch, BatchId, BlockNumber, Digest, DropReason, Encoding, FullBlock, Generation, Header,
+    Pages, Quota, Slot, Tip, ValidatorId,
 };
 
+use super::carried::CarriedQueue;
 use super::disperser::Disperser;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
+use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
-use crate::env::Env;
 use crate::step::{Event, Storage, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
 
 pub(crate) struct Owner {
     pub pending: PendingQueue,
+    pub carried: CarriedQueue,
     pub disperser: Disperser,
     unordered: BTreeMap<BatchId, Sealed>,
     /// The highest generation that this validator is known to have opened.
@@ -35,26 +40,53 @@ pub(crate) struct Owner {
 
 struct Sealed {
     signed: SignedHeader,
-    batch: Batch,
-    barrier: Option<Barrier>,
+    origin: Origin,
     /// It is known to be in no block up to this one.
     searched: BlockNumber,
     /// The first head in which its lane's ordered tip had reached or passed it without ordering it.
     passed: Option<BlockNumber>,
 }
 
+enum Origin {
+    /// The owner has made the batch, and has its bytes on disk.
+    Own { batch: Batch, barrier: Option<Barrier> },
+    /// A payer has. After a restart nobody waits for it.
+    Carried(Option<Sending>),
+}
+
+impl Origin {
+    /// That of a batch that was sealed before a restart, or `None` if its bytes are damaged.
+    fn reload(header: &Header, storage: &dyn Storage) -> Result<Option<Self>, Unreadable> {
+        if header.payer().is_some() {
+            return Ok(Some(Self::Carried(None)));
+        }
+        let bytes = (header.length > 0).then(|| storage.own_batch(&header.root));
+        let batch = bytes.unwrap_or(Ok(Some(Bytes::new())))?.and_then(Batch::parse);
+        Ok(batch.map(|batch| Self::Own { batch, barrier: None }))
+    }
+}
+
+/// Who waits for a signed batch.
+struct Sending {
+    stream: StreamId,
+    digest: Digest,
+    is_dispersed: bool,
+}
+
 impl Sealed {
+    fn is_own(&self) -> bool {
+        matches!(self.origin, Origin::Own { .. })
+    }
+
     fn is_void(&self) -> bool {
         self.passed.is_some_and(|passed| self.searched >= passed)
     }
 }
 
-/// What [`Owner::launch_next`] did.
+/// What the owner did with a turn.
 pub(crate) enum Launch {
     /// It sealed a batch, and began to disperse it.
     Sealed(Header),
-    /// It began to disperse an opening, or a batch from before a restart.
-    Resumed(Header),
     /// It dropped a void batch with nothing in it.
     Dropped,
 }
@@ -74,12 +106,8 @@ impl Owner {
                 Record::Generation(stored) => generation = stored,
                 Record::OwnBatch(signed, searched) => {
                     let header = signed.header;
-                    let bytes = (header.length > 0).then(|| storage.own_batch(&header.root));
-                    if let Some(batch) =
-                        bytes.unwrap_or(Ok(Some(Bytes::new())))?.and_then(Batch::parse)
-                    {
-                        let sealed =
-                            Sealed { signed, batch, barrier: None, searched, passed: None };
+                    if let Some(origin) = Origin::reload(&header, storage)? {
+                        let sealed = Sealed { signed, origin, searched, passed: None };
                         unordered.insert(header.id(), sealed);
                     } else {
                         tracing::warn!(height = %header.height, "an accepted batch is damaged");
@@ -94,6 +122,7 @@ impl Owner {
         let tip = sealed.into_iter().chain([head.tips[cx.me().index()]]).max_by_key(Tip::id);
         let mut owner = Self {
             pending: PendingQueue::default(),
+            carried: CarriedQueue::default(),
             disperser: Disperser::new(head.fences.clone()),
             unordered,
             generation,
@@ -207,11 +236,21 @@ impl Owner {
         if self.unordered.get(&header.id()).is_none_or(|it| it.signed.header != *header) {
             return false;
         }
-        let barrier = self.unordered.remove(&header.id()).and_then(|sealed| sealed.barrier);
         cx.delete(Key::OwnBatch(header.id()));
+        match self.unordered.remove(&header.id()).map(|sealed| sealed.origin) {
+            Some(Origin::Own { barrier, .. }) => self.settle_own(cx, slot, header, barrier),
+            Some(Origin::Carried(Some(Sending { stream, digest, .. }))) => {
+                cx.emit(Event::Carried(stream, CarryNews::Ordered(digest, slot)))
+            }
+            Some(Origin::Carried(None)) | None => {}
+        }
+        true
+    }
+
+    fn settle_own(&self, cx: &mut Context, slot: Slot, header: &Header, barrier: Option<Barrier>) {
         let root = header.root;
         if header.length > 0 {
-            if self.unordered.values().all(|other| other.signed.header.root != root) {
+            if !self.unordered.values().any(|it| it.is_own() && it.signed.header.root == root) {
                 cx.write(Write::Retire { root, slot });
             }
             cx.emit(Event::Ordered { root, slot });
@@ -219,7 +258,6 @@ impl Owner {
         if let Some(Barrier { ticket, .. }) = barrier {
             cx.emit(Event::BarrierPassed { ticket, slot });
         }
-        true
     }
 
     /// Notes which batches the lane's ordered tip has passed in a new `head`, once that is settled.
@@ -242,59 +280,125 @@ impl Owner {
         in_doubt.map(|sealed| (sealed.signed.header, sealed.searched))
     }
 
-    /// Starts on the lane's next batch, if there is one and the quota allows it. `limit` is given
-    /// the bytes that wait, and says how many of them to seal, or `None` for not yet. If
-    /// `blocks_wanted`, it seals a batch even if that is empty.
-    pub fn launch_next(
+    /// Drops the signed batches that are void, with all that waits behind them. Sealing one again could
+    /// block the lane, since it cannot be split.
+    pub fn drop_void_carried(&mut self, cx: &mut Context) {
+        for (id, sealed) in self.unordered.extract_if(.., |_, it| it.is_void() && !it.is_own()) {
+            cx.delete(Key::OwnBatch(id));
+            if let Origin::Carried(Some(Sending { stream, digest, .. })) = sealed.origin {
+                cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, DropReason::Void)));
+                self.carried.drop_rest(cx, stream);
+            }
+        }
+    }
+
+    /// A quorum has been sent its chunks of a batch. If that is a signed one, its client is told once.
+    pub fn on_dispersed(&mut self, cx: &mut Context, id: BatchId) {
+        if let Some(Sealed { origin: Origin::Carried(Some(it)), .. }) = self.unordered.get_mut(&id)
+            && !std::mem::replace(&mut it.is_dispersed, true)
+        {
+            cx.emit(Event::Carried(it.stream, CarryNews::Dispersed(it.digest)));
+        }
+    }
+
+    /// Whether it has a batch of its own to seal. If `blocks_wanted`, an empty one will do.
+    pub fn has_own_to_seal(&self, blocks_wanted: bool) -> bool {
+        !self.pending.is_empty()
+            || self.first_void().is_some()
+            || (blocks_wanted && !self.has_unordered())
+    }
+
+    fn first_void(&self) -> Option<&Header> {
+        let void = self.unordered.values().find(|it| it.is_void() && it.is_own());
+        void.map(|sealed| &sealed.signed.header)
+    }
+
+    /// Starts on what must come before any new batch: one that was sealed before a restart, or the
+    /// opening of a generation if there is a use for that.
+    pub fn resume(
         &mut self,
         cx: &mut Context,
         head: &FullBlock,
         blocks_wanted: bool,
-        limit: impl FnOnce(&mut Env, usize) -> Option<usize>,
-    ) -> Option<Launch> {
+    ) -> Option<Header> {
         if let Some(header) = self.relaunch(cx) {
-            return Some(Launch::Resumed(header));
+            return Some(header);
         }
-        let void = self.unordered.iter().find(|(_, it)| it.is_void()).map(|(id, _)| *id);
         // The batches of an abandoned generation become void only once a higher one is ordered.
-        let needs_batch = if self.has_unordered() { self.tip.is_none() } else { blocks_wanted };
-        if self.pending.is_empty() && void.is_none() && !needs_batch {
-            return None;
-        }
-        let Some(parent) = self.tip else {
-            return self.open_generation(cx, head).map(Launch::Resumed);
+        let is_of_use = || {
+            self.has_unordered()
+                || self.has_own_to_seal(blocks_wanted)
+                || self.carried.streams().next().is_some()
         };
+        (self.tip.is_none() && is_of_use()).then(|| self.open_generation(cx, head))?
+    }
+
+    /// The end of the lane, and how many bytes the quota lets the next batch have, if it allows one.
+    fn room(&self, cx: &Context) -> Option<(Tip, usize)> {
         let quota = cx.env.own_quota();
-        let used: usize = self.live().map(|sealed| sealed.batch.bytes().len()).sum();
+        let unordered = || self.live().map(|sealed| sealed.signed.header);
+        let used: usize = unordered().map(|header| header.length as usize).sum();
         let room = (quota.unordered_bytes as usize).saturating_sub(used).min(quota.largest_batch());
-        let least =
-            void.map_or(self.pending.least_bytes(), |id| self.unordered[&id].batch.bytes().len());
-        let unordered = self.live().map(|sealed| sealed.signed.header);
-        if is_backlog_full(unordered, quota, cx.thresholds()) || least > room {
-            return None;
-        }
-        let limit = limit(&mut cx.env, self.pending.bytes())?;
-        let contents = match void.and_then(|id| self.unordered.remove(&id)) {
-            Some(Sealed { signed, batch, barrier, .. }) => {
+        Some((self.tip?, room)).filter(|_| !is_backlog_full(unordered(), quota, cx.thresholds()))
+    }
+
+    /// Seals a void batch again, or else up to `limit` of the bytes that wait, if the quota allows it.
+    pub fn seal_own(&mut self, cx: &mut Context, head: &FullBlock, limit: usize) -> Option<Launch> {
+        let void = self.first_void().copied();
+        let least = void.map_or(self.pending.least_bytes(), |header| header.length as usize);
+        let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
+        let contents = match void.and_then(|header| self.unordered.remove(&header.id())) {
+            Some(Sealed { signed, origin: Origin::Own { batch, barrier }, .. }) => {
                 cx.delete(Key::OwnBatch(signed.header.id()));
                 if batch.count() == 0 && barrier.is_none() {
                     return Some(Launch::Dropped);
                 }
                 Contents { batch, barrier, tickets: Vec::new() }
             }
-            None => self.pending.take(room.min(limit)),
+            _ => self.pending.take(room.min(limit)),
         };
-        let nonce = contents.barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
-        let encoding = Encoding::of(cx.thresholds(), contents.batch.bytes());
-        let header = Header::after(&parent, &contents.batch, encoding.commitment(), nonce);
-        self.seal(cx, head, header, encoding, contents);
+        let Contents { batch, tickets, barrier } = contents;
+        let nonce = barrier.map_or_else(|| Digest(cx.env.rng.random()), |it| it.nonce);
+        let encoding = Encoding::of(cx.thresholds(), batch.bytes());
+        let header = Header::after(&parent, &batch, encoding.commitment(), nonce);
+        if header.length > 0 {
+            cx.write(Write::OwnBatch(header, batch.bytes().clone()));
+        }
+        if header.length > 0 || barrier.is_some() {
+            cx.emit(Event::Sealed(header, batch.clone(), Pages::coded(&batch, &encoding).into()));
+        }
+        for (ticket, first_index) in tickets {
+            cx.emit(Event::Accepted { ticket, root: header.root, first_index });
+        }
+        let coded = (batch.bytes().clone(), encoding);
+        self.seal(cx, head, header, coded, Origin::Own { batch, barrier });
         Some(Launch::Sealed(header))
     }
 
-    /// Disperses again the next batch that was sealed before a restart.
+    /// Seals the next signed batch of `stream` as it is, if the quota allows it.
+    pub fn seal_carried(
+        &mut self,
+        cx: &mut Context,
+        head: &FullBlock,
+        stream: StreamId,
+    ) -> Option<Launch> {
+        let (parent, room) = self.room(cx)?;
+        let CheckedBatch { header, digest, batch, encoding } = self.carried.take(stream, room)?;
+        let header = Header::carrying(&parent, &header, Digest(cx.env.rng.random()));
+        let origin = Origin::Carried(Some(Sending { stream, digest, is_dispersed: false }));
+        self.seal(cx, head, header, (batch.bytes().clone(), encoding), origin);
+        Some(Launch::Sealed(header))
+    }
+
+    /// Disperses again the next batch that was sealed before a restart. A signed one may never get its
+    /// certificate without that, and only an opening gets past it.
     fn relaunch(&mut self, cx: &mut Context) -> Option<Header> {
         let sealed = self.live().find(|it| it.signed.header.id() > self.launched)?;
-        let (signed, bytes) = (sealed.signed, sealed.batch.bytes().clone());
+        let Origin::Own { batch, .. } = &sealed.origin else {
+            self.leave_generation(cx, self.generation);
+            return None;
+        };
+        let (signed, bytes) = (sealed.signed, batch.bytes().clone());
         self.disperser.launch(cx, signed, bytes, None);
         self.launched = signed.header.id();
         Some(signed.header)
@@ -306,7 +410,8 @@ impl Owner {
         self.generation = Generation(last.0.checked_add(1)?);
         cx.promise(&Record::Generation(self.generation));
         let header = Header::opening(cx.me(), self.generation);
-        self.seal(cx, head, header, Encoding::of(cx.thresholds(), &[]), Contents::default());
+        let coded = (Bytes::new(), Encoding::of(cx.thresholds(), &[]));
+        self.seal(cx, head, header, coded, Origin::Own { batch: Batch::default(), barrier: None });
         Some(header)
     }
 
@@ -315,25 +420,14 @@ impl Owner {
         cx: &mut Context,
         head: &FullBlock,
         header: Header,
-        encoding: Encoding,
-        contents: Contents,
+        (bytes, encoding): (Bytes, Encoding),
+        origin: Origin,
     ) {
         assert!(header.id() > self.launched, "an owner signs one header for each height (rule L1)");
-        let Contents { batch, tickets, barrier } = contents;
         let (signed, searched) = (SignedHeader::new(header, &*cx.signer), head.block.number);
         cx.promise(&Record::OwnBatch(signed, searched));
-        if header.length > 0 {
-            cx.write(Write::OwnBatch(header, batch.bytes().clone()));
-        }
-        if header.length > 0 || barrier.is_some() {
-            cx.emit(Event::Sealed(header, batch.clone(), Pages::coded(&batch, &encoding).into()));
-        }
-        for (ticket, first_index) in tickets {
-            cx.emit(Event::Accepted { ticket, root: header.root, first_index });
-        }
-        self.disperser.launch(cx, signed, batch.bytes().clone(), Some(encoding));
-        self.unordered
-            .insert(header.id(), Sealed { signed, batch, barrier, searched, passed: None });
+        self.disperser.launch(cx, signed, bytes, Some(encoding));
+        self.unordered.insert(header.id(), Sealed { signed, origin, searched, passed: None });
         self.tip = Some(header.tip());
         self.launched = header.id();
     }

@@ -41,7 +41,6 @@ pub(super) struct Barrier {
 }
 
 /// What goes into one batch.
-#[derive(Default)]
 pub(super) struct Contents {
     pub batch: Batch,
     /// Each new submission, with the index of its first transaction.

@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidelog_core::{
-    BatchId, BlockNumber, FingerprintedChunk, Header, HeaderPart, Height, Quota, Statement,
-    Thresholds, Tip, Vote, chunk_size,
+    Batch, BatchId, BlockNumber, FingerprintedChunk, Header, HeaderPart, Height,
+    MAX_TRANSACTION_BYTES, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
 };
 
 use crate::context::Context;
@@ -46,6 +46,15 @@ pub(super) fn is_backlog_full(
         || batches >= seconds * batches_per_s(quota, thresholds)
         || transactions >= seconds * quota.transactions_per_s
         || bytes >= seconds * quota.bytes_per_s
+}
+
+/// The most bytes and transactions that a signed batch may have in a lane with this `quota` (rule X6). Voters would
+/// hold the lane up after a larger one. Any lane takes a batch of one transaction.
+pub(crate) fn largest_carried(quota: Quota) -> (u32, u64) {
+    let seconds = ORDERED_BURST.as_secs();
+    let bytes =
+        (seconds * quota.bytes_per_s).max((Batch::LENGTH_BYTES + MAX_TRANSACTION_BYTES) as u64);
+    (bytes.min(quota.largest_batch() as u64) as u32, seconds * quota.transactions_per_s)
 }
 
 pub(super) struct Voter {

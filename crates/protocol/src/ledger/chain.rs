@@ -344,8 +344,14 @@ impl Ledger {
             };
             assembly.map_err(ask).ok()
         });
-        let blocks =
-            assembled.map(|block| vec![block]).or_else(|| self.fast_forward.as_mut()?.drive(cx));
+        // Without the list of payers it would take every signed batch for stale (rule X1).
+        let can_count = |block: &FullBlock| {
+            !cx.rules().payers.is_empty() || block.headers.iter().all(|it| it.payer().is_none())
+        };
+        let blocks = assembled
+            .filter(can_count)
+            .map(|block| vec![block])
+            .or_else(|| self.fast_forward.as_mut()?.drive(cx));
         let new = blocks.into_iter().flatten().filter(|it| it.block.number >= next);
         let blocks: Vec<_> = new.map(Arc::new).collect();
         blocks.iter().for_each(|block| self.apply(cx, block));

@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, FullBlock, Signer, ValidatorId, ValidatorSet, Verifier, codec};
+use tidelog_core::{
+    BlockNumber, DropReason, FullBlock, Signer, ValidatorId, ValidatorSet, Verifier, codec,
+};
 
 use super::catch_up::{ask_for_lost_head, catch_up};
 use super::own_lane::OwnLane;
 use super::views::Views;
 use crate::agreement::Agreement;
 use crate::backoff::Backoff;
+use crate::carry::{CarryNews, CheckedBatch, StreamId};
 use crate::context::Context;
 use crate::dispersal::{Lanes, Owner};
 use crate::ledger::Ledger;
@@ -201,13 +204,28 @@ impl Orderer {
         }
     }
 
+    /// Whether this validator takes anything for its lane.
+    fn is_taking(&self) -> bool {
+        // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
+        self.recovery.knows_the_order(&self.cx, self.head())
+            || self.recovery.state(self.head()) == VotingState::Checking
+    }
+
     /// Has `queue` take a submission or barrier, if this validator takes any.
     fn admit(&mut self, ticket: Ticket, queue: impl FnOnce(&mut Self) -> Result<(), Refusal>) {
-        // Checking usually takes one round trip, and what is queued meanwhile is not lost by it.
-        let ready = self.recovery.knows_the_order(&self.cx, self.head())
-            || self.recovery.state(self.head()) == VotingState::Checking;
-        if let Err(why) = if ready { queue(self) } else { Err(Refusal::Recovering) } {
+        if let Err(why) = if self.is_taking() { queue(self) } else { Err(Refusal::Recovering) } {
             self.cx.emit(Event::Refused { ticket, why });
+        }
+    }
+
+    fn carry(&mut self, stream: StreamId, checked: CheckedBatch) {
+        let digest = checked.digest;
+        let queued = match self.is_taking() {
+            true => self.owner.carried.add(&self.cx, stream, checked),
+            false => Err(DropReason::Unavailable),
+        };
+        if let Err(why) = queued {
+            self.cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, why)));
         }
     }
 
@@ -328,6 +346,9 @@ impl Ordering for Orderer {
                 let room = it.policy.queue_bytes(&it.cx.env);
                 it.owner.pending.submit(now, ticket, client, session, transactions, room)
             }),
+            Input::Carry(stream, checked) => self.carry(stream, *checked),
+            Input::Advise(stream) => self.own_lane().advise(stream),
+            Input::HangUp(stream) => self.owner.carried.hang_up(stream),
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))
             }
@@ -371,6 +392,7 @@ impl Ordering for Orderer {
             block: self.head(),
             first_needed_block: self.head().minus(env.window()).next(),
             ordered: head.block.end_slot(),
+            is_cut_over: head.block.accounts_root.is_some() || env.rules.protocol.is_signed_only(),
             restore_to: self.recovery.restore_to(&self.ledger),
             chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),

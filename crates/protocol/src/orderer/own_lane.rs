@@ -1,14 +1,15 @@
-//! The own lane, at the pace that the policy sets (rules D1 to D5).
+//! The own lane, at the pace that the policy sets (rules D1 to D5 and X6).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
+use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
 
+use crate::carry::{CarryNews, StreamId};
 use crate::context::Context;
-use crate::dispersal::{Disperser, Launch, Owner};
+use crate::dispersal::{Disperser, Launch, Owner, largest_carried};
 use crate::ledger::Ledger;
-use crate::policy::{Policy, Votes};
+use crate::policy::{Policy, Turn, Votes};
 use crate::step::{Event, Refusal};
 
 /// How many skipped blocks one poll searches for own batches, and how soon the search goes on.
@@ -60,33 +61,62 @@ impl OwnLane<'_> {
     pub fn drive(&mut self, blocks_wanted: bool) {
         self.search_skipped_blocks();
         self.ask_for_slots();
+        self.owner.drop_void_carried(self.cx);
         self.send_offers();
-        while self.policy.has_room(&self.owner.disperser) {
-            let Self { cx, policy, owner, ledger } = self;
-            let limit = |env: &mut _, queued| policy.batch_to_seal(env, queued);
-            let Some(launch) = owner.launch_next(cx, ledger.head(), blocks_wanted, limit) else {
-                break;
-            };
-            if let Launch::Sealed(header) = &launch {
-                policy.on_sealed(&cx.env, header);
-            }
-            if let Launch::Sealed(header) | Launch::Resumed(header) = &launch {
-                policy.on_launched(&mut cx.env, &owner.disperser, header);
-            }
+        while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {
             self.send_offers();
         }
         self.shed();
     }
 
-    fn send_offers(&mut self) {
-        let Self { cx, policy, owner: Owner { disperser, .. }, .. } = self;
-        for id in policy.overdue_batches(&mut cx.env, disperser) {
-            let silent = disperser.ask_again(cx, id);
-            policy.on_silent(&cx.env, disperser, id, &silent);
+    /// Starts on the lane's next batch. False if there is none, or it must wait.
+    fn launch(&mut self, blocks_wanted: bool) -> bool {
+        let Self { cx, policy, owner, ledger } = self;
+        if let Some(header) = owner.resume(cx, ledger.head(), blocks_wanted) {
+            policy.on_launched(&mut cx.env, &owner.disperser, &header);
+            return true;
         }
-        while let Some(offer) = policy.next_offer(&mut cx.env, disperser) {
-            let bytes = disperser.offer(cx, offer.id, offer.to);
+        let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
+        let Some(turn) = policy.next_turn(&mut cx.env, own, owner.carried.streams()) else {
+            return false;
+        };
+        let launch = match turn {
+            Turn::Own { limit } => owner.seal_own(cx, ledger.head(), limit),
+            Turn::Carried(stream) => owner.seal_carried(cx, ledger.head(), stream),
+        };
+        if let Some(Launch::Sealed(header)) = &launch {
+            policy.on_sealed(&cx.env, turn, header);
+            policy.on_launched(&mut cx.env, &owner.disperser, header);
+        }
+        launch.is_some()
+    }
+
+    /// Tells `stream` how to send.
+    pub fn advise(&mut self, stream: StreamId) {
+        let (largest_bytes, largest_count) = largest_carried(self.cx.env.own_quota());
+        let (bytes, count) = self.policy.advised_size(&self.cx.env);
+        let advice = Advice {
+            interval: self.policy.advised_interval(&self.cx.env, stream),
+            bytes: bytes.min(largest_bytes as usize) as u32,
+            count: count.min(largest_count) as u32,
+            largest_bytes,
+            block: self.ledger.head().block.number,
+        };
+        self.cx.emit(Event::Carried(stream, CarryNews::Advice(advice)));
+    }
+
+    fn send_offers(&mut self) {
+        let Self { cx, policy, owner, .. } = self;
+        for id in policy.overdue_batches(&mut cx.env, &owner.disperser) {
+            let silent = owner.disperser.ask_again(cx, id);
+            policy.on_silent(&cx.env, &owner.disperser, id, &silent);
+        }
+        while let Some(offer) = policy.next_offer(&mut cx.env, &owner.disperser) {
+            let bytes = owner.disperser.offer(cx, offer.id, offer.to);
             policy.on_offered(&mut cx.env, offer, bytes);
+            if policy.has_offered_to_quorum(&cx.env, offer.id) {
+                owner.on_dispersed(cx, offer.id);
+            }
         }
     }
 

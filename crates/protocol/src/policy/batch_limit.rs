@@ -45,6 +45,14 @@ impl BatchLimit {
         uplink_takes(env, uplink).min(self.quota_takes(env)).min(self.voters_take)
     }
 
+    /// The same in bytes and in transactions, for a payer that makes the batch itself (rule X6).
+    pub fn advised(&self, env: &Env, uplink: &RateLimiter) -> (usize, u64) {
+        let quota = env.own_quota();
+        let allowed = |per_s: u64| (per_s as f64 * quota_seconds(env)).ceil() as u64;
+        let bytes = uplink_takes(env, uplink).min(self.voters_take);
+        (bytes.min(allowed(quota.bytes_per_s) as usize), allowed(quota.transactions_per_s))
+    }
+
     /// How many submitted bytes may wait for a batch: about half a second's worth.
     pub fn queue_bytes(&self, env: &Env, uplink: &RateLimiter) -> usize {
         (2 * uplink_takes(env, uplink).min(self.quota_takes(env))).min(4 * self.voters_take)
@@ -65,9 +73,7 @@ impl BatchLimit {
         let (quota, (bytes, transactions)) = (env.own_quota(), self.submitted);
         let each = if transactions > 0.0 { bytes / transactions } else { f64::INFINITY };
         let rate = (each * quota.transactions_per_s as f64).min(quota.bytes_per_s as f64);
-        let batches_per_s = batches_per_s(quota, env.thresholds) as f64;
-        let seconds = batch_time(env).as_secs_f64().max(1.0 / batches_per_s);
-        (rate * seconds).ceil() as usize
+        (rate * quota_seconds(env)).ceil() as usize
     }
 
     /// Learns from a batch that has just been certified.
@@ -83,6 +89,12 @@ impl BatchLimit {
         let least = SMALL_CHUNK_BYTES * env.thresholds.k;
         self.voters_take = self.voters_take.max(least).min(LARGEST_BATCH_BYTES);
     }
+}
+
+/// For how long one batch may use up the lane's quota.
+fn quota_seconds(env: &Env) -> f64 {
+    let batches_per_s = batches_per_s(env.own_quota(), env.thresholds) as f64;
+    batch_time(env).as_secs_f64().max(1.0 / batches_per_s)
 }
 
 /// The largest batch of which the uplink carries a quorum's chunks in time.

@@ -5,6 +5,9 @@
 //! quota. A heavy or full batch goes sooner, since there the bytes outweigh the fixed cost. When
 //! round trips grow or the order falls behind, all lanes slow down, since more batches would only
 //! add to the work that is late.
+//!
+//! A signed batch has waited at its gateway already, so it is sealed on arrival while the lane keeps to
+//! the pace of heavy batches on average (rule X6). Each busy sender may be one batch ahead of that.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -20,7 +23,10 @@ pub(super) struct BatchTimer {
     configured: Option<Duration>,
     busy_until: Vec<Duration>,
     busy_lanes: u32,
+    /// When the validator last sealed a batch of its own.
     sealed_at: Option<Duration>,
+    /// By how many batches the lane was ahead of its pace, and when.
+    ahead: (f64, Duration),
     /// When each unordered batch was sealed. The lane's quota bounds them.
     unordered: VecDeque<(BatchId, Duration)>,
     quota: QuotaLimiter,
@@ -34,6 +40,7 @@ impl BatchTimer {
             busy_until: vec![env.now + BUSY; env.thresholds.n],
             busy_lanes: env.thresholds.n as u32,
             sealed_at: None,
+            ahead: (0.0, env.now),
             unordered: VecDeque::new(),
             quota: QuotaLimiter::new(env.own_quota(), env.thresholds, QUOTA_SHARE, QUOTA_BURST),
         }
@@ -49,33 +56,61 @@ impl BatchTimer {
         self.busy_lanes = busy.max(self.busy_lanes * 7 / 8);
     }
 
-    pub fn on_sealed(&mut self, env: &Env, header: &Header) {
+    pub fn on_sealed(&mut self, env: &Env, links: &Links, header: &Header) {
+        let (ahead, since) = self.ahead;
+        let earned = (env.now - since).div_duration_f64(self.pace(env, links));
+        self.ahead = ((ahead - earned).max(0.0) + 1.0, env.now);
         self.unordered.push_back((header.id(), env.now));
-        self.sealed_at = Some(env.now);
+        if header.payer().is_none() {
+            self.sealed_at = Some(env.now);
+        }
         self.quota.spend(env.now, header);
     }
 
     /// Whether to seal now, with `queued` bytes waiting of which a batch takes up to `full`.
     pub fn is_due(&self, env: &mut Env, links: &Links, queued: usize, full: usize) -> bool {
-        // Batches in flight are spread over the round trip, or they would bunch and leave a gap.
         // The uplink's rate spreads the full ones.
-        let spread = if queued < full { links.quorum_round_trip() * 2 / 5 } else { Duration::ZERO };
+        let spread = if queued < full { spread(links) } else { Duration::ZERO };
         let interval = self.interval(env, links, queued, full).max(spread);
         let paced = self.sealed_at.map_or(Duration::ZERO, |last| last + interval);
         env.reached(paced.max(self.quota.ready_at()))
     }
 
+    /// Whether to seal a signed batch now, while so many `senders` are busy.
+    pub fn may_carry(&self, env: &mut Env, links: &Links, senders: u32) -> bool {
+        let (ahead, since) = self.ahead;
+        let paced = since + self.pace(env, links).mul_f64((ahead - f64::from(senders)).max(0.0));
+        env.reached(paced.max(self.quota.ready_at()))
+    }
+
+    /// The time from one batch of a lane to the next, if its senders keep it busy.
+    pub fn shared_interval(&self, env: &Env, links: &Links) -> Duration {
+        self.pace(env, links).max(quota_interval(env))
+    }
+
+    /// The interval for a sender that has `one_in` so many of the lane's batches. One that is alone goes no faster
+    /// than the validator would.
+    pub fn advised(&self, env: &Env, links: &Links, one_in: u32) -> Duration {
+        let alone = self.slowed(env, links, self.usual()).max(spread(links));
+        alone.max(self.shared_interval(env, links) * one_in)
+    }
+
     /// How long a submission may wait before it is better off at another validator (rule D5).
     pub fn longest_wait(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
         // A lane with one batch a second would otherwise refuse what came just after the last.
-        let quota_interval =
-            1.0 / (QUOTA_SHARE * batches_per_s(env.own_quota(), env.thresholds) as f64);
-        LONGEST_WAIT.max(Duration::from_secs_f64(quota_interval))
-            + self.interval(env, links, queued, full)
+        LONGEST_WAIT.max(quota_interval(env)) + self.interval(env, links, queued, full)
+    }
+
+    fn usual(&self) -> Duration {
+        self.configured.unwrap_or(EACH_LANE * self.busy_lanes)
+    }
+
+    fn pace(&self, env: &Env, links: &Links) -> Duration {
+        self.slowed(env, links, self.usual() / 3).max(spread(links) / 2).max(SHORTEST_PACE)
     }
 
     fn interval(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
-        let (usual, k) = (self.configured.unwrap_or(EACH_LANE * self.busy_lanes), env.thresholds.k);
+        let (usual, k) = (self.usual(), env.thresholds.k);
         let by_size = if queued >= HEAVY_BATCH_BYTES.max(HEAVY_CHUNK_BYTES * k).min(full) {
             usual / 3
         } else if queued < TINY_CHUNK_BYTES * k && self.busy_lanes > MANY_LANES {
@@ -83,10 +118,25 @@ impl BatchTimer {
         } else {
             usual
         };
+        self.slowed(env, links, by_size)
+    }
+
+    /// What becomes of `interval` when round trips are long or the order is late.
+    fn slowed(&self, env: &Env, links: &Links, interval: Duration) -> Duration {
         let waited =
             self.unordered.front().map_or(Duration::ZERO, |(_, sealed_at)| env.now - *sealed_at);
         let congestion = links.quorum_round_trip().div_duration_f64(LONGEST_ROUND_TRIP).max(1.0);
-        (by_size.mul_f64(congestion) + waited.saturating_sub(ORDERED_WITHIN))
-            .min(LONGEST_INTERVAL.max(usual))
+        (interval.mul_f64(congestion) + waited.saturating_sub(ORDERED_WITHIN))
+            .min(LONGEST_INTERVAL.max(self.usual()))
     }
+}
+
+/// Batches in flight are spread over the round trip, or they would bunch and leave a gap.
+fn spread(links: &Links) -> Duration {
+    links.quorum_round_trip() * 2 / 5
+}
+
+fn quota_interval(env: &Env) -> Duration {
+    let per_s = QUOTA_SHARE * batches_per_s(env.own_quota(), env.thresholds) as f64;
+    Duration::from_secs_f64(1.0 / per_s)
 }

@@ -1,6 +1,7 @@
 //! All that the orderer may tell the policy (`on_…`) or ask of it. The answers are times, sizes and
 //! names of validators, and the rules are safe whatever they are.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,8 +17,10 @@ use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::tuning::{Tuning, duration};
+use super::turns::Turns;
 use super::unordered::Unordered;
 use super::view_timer::ViewTimer;
+use crate::carry::StreamId;
 use crate::env::Env;
 use crate::wire::{Complaint, ComplaintReport, Decision, Leaders, RoundTrips};
 
@@ -25,6 +28,7 @@ pub(crate) struct Policy {
     links: Links,
     batch_timer: BatchTimer,
     batch_limit: BatchLimit,
+    turns: Turns,
     offers: Offers,
     view_timer: ViewTimer,
     unordered: Unordered,
@@ -35,6 +39,15 @@ pub(crate) struct Policy {
     leaders: Option<ValidatorSet>,
     acks: AckSchedule,
     catch_up: CatchUp,
+}
+
+/// Whose batch to seal.
+#[derive(Clone, Copy)]
+pub(crate) enum Turn {
+    /// The validator's own, with up to `limit` of the bytes that wait.
+    Own { limit: usize },
+    /// The next signed batch of this stream.
+    Carried(StreamId),
 }
 
 /// The view that an undecided instance is in.
@@ -51,6 +64,7 @@ impl Policy {
             links: Links::new(env),
             batch_timer: BatchTimer::new(env, duration(tuning.batch_interval_ms)),
             batch_limit: BatchLimit::default(),
+            turns: Turns::default(),
             offers: Offers::new(env),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env),
@@ -118,7 +132,9 @@ impl Policy {
     /// How long a submission may wait for a batch, while `queued` bytes do.
     pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
         let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
-        self.batch_timer.longest_wait(env, &self.links, queued, full)
+        let others =
+            self.batch_timer.shared_interval(env, &self.links) * (self.turns.one_in(None) - 1);
+        self.batch_timer.longest_wait(env, &self.links, queued, full) + others
     }
 
     /// Whether another batch could be dispersed at once.
@@ -126,15 +142,46 @@ impl Policy {
         self.offers.has_room(votes)
     }
 
-    /// How many of the `queued` bytes a batch may take, if one should be sealed now.
-    pub fn batch_to_seal(&self, env: &mut Env, queued: usize) -> Option<usize> {
-        let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
-        self.batch_timer.is_due(env, &self.links, queued, full).then_some(full)
+    /// Whose batch to seal now, if anybody's. `own` has the bytes that wait, if the validator has a batch of its
+    /// own to seal. Each of the `streams` has a signed batch waiting.
+    pub fn next_turn(
+        &mut self,
+        env: &mut Env,
+        own: Option<usize>,
+        streams: impl Iterator<Item = StreamId>,
+    ) -> Option<Turn> {
+        let limit = self.batch_limit.batch_bytes(env, &self.offers.uplink);
+        let own = own.filter(|queued| self.batch_timer.is_due(env, &self.links, *queued, limit));
+        let waiting = BTreeSet::from_iter(streams.map(Some).chain(own.map(|_| None)));
+        let Some(stream) = self.turns.next(env.now, &waiting)? else {
+            return Some(Turn::Own { limit });
+        };
+        let is_due = self.batch_timer.may_carry(env, &self.links, self.turns.busy());
+        is_due.then_some(Turn::Carried(stream))
     }
 
-    pub fn on_sealed(&mut self, env: &Env, header: &Header) {
-        self.batch_timer.on_sealed(env, header);
-        self.batch_limit.on_sealed();
+    pub fn on_sealed(&mut self, env: &Env, turn: Turn, header: &Header) {
+        let (bytes, count) = self.advised_size(env);
+        let size =
+            (f64::from(header.length) / bytes as f64).max(f64::from(header.count) / count as f64);
+        self.batch_timer.on_sealed(env, &self.links, header);
+        match turn {
+            Turn::Own { .. } => {
+                self.batch_limit.on_sealed();
+                self.turns.on_sealed(env.now, None, size);
+            }
+            Turn::Carried(stream) => self.turns.on_sealed(env.now, Some(stream), size),
+        }
+    }
+
+    /// The bytes and the transactions that a signed batch should have at most. Neither is 0.
+    pub fn advised_size(&self, env: &Env) -> (usize, u64) {
+        self.batch_limit.advised(env, &self.offers.uplink)
+    }
+
+    /// The time from one turn of `stream` to its next.
+    pub fn advised_interval(&self, env: &Env, stream: StreamId) -> Duration {
+        self.batch_timer.advised(env, &self.links, self.turns.one_in(Some(stream)))
     }
 }
 
@@ -151,6 +198,10 @@ impl Policy {
     /// The offer has left, with a chunk and path of so many `bytes`.
     pub fn on_offered(&mut self, env: &mut Env, offer: PlannedOffer, bytes: usize) {
         self.offers.on_offered(env, &self.links, offer, bytes);
+    }
+
+    pub fn has_offered_to_quorum(&self, env: &Env, id: BatchId) -> bool {
+        self.offers.offered(id).len() >= env.thresholds.q
     }
 
     pub fn on_vote(&mut self, env: &Env, voter: ValidatorId, id: BatchId) {

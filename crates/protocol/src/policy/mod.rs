@@ -12,6 +12,7 @@
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
+//! | `turns` | whose batch that is |
 //! | `offers`, `peer_selection` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `leader_election`, `ban` | whom to name as leader |
@@ -36,10 +37,11 @@ pub(crate) mod parameters;
 mod peer_selection;
 pub(crate) mod retrieval;
 mod tuning;
+mod turns;
 mod unordered;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;
-pub(crate) use interface::{OpenView, Policy};
+pub(crate) use interface::{OpenView, Policy, Turn};
 pub(crate) use offers::Votes;
 pub use tuning::Tuning;

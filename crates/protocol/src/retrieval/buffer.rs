@@ -183,16 +183,15 @@ impl DownloadBuffer {
         new
     }
 
-    /// The same on the budget of readers. If the validator only votes, the slots need not be retrieved
-    /// (rule S8). A download that comes to such a slot waits until it has left, and takes it in anew.
+    /// The same on the budget of readers. The slots need not be retrieved (rules S8 and
+    /// U7). A download that comes to such a slot waits until it has left, and takes it in anew.
     pub fn recall_for_readers(
         &mut self,
         slots: Range<Slot>,
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
         let room = (RECALL_BYTES - self.readers_bytes).min(ONE_RECALL_BYTES);
-        let end = if storage.is_vote_only() { slots.end } else { slots.end.min(self.retrieved) };
-        let (new, used) = self.enter(slots.start..end, (room, room), Claim::Readers, storage);
+        let (new, used) = self.enter(slots, (room, room), Claim::Readers, storage);
         self.readers_bytes += used;
         new
     }

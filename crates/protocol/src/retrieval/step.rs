@@ -219,11 +219,6 @@ pub trait Storage {
         Slot(u64::MAX)
     }
 
-    /// Whether the validator only votes (rule S8), so that to wait for a slot would not bring it.
-    fn is_vote_only(&self) -> bool {
-        false
-    }
-
     /// The root of the tree over the first `slots` slots.
     fn root(&self, slots: Slot) -> Option<Digest>;
 }

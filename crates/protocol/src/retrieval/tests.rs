@@ -43,7 +43,6 @@ fn thresholds() -> Thresholds {
 /// One block, of batches of one byte. It usually has three.
 struct OneBlock {
     block: Arc<FullBlock>,
-    is_vote_only: bool,
 }
 
 impl OneBlock {
@@ -66,7 +65,7 @@ impl OneBlock {
             genesis.tips.clone(),
             Bytes::new(),
         );
-        Self { block: Arc::new(block), is_vote_only: false }
+        Self { block: Arc::new(block) }
     }
 }
 
@@ -97,10 +96,6 @@ impl Storage for OneBlock {
 
     fn first_whole(&self) -> Slot {
         Slot(0)
-    }
-
-    fn is_vote_only(&self) -> bool {
-        self.is_vote_only
     }
 
     fn root(&self, _: Slot) -> Option<Digest> {
@@ -235,13 +230,10 @@ fn so_is_one_whose_evidence_they_search_for_unless_a_stand_in_needs_it() {
 }
 
 #[test]
-fn only_one_that_only_votes_recalls_beyond_its_log_and_a_download_then_takes_the_slot_anew() {
-    let mut buffer = buffer(Slot(0));
-    assert_eq!(buffer.recall_for_readers(Slot(1)..Slot(2), &OneBlock::new()).len(), 0);
-    let storage = OneBlock { is_vote_only: true, ..OneBlock::new() };
+fn a_slot_beyond_the_log_can_be_recalled_and_a_download_then_takes_it_anew() {
+    let (storage, mut buffer) = (OneBlock::new(), buffer(Slot(0)));
     assert_eq!(buffer.recall_for_readers(Slot(1)..Slot(2), &storage).len(), 1);
 
-    // It has lost chunks meanwhile, and must download after all.
     assert_eq!(buffer.admit(Slot(3), usize::MAX, &storage).len(), 1);
     retrieve(&mut buffer, Slot(0));
     assert!(call_invalid(&mut buffer, Slot(1)).is_empty() && poll(&mut buffer).is_empty());

@@ -112,9 +112,7 @@ impl Retriever {
             self.recall_damaged(now, storage);
         }
         for slots in mem::take(&mut self.recalls) {
-            if storage.is_vote_only()
-                && let Some(entry) = self.buffer.judged_entry(slots.start)
-            {
+            if let Some(entry) = self.buffer.judged_entry(slots.start) {
                 self.step.events.push(Event::Recalled(vec![entry.clone()]));
             }
             let batches = self.buffer.recall_for_readers(slots, storage);

@@ -142,7 +142,13 @@ pub async fn read(
         }
         for Match { slot, index, transaction, kind } in page.matches {
             bytes += transaction.len();
-            answer.entries.extend(Entry::of(&services.payers, slot, index, kind, &transaction)?);
+            answer.entries.extend(Entry::of(
+                &services.verifier.rules().payers,
+                slot,
+                index,
+                kind,
+                &transaction,
+            )?);
         }
         for content in page.slots {
             if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
@@ -155,7 +161,7 @@ pub async fn read(
                 bytes += transaction.len();
                 let (slot, kind) = (content.slot, content.kind);
                 answer.entries.extend(Entry::of(
-                    &services.payers,
+                    &services.verifier.rules().payers,
                     slot,
                     index,
                     kind,

@@ -6,7 +6,6 @@ use super::retry_cache::{Id, RetryCache};
 use super::tracker::{ACKS_OVERDUE, Group, Tracker};
 use super::window::WINDOW_EVERY;
 use crate::port::metrics::{Metrics, StatusSource};
-use crate::port::order_acks::OrderAcks;
 use crate::port::receipts::Receipts;
 use crate::port::rejection::Rejection;
 use bytes::Bytes;
@@ -48,7 +47,6 @@ impl Submissions {
         events: mpsc::UnboundedReceiver<Event>,
         store: Arc<Store>,
         receipts: Arc<Receipts>,
-        acks: Arc<OrderAcks>,
         metrics: Arc<Metrics>,
         status: StatusSource,
     ) -> Self {
@@ -65,17 +63,8 @@ impl Submissions {
             let retry_cache = RetryCache::load(&store, receipts.log(), || events.is_closed()).await;
             is_loading.store(false, SeqCst);
             let (tracker, barriers) = (Tracker::new(retry_cache?, metrics), Barriers::default());
-            let task = Task {
-                tracker,
-                barriers,
-                receipts,
-                acks,
-                store,
-                inputs,
-                status,
-                window,
-                tickets: 0,
-            };
+            let task =
+                Task { tracker, barriers, receipts, store, inputs, status, window, tickets: 0 };
             task.run(requests, events).await
         });
         handle
@@ -129,7 +118,6 @@ struct Task {
     tracker: Tracker,
     barriers: Barriers,
     receipts: Arc<Receipts>,
-    acks: Arc<OrderAcks>,
     store: Arc<Store>,
     inputs: mpsc::Sender<Input>,
     status: StatusSource,
@@ -199,14 +187,13 @@ impl Task {
             Event::Certified { root } => self.tracker.certified(root),
             Event::Ordered { root, slot } => self.tracker.ordered(root, slot),
             Event::Saved(order) => {
-                self.acks.learn(&order);
                 // Readers ask about any lane, and a liar can copy the root of an own batch.
                 if order.header.lane == self.store.validator() {
                     self.tracker.saved(Arc::new(order));
                 }
             }
             Event::BarrierPassed { ticket, slot } => self.barriers.passed(ticket, slot),
-            Event::Block(_) => {}
+            Event::Block(_) | Event::Carried(..) => {}
         }
     }
 }

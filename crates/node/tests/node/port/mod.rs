@@ -4,6 +4,7 @@ mod access;
 mod archive;
 mod behind;
 mod browsers;
+mod carrying;
 mod cheats;
 mod connections;
 mod cut_off;

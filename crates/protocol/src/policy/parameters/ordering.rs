@@ -45,6 +45,8 @@ pub mod batch_timer {
     pub const ORDERED_WITHIN: Duration = ms(2500);
     /// However late the order is, a lane seals a batch this often.
     pub const LONGEST_INTERVAL: Duration = ms(4000);
+    /// Signed batches are paced as if the interval were at least this, which may be set to zero.
+    pub const SHORTEST_PACE: Duration = ms(1);
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
     pub const QUOTA_BURST: Duration = ms(500);

@@ -1,0 +1,130 @@
+//! Reads a stream's signed batches, checks each off the thread that orders, and hands them on in order.
+//!
+//! Where its client is at a limit, it stops reading. So a gateway that sends too much only waits.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidelog_api::{CarryRequest, MAX_REQUEST_BYTES, Malformed};
+use tidelog_core::{Counting, Digest, DropReason, MAX_BATCH_BYTES, PayerHeader, SignedBatch};
+use tidelog_listener::{Messages, grpc};
+use tidelog_protocol::{CarryNews, CheckedBatch, Input, StreamId};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use super::streams::{Notice, Unanswered};
+use crate::ordering::find_counted;
+use crate::port::permit::Permit;
+use crate::port::rejection::Rejection;
+use crate::port::shared::Services;
+use crate::port::storage::off_runtime;
+
+/// A batch takes this many times its length in memory, with its chunks.
+const COPIES: usize = 4;
+/// An upload that has begun holds its client's memory, so it may pause only this long.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+
+pub struct Intake<'a> {
+    pub services: &'a Arc<Services>,
+    pub permit: &'a Permit,
+    pub stream: StreamId,
+    pub notices: mpsc::UnboundedSender<Notice>,
+    /// The bytes of all pieces so far.
+    pub received: &'a AtomicU64,
+}
+
+impl Intake<'_> {
+    /// Ends when the client has closed its side.
+    pub async fn run(self, mut requests: Messages) -> Result<(), Rejection> {
+        let counting = Counting::of(&*self.services.verifier);
+        let places = Arc::new(Semaphore::new(StreamId::MOST_WAITING));
+        // What follows a batch that had not counted has hardly counted either, and is not looked for.
+        let mut uncounted_end = None;
+        while let Some(first) = next(&mut requests).await? {
+            let header = first.header.ok_or(Malformed("header on a batch's first piece"))?;
+            let header = PayerHeader::try_from(header)?;
+            if header.length as usize > MAX_BATCH_BYTES {
+                let why = format!("a batch may have at most {MAX_BATCH_BYTES} bytes");
+                return Err(Rejection::Invalid(why));
+            }
+            let _place = places.clone().acquire_owned().await.expect("it is never closed");
+            let memory = Some(self.permit.room_to_carry(COPIES * header.length as usize).await);
+            let bytes = self.upload(&mut requests, first.piece, header.length as usize).await?;
+            self.permit.pay_to_carry(&header).await;
+
+            let digest = header.digest(&counting);
+            self.notify(Notice::Arrived(Box::new(Unanswered { header, digest, memory, _place })));
+            let may_have_counted = uncounted_end != Some(header.part.previous);
+            if self.hand_on(SignedBatch { header, bytes }, digest, may_have_counted).await? {
+                uncounted_end = Some(header.chain_after(&counting, &header.part.previous));
+            }
+        }
+        Ok(())
+    }
+
+    /// The `length` bytes of a batch, from its first `piece` on.
+    async fn upload(
+        &self,
+        requests: &mut Messages,
+        mut piece: Bytes,
+        length: usize,
+    ) -> Result<Bytes, Rejection> {
+        let wrong = || Rejection::Invalid("a batch's pieces must add up to its length".into());
+        let mut bytes = Vec::with_capacity(length);
+        loop {
+            if bytes.len() + piece.len() > length {
+                return Err(wrong());
+            }
+            bytes.extend_from_slice(&piece);
+            self.received.fetch_add(piece.len() as u64, Relaxed);
+            if bytes.len() == length {
+                return Ok(bytes.into());
+            }
+            let paused = |_| Rejection::Unavailable("a batch's upload has stopped".into());
+            let request = timeout(LONGEST_PAUSE, next(requests)).await.map_err(paused)??;
+            let goes_on = |it: &CarryRequest| it.header.is_none() && !it.piece.is_empty();
+            piece = request.filter(goes_on).ok_or_else(wrong)?.piece;
+        }
+    }
+
+    /// Gives the orderer `batch`, unless it can be answered from here. Says whether it did.
+    async fn hand_on(
+        &self,
+        batch: SignedBatch,
+        digest: Digest,
+        may_have_counted: bool,
+    ) -> Result<bool, Rejection> {
+        let services = self.services.clone();
+        let judge = move || {
+            let (counting, store) = (Counting::of(&*services.verifier), &services.order.store);
+            let checked = CheckedBatch::new(&counting, &batch).map_err(|why| {
+                tracing::debug!("dropped a signed batch: {why}");
+                CarryNews::Dropped(digest, DropReason::Invalid)
+            })?;
+            match may_have_counted.then(|| find_counted(store, &counting, &batch.header)) {
+                Some(Some(slot)) => Err(CarryNews::Ordered(digest, slot)),
+                _ => Ok(Box::new(checked)),
+            }
+        };
+        match off_runtime(judge).await? {
+            Ok(checked) => {
+                self.services.streams.tell(Input::Carry(self.stream, checked)).await.map(|()| true)
+            }
+            Err(answer) => {
+                self.notify(Notice::News(answer));
+                Ok(false)
+            }
+        }
+    }
+
+    fn notify(&self, notice: Notice) {
+        // The session that receives them also runs this.
+        let _ = self.notices.send(notice);
+    }
+}
+
+async fn next(requests: &mut Messages) -> Result<Option<CarryRequest>, Rejection> {
+    Ok(requests.next(MAX_REQUEST_BYTES).await?.map(grpc::decode).transpose()?)
+}

@@ -1,0 +1,51 @@
+//! What passes between a client's stream of signed batches and the lane that carries them (rule X6).
+
+use tidelog_core::{
+    Advice, Batch, Counting, Digest, DropReason, Encoding, PayerHeader, SignedBatch,
+    SignedBatchError, Slot,
+};
+
+/// One stream of signed batches. Its batches are sealed in the order in which they came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId {
+    /// Who sends. Clients have equal shares of the lane, whichever accounts their batches name.
+    pub client: u64,
+    /// Tells it from that client's other streams, which share its turns.
+    pub number: u64,
+}
+
+impl StreamId {
+    /// The most batches of one stream that may wait for a place in the lane. An honest gateway has half as
+    /// many unanswered (rule X7).
+    pub const MOST_WAITING: usize = 64;
+}
+
+/// A signed batch whose signature, framing and roots hold, with the chunks that checking it has made.
+#[derive(Clone, Debug)]
+pub struct CheckedBatch {
+    pub(crate) header: PayerHeader,
+    pub(crate) digest: Digest,
+    pub(crate) batch: Batch,
+    pub(crate) encoding: Encoding,
+}
+
+impl CheckedBatch {
+    /// Checks `signed`. That codes the whole batch, so keep it off the thread that orders.
+    pub fn new(counting: &Counting, signed: &SignedBatch) -> Result<Self, SignedBatchError> {
+        let (batch, encoding) = signed.check(counting)?;
+        Ok(Self { header: signed.header, digest: signed.header.digest(counting), batch, encoding })
+    }
+}
+
+/// What the orderer tells a stream. Each batch ends with one `Ordered` or one `Dropped`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CarryNews {
+    /// The answer to [`Input::Advise`](crate::Input::Advise).
+    Advice(Advice),
+    /// A quorum has been sent the chunks of the batch with this digest.
+    Dispersed(Digest),
+    /// It has this slot. An [`Event::Saved`](crate::Event::Saved) follows, whose mark says whether it counts.
+    Ordered(Digest, Slot),
+    /// This sending gets it no slot.
+    Dropped(Digest, DropReason),
+}

@@ -1,0 +1,65 @@
+//! The signed batches that wait for a place in the lane (rule X6). They are in memory only, and nothing has
+//! been promised about them.
+//!
+//! A stream has at most [`StreamId::MOST_WAITING`]. The client port bounds the streams and their bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidelog_core::DropReason;
+
+use super::voter::largest_carried;
+use crate::carry::{CarryNews, CheckedBatch, StreamId};
+use crate::context::Context;
+use crate::step::Event;
+
+/// No queue in it is empty.
+#[derive(Default)]
+pub(crate) struct CarriedQueue(BTreeMap<StreamId, VecDeque<CheckedBatch>>);
+
+impl CarriedQueue {
+    /// Queues `checked` behind the others of its stream, unless the quota could never let it pass.
+    pub fn add(
+        &mut self,
+        cx: &Context,
+        stream: StreamId,
+        checked: CheckedBatch,
+    ) -> Result<(), DropReason> {
+        let (bytes, count) = largest_carried(cx.env.own_quota());
+        if checked.header.length > bytes || u64::from(checked.header.count) > count {
+            return Err(DropReason::TooLarge);
+        }
+        let queue = self.0.entry(stream).or_default();
+        if queue.len() >= StreamId::MOST_WAITING {
+            return Err(DropReason::Unavailable);
+        }
+        queue.push_back(checked);
+        Ok(())
+    }
+
+    /// The streams that have a batch waiting.
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.0.keys().copied()
+    }
+
+    /// Drops what waits for a client that has gone.
+    pub fn hang_up(&mut self, stream: StreamId) {
+        self.0.remove(&stream);
+    }
+
+    /// Drops what waits behind a batch that was dropped, since it could only become stale.
+    pub(super) fn drop_rest(&mut self, cx: &mut Context, stream: StreamId) {
+        for checked in self.0.remove(&stream).into_iter().flatten() {
+            cx.emit(Event::Carried(stream, CarryNews::Dropped(checked.digest, DropReason::Behind)));
+        }
+    }
+
+    /// The next batch of `stream`, if it has at most `room` bytes.
+    pub(super) fn take(&mut self, stream: StreamId, room: usize) -> Option<CheckedBatch> {
+        let queue = self.0.get_mut(&stream)?;
+        let checked = queue.pop_front_if(|next| next.header.length as usize <= room);
+        if queue.is_empty() {
+            self.0.remove(&stream);
+        }
+        checked
+    }
+}

@@ -1,0 +1,67 @@
+//! Whose batch the lane takes next (rule X6).
+//!
+//! The validator's own batches and each client with signed batches have equal shares, by start-time fair
+//! queuing. A batch costs one turn, or more if it is larger than advised. A client's streams take its turns in
+//! rotation, so a takeover does not wait behind its gateway's uploads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::parameters::ordering::batch_timer::BUSY;
+use crate::carry::StreamId;
+
+/// A stream of signed batches, or with `None` the validator itself.
+pub(super) type Sender = Option<StreamId>;
+
+fn client(sender: &Sender) -> Option<u64> {
+    sender.map(|stream| stream.client)
+}
+
+#[derive(Default)]
+pub(super) struct Turns {
+    /// The turn that is being served.
+    present: f64,
+    /// Each busy client's next turn.
+    next: BTreeMap<Option<u64>, f64>,
+    /// When each busy sender last had a batch sealed, if it has. A sender is busy while it has a batch waiting,
+    /// and for a while after its last.
+    busy: BTreeMap<Sender, Option<Duration>>,
+}
+
+impl Turns {
+    /// Notes who has a batch `waiting` now, and returns the one whose turn it is.
+    pub fn next(&mut self, now: Duration, waiting: &BTreeSet<Sender>) -> Option<Sender> {
+        let is_recent = |sealed_at: &Option<Duration>| sealed_at.is_some_and(|at| now < at + BUSY);
+        self.busy.retain(|sender, sealed_at| waiting.contains(sender) || is_recent(sealed_at));
+        waiting.iter().for_each(|sender| _ = self.busy.entry(*sender).or_default());
+        let clients = BTreeSet::from_iter(self.busy.keys().map(client));
+        self.next.retain(|client, _| clients.contains(client));
+        waiting.iter().copied().min_by(|a, b| {
+            self.turn_of(a).total_cmp(&self.turn_of(b)).then(self.busy[a].cmp(&self.busy[b]))
+        })
+    }
+
+    /// A batch of `sender` has been sealed, which is `size` times as large as advised.
+    pub fn on_sealed(&mut self, now: Duration, sender: Sender, size: f64) {
+        self.present = self.turn_of(&sender);
+        self.next.insert(client(&sender), self.present + size.max(1.0));
+        self.busy.insert(sender, Some(now));
+    }
+
+    /// How many senders are busy.
+    pub fn busy(&self) -> u32 {
+        self.busy.len() as u32
+    }
+
+    /// One in how many of the lane's batches is that of `sender`, if it and all busy ones keep sending.
+    pub fn one_in(&self, sender: Sender) -> u32 {
+        let others = || self.busy.keys().filter(|other| **other != sender);
+        let (own, foreign): (Vec<_>, _) =
+            others().map(client).partition(|it| *it == client(&sender));
+        ((own.len() + 1) * (BTreeSet::from_iter(foreign).len() + 1)) as u32
+    }
+
+    fn turn_of(&self, sender: &Sender) -> f64 {
+        self.next.get(&client(sender)).map_or(self.present, |next| next.max(self.present))
+    }
+}
