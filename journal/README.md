@@ -24,6 +24,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
 | [vote-only](vote-only.md) | A member need not download. After a lost disk it does, until a quorum signs a checkpoint beyond the loss. |
 | [code-and-signatures](code-and-signatures.md) | Leopard Reed-Solomon, BLS for votes, Ed25519 for acks, and certificates that few need verify. |
+| [a-mesh-that-can-change](a-mesh-that-can-change.md) | The mesh goes by node id, takes new peers and keys while it runs, and agrees on a wire version, so upgrades can roll. |
+| [pinning-the-payers](pinning-the-payers.md) | A validator orders once q have pinned its list of payers, because a pin on q hellos still lets it sign a wrong block. |
+| [the-bytes-of-a-charter](the-bytes-of-a-charter.md) | A charter's fields never change, so a voter can check the one that raises the protocol beyond its own. |
 
 ## Speed
 

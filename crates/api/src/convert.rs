@@ -66,7 +66,8 @@ pub fn kind(number: u32) -> Result<core::SlotKind, Malformed> {
 
 pub(crate) fn read_acks(acks: Vec<Ack>) -> Result<Vec<core::Ack>, Malformed> {
     let read = |ack: Ack| {
-        Ok(core::Ack { signer: validator(ack.signer)?, signature: signature(&ack.signature)? })
+        let (signer, signature) = (validator(ack.signer)?, signature(&ack.signature)?);
+        Ok(core::Ack { signer, signature, epoch: ack.epoch })
     };
     acks.into_iter().map(read).collect()
 }
@@ -75,6 +76,7 @@ pub(crate) fn write_acks(acks: &[core::Ack]) -> Vec<Ack> {
     let write = |ack: &core::Ack| Ack {
         signer: ack.signer.0.into(),
         signature: Bytes::copy_from_slice(&ack.signature.0),
+        epoch: ack.epoch,
     };
     acks.iter().map(write).collect()
 }

@@ -15,7 +15,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 
 use crate::{
-    Aggregate, AggregateSignature, Charter, Coin, CoinShare, CommitteeError, Member, Thresholds,
+    Aggregate, AggregateSignature, Coin, CoinShare, CommitteeError, Member, Membership, Thresholds,
     ValidatorId, Vote,
 };
 
@@ -45,21 +45,23 @@ impl Member {
 pub(crate) struct BlsKeys {
     voting: Vec<bls::PublicKey>,
     pub coin: Sharing<MinSig>,
+    /// The number of each seat's share of that key.
+    pub coin_shares: Vec<u16>,
 }
 
 impl BlsKeys {
-    pub fn new(charter: &Charter) -> Result<Self, CommitteeError> {
-        let thresholds = Thresholds::of(charter.members.len());
-        let members = thresholds.validators().zip(&charter.members);
+    pub fn new(membership: &Membership, coin_shares: Vec<u16>) -> Result<Self, CommitteeError> {
+        let thresholds = Thresholds::of(membership.members.len());
+        let members = thresholds.validators().zip(&membership.members);
         let voting = members
             .map(|(id, member)| member.parse_voting_key().ok_or(CommitteeError::UnsoundKey(id)))
             .collect::<Result<_, _>>()?;
         let n = NonZeroU32::new(thresholds.n as u32).ok_or(CommitteeError::Size(0))?;
-        let coin = Sharing::decode_cfg(charter.coin_key.clone(), &(n, ModeVersion::v0()))
+        let coin = Sharing::decode_cfg(membership.coin_key.clone(), &(n, ModeVersion::v0()))
             .ok()
             .filter(|coin| coin.total() == n && coin.required() as usize == thresholds.q)
             .ok_or(CommitteeError::CoinKey)?;
-        Ok(Self { voting, coin })
+        Ok(Self { voting, coin, coin_shares })
     }
 
     fn parse(&self, aggregate: &Aggregate) -> Option<(bls::PublicKey, bls::Signature)> {
@@ -109,16 +111,21 @@ impl BlsKeys {
     }
 
     pub fn verify_share(&self, signer: ValidatorId, message: Message, share: &CoinShare) -> bool {
-        partial(signer, share).is_some_and(|share| {
+        self.partial(signer, share).is_some_and(|share| {
             threshold::verify_message(&self.coin, COIN_NAMESPACE, &message, &share).is_ok()
         })
     }
 
     pub fn combine(&self, shares: &[(ValidatorId, CoinShare)]) -> Option<Coin> {
         let shares: Vec<_> =
-            shares.iter().map(|(id, share)| partial(*id, share)).collect::<Option<_>>()?;
+            shares.iter().map(|(id, share)| self.partial(*id, share)).collect::<Option<_>>()?;
         let coin = threshold::recover(&self.coin, &shares, &Sequential).ok()?;
         coin.encode()[..].try_into().ok().map(Coin)
+    }
+
+    fn partial(&self, signer: ValidatorId, share: &CoinShare) -> Option<PartialSignature<MinSig>> {
+        let index = Participant::new((*self.coin_shares.get(signer.index())?).into());
+        Some(PartialSignature { index, value: point(&share.0)? })
     }
 
     pub fn verify_coin(&self, message: Message, coin: &Coin) -> bool {
@@ -131,10 +138,6 @@ impl BlsKeys {
 
 fn point(bytes: &[u8; 48]) -> Option<G1> {
     G1::decode(bytes.to_vec()).ok()
-}
-
-fn partial(signer: ValidatorId, share: &CoinShare) -> Option<PartialSignature<MinSig>> {
-    Some(PartialSignature { index: Participant::new(signer.0.into()), value: point(&share.0)? })
 }
 
 fn random_weight() -> blst::blst_scalar {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
 use crate::{
-    Charter, Committee, CommitteeError, Digest, FileError, LaneRates, Member, Payer, Payers,
+    Committee, CommitteeError, Digest, FileError, LaneRates, Member, Membership, Payer, Payers,
     Protocol, Quota, Rules, ValidatorId, read_toml,
 };
 
@@ -25,7 +25,7 @@ const IF_MISSING: &str = "name the cluster file that you were given, or make a l
                           `tidelog dev`";
 
 /// Where one validator can be reached.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
     /// Its peer port, as `host:port`.
     pub peer: String,
@@ -71,7 +71,7 @@ pub fn is_name(name: &str) -> bool {
 }
 
 /// Who runs a validator, for the people who run the others.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Operator {
     /// What the validator is called, such as "acme-1".
     pub name: String,
@@ -200,7 +200,7 @@ impl Cluster {
             operators.push(operator);
             addresses.push(reach);
         }
-        let committee = Committee::new(Charter { epoch, rules, members, coin_key });
+        let committee = Committee::new(Membership { epoch, rules, members, coin_key });
         let committee = committee.map_err(|error| {
             let remedy = match error {
                 CommitteeError::Rule { key: "protocol" | "window" | "leader_views", .. } => {
@@ -223,7 +223,7 @@ impl Cluster {
 
     /// The text of its cluster file.
     pub fn to_toml(&self) -> String {
-        let Charter { epoch, rules, members, coin_key } = self.committee.charter().clone();
+        let Membership { epoch, rules, members, coin_key } = self.committee.membership().clone();
         let Rules { protocol, window, leader_views, default_quota: quota, lane_rates, payers } =
             rules;
         let rules = SharedRules { protocol, window, leader_views, quota };

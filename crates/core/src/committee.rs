@@ -7,6 +7,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{blob, fixed};
+use crate::signing::parse_key;
 #[cfg(feature = "validator")]
 use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
 use crate::{
@@ -30,14 +31,14 @@ pub struct Member {
 
 impl Member {
     pub(crate) fn parse_signing_key(&self) -> Option<VerifyingKey> {
-        VerifyingKey::from_bytes(&self.signing_key).ok().filter(|key| !key.is_weak())
+        parse_key(&self.signing_key)
     }
 }
 
-/// A committee as it is written down, not yet checked.
+/// What a committee is made from, not yet checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Charter {
-    /// Always 0 so far. Every signature covers it, for later changes of membership.
+pub struct Membership {
+    /// The founders' is 0. Every signature covers it.
     pub epoch: u64,
     /// The cluster's settings.
     pub rules: Rules,
@@ -48,7 +49,7 @@ pub struct Charter {
     pub coin_key: Bytes,
 }
 
-/// Why a charter makes no committee.
+/// Why a membership makes no committee.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CommitteeError {
     /// Too few or too many members.
@@ -83,10 +84,10 @@ pub enum CommitteeError {
     CoinKey,
 }
 
-/// A checked charter: all that is needed to verify anything in a cluster.
+/// A checked membership: all that is needed to verify anything in a cluster.
 #[derive(Debug)]
 pub struct Committee {
-    charter: Charter,
+    membership: Membership,
     id: Digest,
     keys: Vec<VerifyingKey>,
     #[cfg(feature = "validator")]
@@ -94,45 +95,55 @@ pub struct Committee {
 }
 
 impl Committee {
-    /// Checks every setting and key. Without the `validator` feature the BLS keys are not used,
-    /// and count only as bytes of the cluster's identity.
-    pub fn new(charter: Charter) -> Result<Self, CommitteeError> {
-        let thresholds = Thresholds::of(charter.members.len());
+    /// The founders. It checks every setting and key. Without the `validator` feature the BLS keys are
+    /// not used, and count only as bytes of the cluster's identity.
+    pub fn new(membership: Membership) -> Result<Self, CommitteeError> {
+        let coin_shares = (0..=u16::MAX).take(membership.members.len()).collect();
+        Self::of_cluster(identity(&membership), membership, coin_shares)
+    }
+
+    /// The validators of any epoch of the cluster `id`, with the number of each seat's share of the coin.
+    pub(crate) fn of_cluster(
+        id: Digest,
+        membership: Membership,
+        #[cfg_attr(not(feature = "validator"), expect(unused_variables))] coin_shares: Vec<u16>,
+    ) -> Result<Self, CommitteeError> {
+        let thresholds = Thresholds::of(membership.members.len());
         if !Thresholds::SIZES.contains(&thresholds.n) {
             return Err(CommitteeError::Size(thresholds.n));
         }
-        check_rules(&charter.rules)?;
+        check_rules(&membership.rules)?;
         let mut seen = BTreeSet::<&[u8]>::new();
         let mut keys = Vec::new();
-        for (id, member) in thresholds.validators().zip(&charter.members) {
+        for (id, member) in thresholds.validators().zip(&membership.members) {
             keys.push(member.parse_signing_key().ok_or(CommitteeError::UnsoundKey(id))?);
             if !seen.insert(&member.signing_key) || !seen.insert(&member.voting_key) {
                 return Err(CommitteeError::RepeatedKey(id));
             }
         }
         Ok(Self {
-            id: identity(&charter),
+            id,
             keys,
             #[cfg(feature = "validator")]
-            bls: BlsKeys::new(&charter)?,
-            charter,
+            bls: BlsKeys::new(&membership, coin_shares)?,
+            membership,
         })
     }
 
-    /// The cluster's identity: the hash of all in the charter that signatures or stored data
-    /// depend on.
+    /// The cluster's identity: the hash of all in the founders' membership that signatures or stored
+    /// data depend on. It is the same in every epoch (rule J1).
     pub fn id(&self) -> Digest {
         self.id
     }
 
     /// What it was made from.
-    pub fn charter(&self) -> &Charter {
-        &self.charter
+    pub fn membership(&self) -> &Membership {
+        &self.membership
     }
 
     /// The bytes that are signed for `statement` in this cluster.
     pub fn message(&self, statement: &Statement) -> [u8; 32] {
-        statement.message(&self.id, self.charter.epoch).0
+        statement.message(&self.id, self.membership.epoch).0
     }
 }
 
@@ -154,17 +165,17 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
     })
 }
 
-fn identity(charter: &Charter) -> Digest {
+fn identity(membership: &Membership) -> Digest {
     let start = Hasher::new(b"tidelog/cluster/")
-        .number(charter.epoch)
-        .number(charter.rules.window)
-        .number(charter.rules.leader_views)
-        .number(charter.members.len() as u64);
+        .number(membership.epoch)
+        .number(membership.rules.window)
+        .number(membership.rules.leader_views)
+        .number(membership.members.len() as u64);
     let add = |hasher: Hasher, member: &Member| {
         hasher.bytes(&member.signing_key).bytes(&member.voting_key)
     };
-    let identity = charter.members.iter().fold(start, add).bytes(&charter.coin_key).finish();
-    match charter.rules.protocol {
+    let identity = membership.members.iter().fold(start, add).bytes(&membership.coin_key).finish();
+    match membership.rules.protocol {
         Protocol::UNSIGNED => identity,
         later => Hasher::new(b"tidelog/founding/").number(later.0).digest(&identity).finish(),
     }
@@ -175,18 +186,21 @@ impl Verifier for Committee {
         self.id
     }
 
+    fn epoch(&self) -> u64 {
+        self.membership.epoch
+    }
+
     fn thresholds(&self) -> Thresholds {
         Thresholds::of(self.keys.len())
     }
 
     fn rules(&self) -> &Rules {
-        &self.charter.rules
+        &self.membership.rules
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         let key = self.keys.get(signer.index());
-        key.is_some_and(|key| key.verify_strict(&self.message(statement), &signature).is_ok())
+        key.is_some_and(|key| signature.is_by(key, &self.message(statement)))
     }
 
     #[cfg(feature = "validator")]

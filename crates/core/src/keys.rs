@@ -21,8 +21,8 @@ use sha2::Sha256;
 use crate::bls::{COIN_NAMESPACE, POSSESSION_SUITE, VOTE_SUITE};
 use crate::codec::fixed;
 use crate::{
-    Charter, CoinShare, Committee, CommitteeError, Hasher, Mac, Member, Rules, Signature, Signer,
-    Statement, Thresholds, ValidatorId, Verifier, Vote,
+    CoinShare, Committee, CommitteeError, Hasher, Mac, Member, Membership, Rules, Signature,
+    Signer, Statement, Thresholds, ValidatorId, Verifier, Vote,
 };
 
 /// One validator's secrets as they are written down. `Debug` shows none of them.
@@ -88,10 +88,11 @@ impl Keyring {
     /// Finds the member that `secrets` belong to.
     pub fn new(committee: Arc<Committee>, secrets: &SecretKeys) -> Result<Self, KeyError> {
         let me = secrets.member();
-        let mut members = committee.thresholds().validators().zip(&committee.charter().members);
+        let mut members = committee.thresholds().validators().zip(&committee.membership().members);
         let (id, _) = members.find(|(_, member)| **member == me).ok_or(KeyError::Stranger)?;
         let private = Private::decode(secrets.coin.to_vec()).map_err(|_| KeyError::CoinShare)?;
-        let coin = Share { index: Participant::new(id.0.into()), private };
+        let index = Participant::new(committee.bls.coin_shares[id.index()].into());
+        let coin = Share { index, private };
         if committee.bls.coin.partial_public(coin.index).ok() != Some(coin.public::<MinSig>()) {
             return Err(KeyError::CoinShare);
         }
@@ -152,6 +153,6 @@ pub fn deal(
         })
         .collect();
     let members = secrets.iter().map(SecretKeys::member).collect();
-    let charter = Charter { epoch: 0, rules, members, coin_key: sharing.encode() };
-    Ok((Committee::new(charter)?, secrets))
+    let membership = Membership { epoch: 0, rules, members, coin_key: sharing.encode() };
+    Ok((Committee::new(membership)?, secrets))
 }

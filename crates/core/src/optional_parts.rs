@@ -1,6 +1,6 @@
 //! The binary forms of the types that have an optional part.
 //!
-//! Headers, blocks, leaves and proofs are stored for good, and archives are never rewritten. So a value
+//! Acks, headers, blocks, leaves and proofs are stored for good, and archives are never rewritten. So a value
 //! without the part has the bytes that it had before the part existed. The part is announced in a bit
 //! that a number's own type cannot reach: postcard writes a number alike in every width.
 //!
@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::marker::PhantomData;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use serde::de::{Error, SeqAccess, Visitor};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     Accounts, Ack, Block, BlockNumber, Contents, Digest, Fences, FullBlock, Generation, Header,
-    HeaderPart, Height, Leaf, OrderProof, Slot, SlotKind, Tip, ValidatorId,
+    HeaderPart, Height, Leaf, OrderProof, Signature, Slot, SlotKind, Tip, ValidatorId,
 };
 
 /// Writes `head`, and then `tail` if there is one.
@@ -103,7 +104,21 @@ macro_rules! two_forms {
     )*};
 }
 
-two_forms!(Header, Block, FullBlock, OrderProof, Leaf);
+two_forms!(Ack, Header, Block, FullBlock, OrderProof, Leaf);
+
+impl Ack {
+    fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let epoch = NonZeroU64::new(self.epoch);
+        write(serializer, (Flagged::new(self.signer.0, epoch.is_some()), self.signature), epoch)
+    }
+
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let ((signer, signature), epoch) =
+            read::<_, (Flagged<u16>, Signature), NonZeroU64>(deserializer, |head| head.0.flag())?;
+        let (signer, epoch) = (ValidatorId(signer.number()?), epoch.map_or(0, u64::from));
+        Ok(Self { signer, signature, epoch })
+    }
+}
 
 impl Header {
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

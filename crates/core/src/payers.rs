@@ -9,6 +9,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::byte_array;
+use crate::signing::parse_key;
 use crate::{Account, Digest, Hasher, KeyNumber, Signature, is_name};
 
 byte_array! {
@@ -18,7 +19,7 @@ byte_array! {
 
 impl PayerPublicKey {
     fn parse(&self) -> Option<VerifyingKey> {
-        VerifyingKey::from_bytes(&self.0).ok().filter(|key| !key.is_weak())
+        parse_key(&self.0)
     }
 }
 
@@ -160,9 +161,8 @@ impl Payers {
         digest: &Digest,
         signature: &Signature,
     ) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         let key = self.key(account, number).and_then(|key| key.parse());
-        key.is_some_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        key.is_some_and(|key| signature.is_by(&key, &digest.0))
     }
 
     /// The hash of every account, name and key.

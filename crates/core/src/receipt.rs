@@ -53,12 +53,20 @@ pub enum ProofError {
     TooFewAcks {
         /// How many it holds.
         held: usize,
-        /// f + 1.
+        /// f + 1, or q for a charter.
         needed: usize,
     },
     /// An ack is forged, repeated, or from another cluster.
     #[error("the ack of validator {0} is repeated, or not its signature in this cluster")]
     FalseAck(ValidatorId),
+    /// An ack is by the keys of another epoch than the verifier's.
+    #[error("an ack is of epoch {named}, and only the keys of epoch {known} are known here")]
+    OtherEpoch {
+        /// The ack's.
+        named: u64,
+        /// The verifier's.
+        known: u64,
+    },
     /// A Merkle path does not lead to its root.
     #[error("the path of the {0} does not lead to the signed root")]
     Path(&'static str),

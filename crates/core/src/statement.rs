@@ -1,4 +1,4 @@
-//! Everything that a validator ever signs (rule F7).
+//! Everything that a validator or a mirror ever signs (rule F7).
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +56,25 @@ pub enum Statement {
         /// The view in it.
         view: View,
     },
+    /// A mirror's attestation: I have judged every batch of this block (rule U5).
+    Attest {
+        /// The block's hash.
+        block: Digest,
+        /// The root of the tree over the [leaves](crate::Leaf) of its slots.
+        leaves: Digest,
+    },
+    /// An approval: my operator wants this charter to follow the present one (rule H2).
+    Approve {
+        /// The charter's hash.
+        charter: Digest,
+    },
+    /// This block is durable and the epoch's last, and this charter follows (rule H5).
+    Handover {
+        /// The block's hash.
+        block: Digest,
+        /// The charter's hash.
+        charter: Digest,
+    },
 }
 
 impl Statement {
@@ -80,6 +99,9 @@ impl Statement {
                 kind(7).number(instance.0).number(view.0).number(lock)
             }
             Self::Coin { instance, view } => kind(8).number(instance.0).number(view.0),
+            Self::Attest { block, leaves } => kind(9).digest(block).digest(leaves),
+            Self::Approve { charter } => kind(10).digest(charter),
+            Self::Handover { block, charter } => kind(11).digest(block).digest(charter),
         }
         .finish()
     }

@@ -58,7 +58,7 @@ pub(crate) fn start(config: &Config) -> Result<(Mesh, Inboxes), Error> {
 /// The founders, at these `addresses`.
 pub(crate) fn roster(config: &Config, addresses: &[Addresses]) -> Roster {
     let committee = &config.cluster.committee;
-    let members = committee.charter().members.iter().zip(addresses);
+    let members = committee.membership().members.iter().zip(addresses);
     let (thresholds, rules) = (committee.thresholds(), committee.rules());
     let seats = thresholds.validators().zip(members).map(|(id, (member, addresses))| Peer {
         id: NodeId::founder(id),

@@ -212,7 +212,7 @@ async fn serve(
     }
 
     let long_lived = LongLived { store, board, mesh, reading, witnessing, port, clients };
-    let (mut inbox, epoch) = (inboxes.ordering, committee.charter().epoch);
+    let (mut inbox, epoch) = (inboxes.ordering, committee.epoch());
     loop {
         let setup = setup(config);
         let (orderer, newest) =

@@ -122,6 +122,10 @@ impl Verifier for Model {
         Digest::of(b"a simulated cluster")
     }
 
+    fn epoch(&self) -> u64 {
+        0
+    }
+
     fn thresholds(&self) -> Thresholds {
         self.thresholds
     }

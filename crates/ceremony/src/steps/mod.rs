@@ -19,7 +19,7 @@ use commonware_utils::{N3f1, ordered::Set};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Charter, Cluster, Committee, FileError, Hasher, Rules, ValidatorId, codec};
+use tidelog_core::{Cluster, Committee, FileError, Hasher, Membership, Rules, ValidatorId, codec};
 
 use super::Remark;
 use super::encryption::{self, Encrypted};
@@ -177,7 +177,7 @@ impl Founder {
 
         let members = self.members().iter().map(|member| member.keys.clone()).collect();
         let (rules, coin_key) = (self.rules(), output.public().encode());
-        let committee = Committee::new(Charter { epoch: 0, rules, members, coin_key });
+        let committee = Committee::new(Membership { epoch: 0, rules, members, coin_key });
         let committee = Arc::new(committee.map_err(|error| failed(&self.exchange, error))?);
         let (addresses, operators) =
             self.applications().map(|it| (it.addresses.clone(), it.operator.clone())).unzip();

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
 
-use tidelog_core::{Charter, Committee, Digest};
+use tidelog_core::{Committee, Digest, Membership};
 use tidelog_node::Config;
 use tidelog_store::{Commit, FolderArchive, FolderDisk, Store};
 
@@ -74,8 +74,8 @@ fn a_wrong_epoch_is_refused_and_harms_nothing() {
     let edited = right.replace("epoch = 0", "epoch = 1");
     // The same mistake, with a fingerprint that matches it.
     let mut other = tidelog_core::Cluster::load(&file).unwrap();
-    let charter = Charter { epoch: 1, ..other.committee.charter().clone() };
-    other.committee = Arc::new(Committee::new(charter).unwrap());
+    let membership = Membership { epoch: 1, ..other.committee.membership().clone() };
+    other.committee = Arc::new(Committee::new(membership).unwrap());
     let consistent = other.to_toml();
 
     let mut saved = Vec::new();

@@ -26,11 +26,11 @@ const BLOCKS: [Range<usize>; 3] = [0..3, 3..3, 3..6];
 pub static COMMITTEE: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     let vectors = include_str!("../../../../docs/vectors.json");
     let mut vectors: serde_json::Value = serde_json::from_str(vectors).unwrap();
-    let mut charter: Charter = serde_json::from_value(vectors["charter"].take()).unwrap();
-    for (id, member) in (0..).zip(&mut charter.members) {
+    let mut membership: Membership = serde_json::from_value(vectors["charter"].take()).unwrap();
+    for (id, member) in (0..).zip(&mut membership.members) {
         member.signing_key = key(id).verifying_key().to_bytes();
     }
-    Arc::new(Committee::new(charter).unwrap())
+    Arc::new(Committee::new(membership).unwrap())
 });
 
 fn key(id: u8) -> SigningKey {
@@ -39,7 +39,9 @@ fn key(id: u8) -> SigningKey {
 
 pub fn acks(statement: Statement) -> Vec<Ack> {
     let signature = |id| Signature(key(id).sign(&COMMITTEE.message(&statement)).to_bytes());
-    [1, 2].map(|id| Ack { signer: ValidatorId(id.into()), signature: signature(id) }).into()
+    [1, 2]
+        .map(|id| Ack { signer: ValidatorId(id.into()), signature: signature(id), epoch: 0 })
+        .into()
 }
 
 pub fn bytes(transactions: &[&'static str]) -> Vec<Bytes> {

@@ -32,9 +32,9 @@ pub fn committee(accounts: u16) -> Arc<Committee> {
         name: NAMES[usize::from(account)].into(),
         keys: vec![NumberedKey { number: KeyNumber(0), public: key(account).public() }],
     };
-    let mut charter = COMMITTEE.charter().clone();
-    charter.rules.payers = Payers::new((0..accounts).map(payer)).unwrap();
-    Arc::new(Committee::new(charter).unwrap())
+    let mut membership = COMMITTEE.membership().clone();
+    membership.rules.payers = Payers::new((0..accounts).map(payer)).unwrap();
+    Arc::new(Committee::new(membership).unwrap())
 }
 
 pub fn envelope(key: &str, topic: &str, data: &str) -> Bytes {

@@ -6,10 +6,10 @@ use tidelog_core::*;
 
 use crate::fixture::cluster;
 
-fn changed(n: usize, change: impl FnOnce(&mut Charter)) -> Result<(), CommitteeError> {
-    let mut charter = cluster(n, 1).0.charter().clone();
-    change(&mut charter);
-    Committee::new(charter).map(drop)
+fn changed(n: usize, change: impl FnOnce(&mut Membership)) -> Result<(), CommitteeError> {
+    let mut membership = cluster(n, 1).0.membership().clone();
+    change(&mut membership);
+    Committee::new(membership).map(drop)
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn two_quorums_share_an_honest_validator_and_one_holds_k_honest_chunks() {
 fn no_key_may_count_twice() {
     let repeated = Err(CommitteeError::RepeatedKey(ValidatorId(3)));
     assert_eq!(changed(4, |it| it.members[3].signing_key = it.members[0].signing_key), repeated);
-    let copy_voting_key = |it: &mut Charter| {
+    let copy_voting_key = |it: &mut Membership| {
         it.members[3] = Member { signing_key: it.members[3].signing_key, ..it.members[0] };
     };
     assert_eq!(changed(4, copy_voting_key), repeated);
@@ -35,7 +35,7 @@ fn no_key_may_count_twice() {
 
 #[test]
 fn a_member_is_sound_only_if_both_its_keys_are() {
-    let members = cluster(4, 1).0.charter().members.clone();
+    let members = cluster(4, 1).0.membership().members.clone();
     assert!(members[0].is_sound());
     // The neutral point, under which anybody can sign.
     let weak = std::array::from_fn(|index| u8::from(index == 0));
@@ -49,7 +49,7 @@ fn a_member_is_sound_only_if_both_its_keys_are() {
 fn the_coin_must_be_shared_among_exactly_these_validators() {
     // A quorum of 6 validators is 5, like one of 7.
     for other in [4, 6, 8] {
-        let coin_key = cluster(other, 1).0.charter().coin_key.clone();
+        let coin_key = cluster(other, 1).0.membership().coin_key.clone();
         assert_eq!(changed(7, |it| it.coin_key = coin_key), Err(CommitteeError::CoinKey));
     }
 }

@@ -54,7 +54,7 @@ pub fn log() -> Log {
     let acks = |statement| -> Vec<_> {
         keys[..2]
             .iter()
-            .map(|key| Ack { signer: key.id(), signature: key.sign(&statement) })
+            .map(|key| Ack { signer: key.id(), signature: key.sign(&statement), epoch: 0 })
             .collect()
     };
     let receipt =

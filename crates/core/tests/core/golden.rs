@@ -57,7 +57,7 @@ fn the_formats_are_those_of_the_published_vectors() {
     let counted = |(slot, bytes, counts): (_, _, bool)| json!({ "slot": slot, "transaction": hex::encode(bytes), "counts": counts });
     let topic_page = |topic| json!({ "topic": topic, "from": 1, "page": topics::page(topic) });
     let vectors = json!({
-        "charter": log.committee.charter(),
+        "charter": log.committee.membership(),
         "cluster_id": log.committee.id(),
         "batch": hex::encode(log.batch.bytes()),
         "chunks": log.committee.thresholds().validators().map(chunk).collect::<Vec<_>>(),

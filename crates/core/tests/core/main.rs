@@ -1,11 +1,15 @@
 //! The formats and checks, from outside the crate.
 
 mod blocks;
+mod charters;
 mod coding;
 mod committee;
+mod epoch_vectors;
+mod epochs;
 mod erasure_code;
 mod fixture;
 mod golden;
+mod handovers;
 mod pages;
 mod payments;
 mod reads;

@@ -114,7 +114,8 @@ impl SignedLog {
     }
 
     fn acks(&self, statement: Statement) -> Vec<Ack> {
-        let ack = |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&statement) };
+        let ack =
+            |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&statement), epoch: 0 };
         self.keys[..2].iter().map(ack).collect()
     }
 

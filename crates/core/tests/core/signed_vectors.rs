@@ -42,7 +42,7 @@ fn the_formats_of_signed_batches_are_the_published_ones() {
     ];
     let page = |topic| json!({ "topic": topic, "from": 0, "page": log.topic_page(topic) });
     let vectors = json!({
-        "charter": log.committee.charter(),
+        "charter": log.committee.membership(),
         "cluster_id": log.committee.id(),
         "cluster_id_under_protocol_2": SignedLog::empty(Protocol::SIGNED).committee.id(),
         "payers_fingerprint": counting.payers.fingerprint(),

@@ -57,9 +57,9 @@ fn any_q_shares_make_the_same_coin_and_fewer_make_none() {
 
 #[test]
 fn a_key_without_proof_of_possession_founds_no_committee() {
-    let mut charter = cluster(4, 1).0.charter().clone();
-    charter.members[2].possession = charter.members[1].possession;
-    assert_eq!(Committee::new(charter).unwrap_err(), CommitteeError::UnsoundKey(ValidatorId(2)));
+    let mut membership = cluster(4, 1).0.membership().clone();
+    membership.members[2].possession = membership.members[1].possession;
+    assert_eq!(Committee::new(membership).unwrap_err(), CommitteeError::UnsoundKey(ValidatorId(2)));
 }
 
 #[test]
@@ -101,6 +101,9 @@ fn no_two_statements_are_signed_as_the_same_bytes() {
             Statement::Commit(ballot),
             Statement::ViewChange { instance, view, lock: (c == 1).then_some(View(d.into())) },
             Statement::Coin { instance, view },
+            Statement::Attest { block: digest, leaves: Digest([e; 32]) },
+            Statement::Approve { charter: digest },
+            Statement::Handover { block: digest, charter: Digest([e; 32]) },
         ]);
     }
     let places = [(Digest::ZERO, 0), (Digest::ZERO, 1), (Digest([1; 32]), 0)];

@@ -36,8 +36,11 @@ pub fn page(topic: &str) -> TopicPage {
     let judged: Vec<_> = judged.collect();
     let tree = Tree::new(judged.iter().map(|(leaf, _)| leaf.hash()).collect());
     let checkpoint = Checkpoint { slots: Slot(5), root: tree.root() };
-    let ack =
-        |key: &Keyring| Ack { signer: key.id(), signature: key.sign(&checkpoint.statement()) };
+    let ack = |key: &Keyring| Ack {
+        signer: key.id(),
+        signature: key.sign(&checkpoint.statement()),
+        epoch: 0,
+    };
     let slot = |(leaf, index): &(_, _)| TopicSlot::new(leaf, index, topic.as_bytes());
     let (slots, acks) =
         (judged[1..4].iter().map(slot).collect(), keys[..2].iter().map(ack).collect());

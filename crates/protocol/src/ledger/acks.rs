@@ -44,7 +44,7 @@ impl Wanted {
             return;
         }
         match cx.verifier.verify(signer, &self.block.block.statement(), &signature) {
-            true => self.acks.push(Ack { signer, signature }),
+            true => self.acks.push(Ack { signer, signature, epoch: cx.verifier.epoch() }),
             false => cx.env.ignore(signer, "a false order ack"),
         }
     }

@@ -165,7 +165,12 @@ impl Ledger {
                 if matches!(message, LedgerMessage::Newest(..)) && from != cx.me() {
                     self.acks.on_newest(from, number);
                 }
-                self.acks.on_ack(cx, head.block.number, number, Ack { signer: from, signature });
+                self.acks.on_ack(
+                    cx,
+                    head.block.number,
+                    number,
+                    Ack { signer: from, signature, epoch: cx.verifier.epoch() },
+                );
                 self.fast_forward.iter_mut().for_each(|it| it.on_ack(from, number, signature));
             }
             LedgerMessage::Decided(decision, headers) => {
@@ -306,7 +311,7 @@ impl Ledger {
         let block = self.block(BlockNumber(low))?;
         let (slot, _) = block.slots().find(|(_, it)| (it.lane, it.id()) == (lane, id))?;
         let signature = cx.signer.sign(&block.block.statement());
-        block.prove(slot, vec![Ack { signer: cx.me(), signature }])
+        block.prove(slot, vec![Ack { signer: cx.me(), signature, epoch: cx.verifier.epoch() }])
     }
 
     /// The headers behind `tips`: from the block if it has that, and else from its votes.

@@ -105,7 +105,7 @@ impl Checkpoints {
             return;
         }
         let acks = collection.acks.entry(root).or_default();
-        acks.push(Ack { signer, signature });
+        acks.push(Ack { signer, signature, epoch: self.verifier.epoch() });
         let (count, releasing) = (acks.len(), self.releasing == Some(slots));
         debug_assert!(count <= collection.heard.len(), "each signer counts once");
         if count == self.thresholds.f + 1 {

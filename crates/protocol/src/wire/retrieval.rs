@@ -285,7 +285,7 @@ mod tests {
     fn a_release_fits_an_envelope_in_the_largest_cluster() {
         let thresholds = Thresholds::of(MOST_ACKS);
         let signature = codec::decode(&[7; size_of::<Signature>()]).unwrap();
-        let acks = thresholds.validators().map(|signer| Ack { signer, signature });
+        let acks = thresholds.validators().map(|signer| Ack { signer, signature, epoch: 0 });
         let checkpoint = Checkpoint { slots: Slot(u64::MAX), root: Digest::ZERO };
         let release = Message::Released(checkpoint, acks.skip(thresholds.f).collect());
         assert!(codec::encode(&Envelope::from(release)).len() <= largest_envelope(thresholds));

@@ -55,14 +55,14 @@ impl Cluster {
     fn found(n: usize, liars: &[SecretKey; 2]) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(0);
         let (dealt, secrets) = deal(n, Rules::for_size(n), &mut rng).unwrap();
-        let mut charter = dealt.charter().clone();
+        let mut membership = dealt.membership().clone();
         for (id, key) in LIARS.into_iter().zip(liars) {
-            let member = &mut charter.members[usize::from(id)];
+            let member = &mut membership.members[usize::from(id)];
             member.voting_key = key.sk_to_pk().compress();
             member.possession = key.sign(&member.voting_key, POSSESSION_SUITE, &[]).compress();
             assert!(member.is_sound(), "this is all that the ceremony checks");
         }
-        let committee = Arc::new(Committee::new(charter).unwrap());
+        let committee = Arc::new(Committee::new(membership).unwrap());
         let node = |id: u16| {
             let signer = Keyring::new(committee.clone(), &secrets[usize::from(id)]).unwrap();
             let (verifier, signer) = (committee.clone(), Arc::new(signer));

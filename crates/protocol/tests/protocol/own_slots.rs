@@ -39,7 +39,7 @@ fn skipped() -> (Solo, FullBlock) {
 /// The answer that the payment is in the second slot of `block`, with the ack of `by`.
 fn answer(by: u16, block: &FullBlock) -> OrderProof {
     let signature = signer(by).sign(&block.block.statement());
-    block.prove(Slot(1), vec![Ack { signer: ValidatorId(by), signature }]).unwrap()
+    block.prove(Slot(1), vec![Ack { signer: ValidatorId(by), signature, epoch: 0 }]).unwrap()
 }
 
 fn saved_after(solo: &mut Solo, from: u16, answer: OrderProof) -> Option<OrderProof> {

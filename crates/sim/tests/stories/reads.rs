@@ -121,6 +121,7 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     let ack = |id| Ack {
         signer: ValidatorId(id),
         signature: cluster.signer(id).sign(&full.block.statement()),
+        epoch: 0,
     };
     let order = full.prove(Slot(1), vec![ack(0), ack(1)]).unwrap();
     assert_eq!(order.verify(cluster.verifier()), Ok(()));

@@ -103,9 +103,9 @@ impl Log {
 
     /// The acks of the same keys, in a cluster that differs only in its epoch.
     pub fn acks_of_the_next_epoch(&self, statement: &Statement) -> Vec<Ack> {
-        let mut charter = self.committee.charter().clone();
-        charter.epoch += 1;
-        acks(&keyrings(&Arc::new(Committee::new(charter).unwrap()), &self.secrets), statement)
+        let mut membership = self.committee.membership().clone();
+        membership.epoch += 1;
+        acks(&keyrings(&Arc::new(Committee::new(membership).unwrap()), &self.secrets), statement)
     }
 
     pub fn order(&self, slot: usize) -> OrderProof {
@@ -140,7 +140,7 @@ fn keyrings(committee: &Arc<Committee>, secrets: &[SecretKeys]) -> Vec<Keyring> 
 }
 
 fn ack(key: &Keyring, statement: &Statement) -> Ack {
-    Ack { signer: key.id(), signature: key.sign(statement) }
+    Ack { signer: key.id(), signature: key.sign(statement), epoch: 0 }
 }
 
 fn acks(keys: &[Keyring], statement: &Statement) -> Vec<Ack> {

@@ -134,9 +134,9 @@ fn the_proofs_at_every_size_of_cluster_are_the_published_ones() {
 
         // One case a line keeps the files small, and their diffs readable.
         let cases = Vec::from_iter(cases.0.iter().map(Value::to_string)).join(",\n");
-        let (id, charter) = (json!(log.committee.id()), json!(log.committee.charter()));
+        let (id, membership) = (json!(log.committee.id()), json!(log.committee.membership()));
         let text = format!(
-            "{{\n\"cluster_id\": {id},\n\"charter\": {charter},\n\"cases\": [\n{cases}\n]\n}}\n"
+            "{{\n\"cluster_id\": {id},\n\"charter\": {membership},\n\"cases\": [\n{cases}\n]\n}}\n"
         );
         let path = format!("{}/../../docs/vectors/{n}.json", env!("CARGO_MANIFEST_DIR"));
         if std::env::var_os("UPDATE_VECTORS").is_some() {

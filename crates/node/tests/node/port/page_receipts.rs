@@ -102,6 +102,7 @@ impl Tamper for Proposer {
         let ack = |keys: &Keyring| Ack {
             signer: keys.id(),
             signature: keys.sign(&full.block.statement()),
+            epoch: 0,
         };
         let proof = full.prove(Slot(0), self.signers.iter().map(ack).collect()).unwrap();
         saved.order = Some((&proof).into());

@@ -78,6 +78,10 @@ impl Verifier for WithRules {
         KEYS.committee.cluster()
     }
 
+    fn epoch(&self) -> u64 {
+        0
+    }
+
     fn thresholds(&self) -> Thresholds {
         KEYS.committee.thresholds()
     }

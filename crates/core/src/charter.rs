@@ -1,0 +1,239 @@
+//! The agreed settings of one epoch (rule H1).
+//!
+//! A charter is its bytes: they are what is hashed, approved and stored. Each has only one encoding.
+//! A release can check one that names a later protocol than it speaks, because a voter must not refuse
+//! a charter that a quorum has approved. It just cannot run that epoch.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, blob};
+use crate::{
+    Checkpoint, Cluster, Committee, CommitteeError, Digest, Hasher, Member, Membership, Mirrors,
+    Node, NodeId, Payers, Protocol, Rules, Slot, Thresholds, ValidatorId, Verifier,
+};
+
+/// The holder of one seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Who it is.
+    pub node: Node,
+    /// Its keys.
+    pub keys: Member,
+    /// The number of its share of the coin's key. A ceremony numbers those by key, and not by seat.
+    pub coin_share: u16,
+}
+
+/// What a charter says, not yet checked. Its bytes are these fields in postcard, so none may ever be
+/// added, removed or moved. A later protocol puts what it needs in `extension`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// The cluster's identity, which no charter changes (rule J1).
+    pub cluster: Digest,
+    /// The epoch that it rules.
+    pub epoch: u64,
+    /// The hash of the charter before.
+    pub previous: Digest,
+    /// The version of all that is hashed, signed or voted on in this epoch (rule J3).
+    pub protocol: Protocol,
+    /// As in [`Rules`].
+    pub window: u8,
+    /// As in [`Rules`].
+    pub leader_views: u8,
+    /// The validators, in the order of their seats.
+    #[serde(deserialize_with = "codec::at_most::<{ *Thresholds::SIZES.end() }, _, _>")]
+    pub seats: Vec<Seat>,
+    /// The public polynomial of the coin's key.
+    #[serde(with = "blob")]
+    pub coin_key: Bytes,
+    /// Who may pay.
+    pub payers: Payers,
+    /// The mirrors, and how many of them must agree.
+    pub mirrors: Mirrors,
+    /// The highest id that any node has had so far, so that none is given out twice.
+    pub last_node: NodeId,
+    /// Who leads the epoch's first instances.
+    pub first_leader: ValidatorId,
+    /// The prefix of the log whose chunks validators once deleted, if any (rule H11).
+    pub released: Option<Checkpoint>,
+    /// The first slot that validators must keep. It is 0 in every protocol so far.
+    pub keep_from: Slot,
+    /// Settings of later protocols. It is empty in every protocol so far.
+    #[serde(with = "blob")]
+    pub extension: Bytes,
+}
+
+/// Why bytes or terms are no charter.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CharterError {
+    /// They do not decode, are too many, or are not the one encoding of their terms.
+    #[error("these bytes are no charter: {0}")]
+    Malformed(String),
+    /// A setting or a validator's key is refused.
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+    /// A field is out of range.
+    #[error("`{0}` must be {1}")]
+    Field(&'static str, &'static str),
+    /// A node's name, contact or address is malformed.
+    #[error("`{1}` of node {0} is malformed: {2}")]
+    Node(NodeId, &'static str, &'static str),
+    /// Two entries have one id or one signing key.
+    #[error("node {0} has the id or the signing key of an earlier node")]
+    RepeatedNode(NodeId),
+}
+
+/// A checked charter.
+#[derive(Clone, Debug)]
+pub struct Charter {
+    terms: Terms,
+    bytes: Bytes,
+    hash: Digest,
+    /// Its validators, for checking their signatures. Quotas are no part of a charter.
+    pub(crate) signers: Arc<Committee>,
+}
+
+impl Charter {
+    /// The most bytes that a charter has. One of 1,000 seats and 512 accounts takes under 1 MB, unless its
+    /// contacts and addresses are very long.
+    pub const MAX_BYTES: usize = 2 << 20;
+
+    /// Checks every setting and key. Whether it may follow another is a check of its own.
+    pub fn new(terms: Terms) -> Result<Self, CharterError> {
+        let bytes = codec::encode(&terms);
+        check_size(&bytes)?;
+        terms.check()?;
+        let spoken = terms.protocol.min(*Protocol::KNOWN.end());
+        let signers = Arc::new(terms.committee(spoken, &Rules::for_size(terms.seats.len()))?);
+        let hash = Self::hash_of(&bytes);
+        Ok(Self { terms, bytes, hash, signers })
+    }
+
+    /// The charter that `bytes` are.
+    pub fn parse(bytes: &[u8]) -> Result<Self, CharterError> {
+        check_size(bytes)?;
+        let terms = codec::decode(bytes).map_err(|it| CharterError::Malformed(it.to_string()))?;
+        match codec::encode(&terms) == bytes {
+            true => Self::new(terms),
+            false => Err(CharterError::Malformed("they are not in the shortest form".into())),
+        }
+    }
+
+    /// The charter that a cluster file stands for, whose hash is the cluster's id. Its bytes are never
+    /// sent, since names and addresses may differ between copies of that file. For the same reason it has
+    /// no mirror and no release, and so binds the next charter to none.
+    pub fn founding(cluster: &Cluster) -> Self {
+        let Cluster { committee, addresses, operators, .. } = cluster;
+        let Membership { epoch, rules, members, coin_key } = committee.membership().clone();
+        let seat = |(seat, keys): (ValidatorId, Member)| {
+            let (operator, addresses) =
+                (operators[seat.index()].clone(), addresses[seat.index()].clone());
+            let node = Node { id: NodeId::founder(seat), operator, addresses };
+            Seat { node, keys, coin_share: seat.0 }
+        };
+        let seats = Vec::from_iter(committee.thresholds().validators().zip(members).map(seat));
+        let terms = Terms {
+            cluster: committee.id(),
+            epoch,
+            previous: Digest::ZERO,
+            protocol: rules.protocol,
+            window: rules.window,
+            leader_views: rules.leader_views,
+            last_node: seats.iter().map(|it| it.node.id).max().unwrap_or_default(),
+            seats,
+            coin_key,
+            payers: rules.payers,
+            mirrors: Mirrors::default(),
+            first_leader: ValidatorId(0),
+            released: None,
+            keep_from: Slot(0),
+            extension: Bytes::new(),
+        };
+        let bytes = codec::encode(&terms);
+        Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
+    }
+
+    /// What it says.
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    /// Its one encoding.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// What operators compare, and validators sign.
+    pub fn hash(&self) -> Digest {
+        self.hash
+    }
+
+    pub(crate) fn hash_of(bytes: &[u8]) -> Digest {
+        Hasher::new(b"tidelog/charter/").bytes(bytes).finish()
+    }
+
+    /// The terms of a next epoch in which nothing changes, from which to draft.
+    pub fn draft_next(&self) -> Terms {
+        let epoch = self.terms.epoch.saturating_add(1);
+        Terms { epoch, previous: self.hash, ..self.terms.clone() }
+    }
+
+    /// The validators of its epoch, with the quotas of `local`. It fails if this release does not speak
+    /// the charter's protocol.
+    pub fn committee(&self, local: &Rules) -> Result<Committee, CommitteeError> {
+        self.terms.committee(self.terms.protocol, local)
+    }
+}
+
+fn check_size(bytes: &[u8]) -> Result<(), CharterError> {
+    match bytes.len() {
+        ..=Charter::MAX_BYTES => Ok(()),
+        length => Err(CharterError::Malformed(format!("{length} are too many"))),
+    }
+}
+
+impl Terms {
+    /// The id and the signing key of every validator and mirror.
+    pub fn nodes(&self) -> impl Iterator<Item = (&Node, &[u8; 32])> {
+        let validators = self.seats.iter().map(|it| (&it.node, &it.keys.signing_key));
+        validators.chain(self.mirrors.iter().map(|it| (&it.node, &it.signing_key)))
+    }
+
+    /// All that the committee does not check.
+    fn check(&self) -> Result<(), CharterError> {
+        let require = |holds: bool, field, expected| match holds {
+            true => Ok(()),
+            false => Err(CharterError::Field(field, expected)),
+        };
+        require(self.epoch > 0, "epoch", "above 0")?;
+        require(self.first_leader.index() < self.seats.len(), "first_leader", "a seat")?;
+        if self.protocol <= *Protocol::KNOWN.end() {
+            require(self.keep_from == Slot(0), "keep_from", "0 in this protocol")?;
+            require(self.extension.is_empty(), "extension", "empty in this protocol")?;
+        }
+        let shares = BTreeSet::from_iter(self.seats.iter().map(|it| usize::from(it.coin_share)));
+        let are_all_held = shares.into_iter().eq(0..self.seats.len());
+        require(are_all_held, "coin_share", "below n, and another for each seat")?;
+        let (mut ids, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for (node, key) in self.nodes() {
+            node.check().map_err(|(key, remedy)| CharterError::Node(node.id, key, remedy))?;
+            if !ids.insert(node.id) || !keys.insert(key) {
+                return Err(CharterError::RepeatedNode(node.id));
+            }
+        }
+        require(ids.last() <= Some(&self.last_node), "last_node", "no lower than any node's id")
+    }
+
+    fn committee(&self, protocol: Protocol, local: &Rules) -> Result<Committee, CommitteeError> {
+        let Self { cluster, epoch, window, leader_views, .. } = *self;
+        let payers = self.payers.clone();
+        let rules = Rules { protocol, window, leader_views, payers, ..local.clone() };
+        let (members, coin_shares) =
+            self.seats.iter().map(|it| (it.keys.clone(), it.coin_share)).unzip();
+        let membership = Membership { epoch, rules, members, coin_key: self.coin_key.clone() };
+        Committee::of_cluster(cluster, membership, coin_shares)
+    }
+}

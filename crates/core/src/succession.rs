@@ -1,0 +1,131 @@
+//! What may change from one charter to the next (rules H1 and X1).
+//!
+//! The answer depends on the two charters alone, so every validator and client gives the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Account, Charter, KeyNumber, NodeId, Payer, Terms, Thresholds, ValidatorId};
+
+/// Why a charter cannot follow another.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SuccessionError {
+    /// It names another cluster, epoch or previous charter.
+    #[error("it was not drafted from the charter of epoch {0} of this cluster")]
+    Elsewhere(u64),
+    /// A field has changed in a way that it may not.
+    #[error("`{0}` must {1}")]
+    Field(&'static str, &'static str),
+    /// Too many seats change at once.
+    #[error("only {kept} seats keep their node and keys, and {needed} must; change them in steps")]
+    TooManyChanges {
+        /// How many do.
+        kept: usize,
+        /// A quorum.
+        needed: usize,
+    },
+    /// A validator is given another seat.
+    #[error("node {0} cannot move to another seat")]
+    Moved(NodeId),
+    /// Whoever has stolen one of a validator's keys has both.
+    #[error("the holder of seat {0} must keep both of its keys or replace both")]
+    HalfRotated(ValidatorId),
+    /// A new node has an id that may have been in use.
+    #[error("node {0} is new, so its id must be above {1}")]
+    ReusedId(NodeId, NodeId),
+    /// A node has a key that another node had.
+    #[error("node {0} has a key of another node")]
+    ReusedKey(NodeId),
+    /// The coin's key stays, but a seat names another share of it.
+    #[error("seat {0} must keep the number of its share of the coin while the coin's key stays")]
+    CoinShare(ValidatorId),
+    /// An account is dropped, or is given to another payer.
+    #[error("account {0} must stay listed, under the same name")]
+    Account(Account),
+    /// An account's keys could repeat a term.
+    #[error(
+        "a new key of account {0} needs a number above {1}, and so does one that replaces that"
+    )]
+    KeyNumber(Account, KeyNumber),
+}
+
+impl Charter {
+    /// Checks that `next` may rule the epoch after this one.
+    pub fn check_successor(&self, next: &Charter) -> Result<(), SuccessionError> {
+        let (old, new) = (self.terms(), next.terms());
+        let follows = Some(new.epoch) == old.epoch.checked_add(1) && new.previous == self.hash();
+        if !follows || new.cluster != old.cluster {
+            return Err(SuccessionError::Elsewhere(old.epoch));
+        }
+        let require = |holds: bool, field, what| match holds {
+            true => Ok(()),
+            false => Err(SuccessionError::Field(field, what)),
+        };
+        require(new.protocol >= old.protocol, "protocol", "not fall")?;
+        require(new.keep_from >= old.keep_from, "keep_from", "not fall")?;
+        let is_founding = self.hash() == old.cluster;
+        require(is_founding || new.released == old.released, "released", "not change")?;
+        require(new.seats.len() == old.seats.len(), "seats", "stay as many")?;
+        check_nodes(old, new)?;
+        let last_node = new.nodes().map(|(node, _)| node.id).fold(old.last_node, NodeId::max);
+        require(new.last_node == last_node, "last_node", "be the highest id so far")?;
+        check_seats(old, new)?;
+        old.payers.iter().try_for_each(|payer| check_payer(payer, new))
+    }
+}
+
+fn check_nodes(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
+    fn keys(terms: &Terms) -> impl Iterator<Item = (&[u8], NodeId)> {
+        let signing = terms.nodes().map(|(node, key)| (&key[..], node.id));
+        signing.chain(terms.seats.iter().map(|it| (&it.keys.voting_key[..], it.node.id)))
+    }
+
+    let owners = BTreeMap::from_iter(keys(old));
+    let ids = BTreeSet::from_iter(owners.values());
+    for (key, id) in keys(new) {
+        if id <= old.last_node && !ids.contains(&id) {
+            return Err(SuccessionError::ReusedId(id, old.last_node));
+        }
+        if owners.get(key).is_some_and(|owner| *owner != id) {
+            return Err(SuccessionError::ReusedKey(id));
+        }
+    }
+    Ok(())
+}
+
+/// The seats that stay are a quorum of both epochs, so the mesh never needs two committees.
+fn check_seats(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {
+    let (thresholds, mut kept) = (Thresholds::of(old.seats.len()), 0);
+    for (seat, (before, after)) in thresholds.validators().zip(old.seats.iter().zip(&new.seats)) {
+        let id = after.node.id;
+        if id != before.node.id && old.seats.iter().any(|it| it.node.id == id) {
+            return Err(SuccessionError::Moved(id));
+        }
+        let keeps_keys = after.keys.signing_key == before.keys.signing_key;
+        if keeps_keys != (after.keys.voting_key == before.keys.voting_key) {
+            return Err(SuccessionError::HalfRotated(seat));
+        }
+        if new.coin_key == old.coin_key && after.coin_share != before.coin_share {
+            return Err(SuccessionError::CoinShare(seat));
+        }
+        // No other node can have these keys.
+        kept += usize::from(keeps_keys);
+    }
+    match kept >= thresholds.q {
+        true => Ok(()),
+        false => Err(SuccessionError::TooManyChanges { kept, needed: thresholds.q }),
+    }
+}
+
+/// An account's highest number never falls, so a key with a number above it has one above all that the
+/// account ever had.
+fn check_payer(before: &Payer, new: &Terms) -> Result<(), SuccessionError> {
+    let after = new.payers.iter().find(|it| it.account == before.account);
+    let after = after.filter(|it| it.name == before.name);
+    let after = after.ok_or(SuccessionError::Account(before.account))?;
+    let highest = |payer: &Payer| payer.keys.last().map(|it| it.number).unwrap_or_default();
+    let mut added = after.keys.iter().filter(|key| !before.keys.contains(key));
+    match highest(after) >= highest(before) && added.all(|key| key.number > highest(before)) {
+        true => Ok(()),
+        false => Err(SuccessionError::KeyNumber(before.account, highest(before))),
+    }
+}

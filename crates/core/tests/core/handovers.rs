@@ -1,0 +1,83 @@
+//! Approvals, handover proofs and attestations (rules H2, H5 and U5).
+
+use tidelog_core::*;
+
+use crate::epochs::*;
+
+fn false_ack(seat: u16) -> HandoverError {
+    ProofError::FalseAck(ValidatorId(seat)).into()
+}
+
+#[test]
+fn a_charter_needs_the_approvals_of_a_quorum_on_its_very_bytes() {
+    let Epochs { founding, secrets } = &Epochs::new();
+    let second = Epochs::new().second();
+    let true_one = approved(founding, &secrets[..3], &second);
+    assert_eq!(true_one.verify(founding).unwrap().hash(), second.hash());
+
+    let too_few = approved(founding, &secrets[..2], &second).verify(founding);
+    assert_eq!(too_few.unwrap_err(), ProofError::TooFewAcks { held: 2, needed: 3 }.into());
+    let twice = approved(founding, &[&secrets[..2], &secrets[1..2]].concat(), &second);
+    assert_eq!(twice.verify(founding).unwrap_err(), false_ack(1));
+    let charter = Charter::new(founding.draft_next()).unwrap().bytes().clone();
+    let swapped = ApprovedCharter { charter, ..true_one };
+    assert_eq!(swapped.verify(founding).unwrap_err(), false_ack(0));
+}
+
+#[test]
+fn a_quorum_cannot_hand_over_to_a_charter_that_may_not_follow() {
+    let Epochs { founding, secrets } = &Epochs::new();
+    let next = Charter::new(Terms { payers: Payers::NONE, ..founding.draft_next() }).unwrap();
+    let dropped = HandoverError::from(SuccessionError::Account(Account(0)));
+    assert_eq!(approved(founding, secrets, &next).verify(founding).unwrap_err(), dropped);
+    assert_eq!(handover(founding, secrets, &next).verify(founding).unwrap_err(), dropped);
+}
+
+#[test]
+fn a_handover_is_proven_for_one_block_and_approvals_do_not_prove_it() {
+    let Epochs { founding, secrets } = &Epochs::new();
+    let second = Epochs::new().second();
+    let proof = handover(founding, &secrets[..3], &second);
+    assert_eq!(proof.verify(founding).unwrap().hash(), second.hash());
+
+    let block = Block { number: proof.block.number.next(), ..proof.block };
+    let signatures = approved(founding, secrets, &second).approvals;
+    for forged in [HandoverProof { block, ..proof.clone() }, HandoverProof { signatures, ..proof }]
+    {
+        assert_eq!(forged.verify(founding).unwrap_err(), false_ack(0));
+    }
+}
+
+#[test]
+fn the_next_handover_counts_the_newcomer_and_not_the_leaver() {
+    let epochs = Epochs::new();
+    let second = epochs.second();
+    let third = Charter::new(second.draft_next()).unwrap();
+    let mut proof = handover(&second, &epochs.second_secrets()[1..], &third);
+    assert_eq!(proof.verify(&second).unwrap().hash(), third.hash());
+    let early = proof.verify(&epochs.founding).unwrap_err();
+    assert_eq!(early, ProofError::OtherEpoch { named: 1, known: 0 }.into());
+
+    let with_the_leaver = Charter::new(epochs.founding.draft_next()).unwrap();
+    proof.signatures[2] = handover(&with_the_leaver, &epochs.secrets, &third).signatures[3];
+    assert_eq!(proof.verify(&second).unwrap_err(), false_ack(3));
+}
+
+#[test]
+fn leaves_need_as_many_different_listed_mirrors_as_must_agree() {
+    let epochs = Epochs::new();
+    let (second, block, leaves) = (epochs.second(), Digest([1; 32]), Digest([2; 32]));
+    let (mirrors, verifier) = (&second.terms().mirrors, &*committee(&second));
+    let by = |id| attest(id, verifier, block, leaves);
+    let verify = |attestations: &[_]| mirrors.verify(verifier, block, leaves, attestations);
+    assert_eq!(verify(&[by(4), by(6)]), Ok(()));
+    assert_eq!(verify(&[by(4)]), Err(AttestationError::TooFew(2)));
+
+    let of_other_leaves = attest(5, verifier, block, Digest::ZERO);
+    let of_another_epoch = attest(5, &*committee(&epochs.founding), block, leaves);
+    for wrong in [by(4), by(7), of_other_leaves, of_another_epoch] {
+        assert_eq!(verify(&[by(4), wrong]), Err(AttestationError::False(wrong.mirror)));
+    }
+    let unset = Mirrors::new(mirrors.iter().cloned().collect(), 0).unwrap();
+    assert_eq!(unset.verify(verifier, block, leaves, &[]), Err(AttestationError::NotReliedOn));
+}

@@ -1,0 +1,46 @@
+//! A bent charter is refused, or else has those very bytes. A bent approval or handover proof is refused,
+//! or else proves what the true one does.
+#![no_main]
+
+#[allow(dead_code)]
+#[path = "../../crates/core/tests/core/epochs.rs"]
+mod epochs;
+
+use std::sync::LazyLock;
+
+use epochs::{Epochs, approved, handover};
+use tidelog_core::{ApprovedCharter, Charter, HandoverProof, Rules, codec};
+use tidelog_fuzz::{Edit, bend};
+
+static TRUTH: LazyLock<(Charter, Charter, ApprovedCharter, HandoverProof)> = LazyLock::new(|| {
+    let epochs = Epochs::new();
+    let (second, secrets) = (epochs.second(), epochs.second_secrets());
+    let third = Charter::new(second.draft_next()).unwrap();
+    let signed = (approved(&second, &secrets, &third), handover(&second, &secrets, &third));
+    (second, third, signed.0, signed.1)
+});
+
+libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
+    let (present, next, approved, proof) = &*TRUTH;
+    let bytes = bend(next.bytes(), &edits);
+    if let Ok(bent) = Charter::parse(&bytes) {
+        assert_eq!(bent.bytes(), &bytes);
+        assert_eq!(bent.hash() == next.hash(), bent.terms() == next.terms());
+        if present.check_successor(&bent).is_ok() {
+            let seats = present.terms().seats.iter().zip(&bent.terms().seats);
+            assert!(seats.filter(|(old, new)| (old.node.id, &old.keys) == (new.node.id, &new.keys)).count() >= 3);
+            assert!(bent.committee(&Rules::for_size(4)).ok().is_none_or(|it| it.id() == next.terms().cluster));
+        }
+    }
+    let bent = codec::decode::<ApprovedCharter>(&bend(&codec::encode(approved), &edits));
+    if let Some(charter) = bent.ok().and_then(|it| it.verify(present).ok()) {
+        assert_eq!(charter.hash(), next.hash());
+    }
+    let binary = codec::decode(&bend(&codec::encode(proof), &edits)).ok();
+    let text = serde_json::from_slice(&bend(&serde_json::to_vec(proof).unwrap(), &edits)).ok();
+    for bent in [binary, text].into_iter().flatten() {
+        if let Ok(charter) = HandoverProof::verify(&bent, present) {
+            assert_eq!((bent.block, charter.hash()), (proof.block, next.hash()));
+        }
+    }
+});
