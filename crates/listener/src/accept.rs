@@ -65,7 +65,7 @@ impl<R: Role> Listener<R> {
             let connection = Connection::new(accepted, from.ip().to_canonical());
             let socket =
                 Socket::new(stream, connection.input.clone(), self.traffic.clone(), descriptor);
-            self.access.add_stranger(connection.clone());
+            self.access.add_newcomer(connection.clone());
             tasks.spawn(serve::run(connection, socket, self.access.clone(), routes.clone()));
         }
     }

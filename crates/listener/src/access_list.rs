@@ -1,12 +1,14 @@
 //! The access list: who the clients are, and which connections each of them has.
 //!
-//! A connection is a *stranger* until one of its requests has been recognised, and then belongs to
-//! that client. Strangers have a share of the connections, and so has each client. The shares add
-//! up to no more than the port may hold, so a new connection always finds a place:
+//! A connection is a *newcomer* until its first request. If that is recognised, the connection belongs to
+//! that client, and otherwise it is a *stranger*. The strangers have a share of the connections, and so has
+//! each client. Newcomers take little memory, and have all that those leave free, so that a burst of
+//! clients finds room. The shares add up to less than the port may hold, so a newcomer always gets a place:
 //!
 //! | when | what is closed |
 //! | --- | --- |
-//! | the strangers exceed their share | the oldest from the address that has most strangers |
+//! | the port is full | the oldest newcomer from the address that has most |
+//! | the strangers exceed their share | the oldest stranger from the address that has most |
 //! | a client exceeds its share | its connection that has been idle longest. If none is idle, the request is refused. |
 //! | a client leaves the list, or loses a right | every connection that it has used |
 
@@ -24,8 +26,8 @@ use crate::client::{Client, Credential, Entry, Role};
 use crate::connection::Connection;
 use crate::descriptors::Shares;
 use crate::error::{Denial, Error};
-use crate::strangers::Strangers;
 use crate::tls::Tls;
+use crate::unrecognised::Unrecognised;
 
 const CHECK_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
 
@@ -47,7 +49,8 @@ struct State<R> {
     tls: Option<Tls>,
     shares: Shares,
     clients: HashMap<Credential, Arc<Client<R>>>,
-    strangers: Strangers,
+    newcomers: Unrecognised,
+    strangers: Unrecognised,
     /// By their numbers.
     recognised: HashMap<u64, Recognised>,
 }
@@ -63,8 +66,15 @@ impl<R: Role> AccessList<R> {
     /// Shares out `connections`. It takes a certificate that clients will reject, since a validator must
     /// be able to restart and vote after its certificate has expired.
     pub fn new(access: Access<R>, connections: usize) -> Result<Arc<Self>, Error> {
-        let (clients, strangers, recognised) = Default::default();
-        let state = State { tls: None, shares: Shares::default(), clients, strangers, recognised };
+        let (clients, newcomers, strangers, recognised) = Default::default();
+        let state = State {
+            tls: None,
+            shares: Shares::default(),
+            clients,
+            newcomers,
+            strangers,
+            recognised,
+        };
         let list = Self { connections, state: Mutex::new(state) };
         list.apply(access).map(|()| Arc::new(list))
     }
@@ -124,11 +134,13 @@ impl<R: Role> AccessList<R> {
         self.state.lock().tls.clone()
     }
 
-    pub(crate) fn add_stranger(&self, connection: Arc<Connection>) {
+    pub(crate) fn add_newcomer(&self, connection: Arc<Connection>) {
         let mut state = self.state.lock();
-        state.strangers.add(connection);
-        if state.strangers.count() > state.shares.strangers {
-            state.strangers.first_to_go().inspect(|connection| state.close(connection));
+        state.newcomers.add(connection);
+        // One place is kept free, so that the next can be accepted before another is evicted.
+        let all = state.newcomers.count() + state.strangers.count() + state.recognised.len();
+        if all >= self.connections {
+            state.newcomers.first_to_go().inspect(|connection| state.close(connection));
         }
     }
 
@@ -138,6 +150,19 @@ impl<R: Role> AccessList<R> {
 
     /// Finds the client that sent `request`, and counts the connection as its own.
     pub(crate) fn recognise(
+        &self,
+        connection: &Arc<Connection>,
+        certificate: Option<Digest>,
+        request: &Request<impl Sized>,
+    ) -> Result<Arc<Client<R>>, Denial> {
+        let client = self.find_client(connection, certificate, request);
+        if client.is_err() {
+            self.state.lock().make_stranger(connection);
+        }
+        client
+    }
+
+    fn find_client(
         &self,
         connection: &Arc<Connection>,
         certificate: Option<Digest>,
@@ -162,7 +187,7 @@ impl<R: Role> AccessList<R> {
             }
             return Ok(client);
         }
-        if !state.strangers.contains(connection) {
+        if !state.newcomers.contains(connection) && !state.strangers.contains(connection) {
             return Err(Denial::Unavailable("this connection is closing".into()));
         }
         for surplus in state.surplus(credential, 1) {
@@ -171,6 +196,7 @@ impl<R: Role> AccessList<R> {
             }
             state.close(&surplus);
         }
+        state.newcomers.remove(connection);
         state.strangers.remove(connection);
         connection.input.charge_to(&client.input, &client.frames);
         state.recognised.insert(
@@ -197,9 +223,20 @@ impl<R> State<R> {
         own.into_iter().take(surplus).cloned().collect()
     }
 
+    fn make_stranger(&mut self, connection: &Arc<Connection>) {
+        if self.newcomers.contains(connection) {
+            if self.strangers.count() >= self.shares.strangers {
+                self.strangers.first_to_go().inspect(|connection| self.close(connection));
+            }
+            self.newcomers.remove(connection);
+            self.strangers.add(connection.clone());
+        }
+    }
+
     fn close(&mut self, connection: &Arc<Connection>) {
         connection.close();
         if self.recognised.remove(&connection.number).is_none() {
+            self.newcomers.remove(connection);
             self.strangers.remove(connection);
         }
     }

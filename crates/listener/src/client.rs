@@ -4,11 +4,13 @@
 //! its list, and no client can crowd out another.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Extensions;
 use parking_lot::Mutex;
 use tidelog_core::Digest;
+use tokio::time::timeout;
 
 use crate::budget::{Budget, Charge};
 use crate::error::Denial;
@@ -90,6 +92,17 @@ impl<R: Role> Client<R> {
         let charge = self.requests.try_charge(1);
         let charge = charge.ok_or_else(|| self.busy("has too many open requests"))?;
         Ok((Permit { client: self }, charge))
+    }
+
+    /// The same, but it waits up to `limit` for room.
+    pub async fn admit_within(
+        self: Arc<Self>,
+        limit: Duration,
+    ) -> Result<(Permit<R>, Charge), Denial> {
+        match timeout(limit, self.requests.charge(1)).await {
+            Ok(charge) => Ok((Permit { client: self }, charge)),
+            Err(_) => self.admit(),
+        }
     }
 
     pub fn busy(&self, what: &str) -> Denial {

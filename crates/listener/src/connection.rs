@@ -97,7 +97,7 @@ impl Connection {
 
 /// A request whose answer is not yet written to the socket or dropped.
 pub struct OpenRequest {
-    connection: Arc<Connection>,
+    pub connection: Arc<Connection>,
     id: u64,
 }
 

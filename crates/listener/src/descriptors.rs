@@ -8,8 +8,10 @@ use rustix::process::{Resource, getrlimit};
 use crate::error::Error;
 
 const LEAST_CONNECTIONS: usize = 64;
-/// Strangers get one connection in this many.
-const STRANGERS_PART: usize = 8;
+/// One connection in this many is in no client's share.
+const UNRECOGNISED_PART: usize = 8;
+/// Strangers get one connection in this many, which leaves the rest of that part to newcomers.
+const STRANGERS_PART: usize = 32;
 /// What a client needs for submitting, following and asking, and one to replace a broken one.
 const LEAST_PER_CLIENT: usize = 4;
 /// How many more connections than requests a client may have.
@@ -36,7 +38,7 @@ impl Shares {
     pub fn new(connections: usize, clients: usize) -> Result<Self, Error> {
         let strangers = connections / STRANGERS_PART;
         // One is kept free, so that a new connection can be accepted before another is evicted.
-        let known = connections.saturating_sub(strangers + 1);
+        let known = connections.saturating_sub(connections / UNRECOGNISED_PART + 1);
         let per_client = known / clients.max(1);
         if per_client < LEAST_PER_CLIENT {
             let most = known / LEAST_PER_CLIENT;

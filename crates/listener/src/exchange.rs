@@ -4,6 +4,9 @@
 //! The charge is its client's. If it has none, or that is over its limit, the charge is its
 //! connection's, which has a few to spare. Beyond those the request is reset without an answer.
 //!
+//! A cancelled request stays charged until its handler has noticed, though its client no longer counts it.
+//! So just after a cancellation, a request of a client at its limit waits for room, as unhandled input.
+//!
 //! An answer leaves in pieces, each of which holds the charge. The HTTP library drops a piece once
 //! it is written, which is also how a reader that has stopped is told from one that is slow.
 //!
@@ -13,6 +16,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
@@ -28,22 +32,52 @@ use tower::ServiceExt;
 
 use crate::budget::{Budget, Charge, guarded};
 use crate::client::{Client, Permit, Role};
-use crate::connection::{Connection, OpenRequest};
+use crate::connection::OpenRequest;
 use crate::error::Denial;
 use crate::input::WatchedBody;
 
 const PIECE_BYTES: usize = 32 << 10;
+/// How long the handler of a cancelled request is given to end.
+const UNWINDING: Duration = Duration::from_secs(1);
+/// The most that a request takes before its handler runs.
+const WAITING_BYTES: usize = 64 << 10;
 
 type Outcome = Result<Response<Answer>, h2::Error>;
+type Responding = Either<BoxFuture<'static, Outcome>, Ready<Outcome>>;
 
 /// Starts on a request. Handlers find a `Result<Permit, Denial>` among its extensions.
 pub fn start<R: Role>(
-    connection: &Arc<Connection>,
+    open: OpenRequest,
     client: Result<Arc<Client<R>>, Denial>,
-    mut request: Request<Incoming>,
+    request: Request<Incoming>,
     routes: &Router,
-) -> Either<BoxFuture<'static, Outcome>, Ready<Outcome>> {
-    let (permit, charge, payer) = match client.and_then(Client::admit) {
+) -> Responding {
+    let (input, routes) = (open.connection.input.clone(), routes.clone());
+    let request = request.map(|body| WatchedBody::new(body, input.clone()));
+    let admitted = client.clone().and_then(Client::admit);
+    if admitted.is_err()
+        && input.has_cancelled_within(UNWINDING)
+        && let Ok(client) = client
+        && let Some(waiting) = client.input.try_charge(WAITING_BYTES)
+    {
+        let admit_and_respond = async move {
+            let admitted = client.admit_within(UNWINDING).await;
+            drop(waiting);
+            respond(open, admitted, request, routes).await
+        };
+        return Either::Left(admit_and_respond.boxed());
+    }
+    respond(open, admitted, request, routes)
+}
+
+fn respond<R: Role>(
+    open: OpenRequest,
+    admitted: Result<(Permit<R>, Charge), Denial>,
+    mut request: Request<WatchedBody>,
+    routes: Router,
+) -> Responding {
+    let connection = &open.connection;
+    let (permit, charge, payer) = match admitted {
         Ok((permit, charge)) => {
             (Ok(permit.clone()), charge, Payer::Client(permit.answers().clone()))
         }
@@ -53,10 +87,9 @@ pub fn start<R: Role>(
         },
     };
     request.extensions_mut().insert::<Result<Permit<R>, Denial>>(permit);
-    let exchange = Arc::new(Exchange { request: connection.begin_request(), _charge: charge });
-    let request = request.map(|body| WatchedBody::new(body, connection.input.clone()));
     let shared_pieces = connection.shared_pieces.clone();
-    let respond = routes.clone().oneshot(request).map(|Ok(response)| {
+    let exchange = Arc::new(Exchange { request: open, _charge: charge });
+    let respond = routes.oneshot(request).map(|Ok(response)| {
         let (rest, own_piece) = (Bytes::new(), PollSemaphore::new(Arc::new(Semaphore::new(1))));
         Ok(response.map(|body| Answer { body, rest, exchange, payer, own_piece, shared_pieces }))
     });

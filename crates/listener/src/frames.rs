@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf, Take};
 
-use crate::input::Input;
+use crate::input::{FrameCounts, Input};
 
 /// How every HTTP/2 connection begins (RFC 9113, section 3.4).
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -20,6 +20,7 @@ const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const HEADER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
 
 /// Reads no faster than its connection has room for the frames.
 pub struct FrameReader<R> {
@@ -72,9 +73,9 @@ impl Parser {
         }
     }
 
-    /// Moves past `input`, and returns how many of the frames that begin in it `h2` will queue.
-    fn advance(&mut self, mut input: &[u8]) -> usize {
-        let mut queued = 0;
+    /// Moves past `input`, and counts the frames whose headers end in it.
+    fn advance(&mut self, mut input: &[u8]) -> FrameCounts {
+        let mut counts = FrameCounts::default();
         while let Some((&byte, after)) = input.split_first() {
             input = after;
             match self {
@@ -86,7 +87,12 @@ impl Parser {
                     *filled += 1;
                 }
                 Self::Header { bytes: [high, middle, low, kind, ..], .. } => {
-                    queued += usize::from(matches!(*kind, DATA | HEADERS));
+                    match *kind {
+                        DATA => counts.data += 1,
+                        HEADERS => counts.headers += 1,
+                        RST_STREAM => counts.resets += 1,
+                        _ => {}
+                    }
                     *self = Self::payload(u32::from_be_bytes([0, *high, *middle, *low]) as usize);
                 }
                 Self::Payload { rest } => {
@@ -97,7 +103,7 @@ impl Parser {
                 Self::Http1 => break,
             }
         }
-        queued
+        counts
     }
 
     fn payload(rest: usize) -> Self {

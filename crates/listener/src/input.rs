@@ -15,6 +15,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -30,6 +31,9 @@ const FREE_BYTES: usize = 32 << 10;
 const NEARLY_ALL: usize = FREE_BYTES - (4 << 10);
 /// About 32 KB of `h2`'s queue.
 const FREE_FRAMES: usize = 128;
+/// How many requests are read before the HTTP library must have passed them on. It would go on reading
+/// for as long as there is input, and keep the heads of all that were cancelled meanwhile.
+pub const NEW_REQUESTS: usize = 256;
 
 #[derive(Default)]
 pub struct Input {
@@ -47,6 +51,17 @@ struct State {
     charge: Option<Charge>,
     paused: bool,
     frames: FrameQueue,
+    /// HEADERS frames since the HTTP library was last polled.
+    new_requests: usize,
+    last_cancel: Option<Instant>,
+}
+
+/// What some bytes of HTTP/2 held.
+#[derive(Default)]
+pub struct FrameCounts {
+    pub data: usize,
+    pub headers: usize,
+    pub resets: usize,
 }
 
 /// What is known of `h2`'s queue of received frames.
@@ -88,7 +103,8 @@ impl Input {
 
     /// How many more frames may be read, if any.
     pub fn room_for_frames(&self) -> Option<usize> {
-        let FrameQueue { waiting, extra, charge, paused } = &mut self.state.lock().frames;
+        let State { frames, new_requests, .. } = &mut *self.state.lock();
+        let FrameQueue { waiting, extra, charge, paused } = frames;
         let doubled = FREE_FRAMES + 2 * *extra;
         let is_full = *waiting >= FREE_FRAMES + *extra;
         if is_full && charge.as_mut().is_some_and(|charge| charge.try_resize(doubled)) {
@@ -96,11 +112,20 @@ impl Input {
         }
         let room = (FREE_FRAMES + *extra).saturating_sub(*waiting);
         *paused = room == 0;
-        (room > 0).then_some(room)
+        Some(room.min(NEW_REQUESTS - *new_requests)).filter(|room| *room > 0)
     }
 
-    pub fn count_frames(&self, frames: usize) {
-        self.state.lock().frames.waiting += frames;
+    pub fn count_frames(&self, FrameCounts { data, headers, resets }: FrameCounts) {
+        let mut state = self.state.lock();
+        state.frames.waiting += data + headers;
+        state.new_requests += headers;
+        if resets > 0 {
+            state.last_cancel = Some(Instant::now());
+        }
+    }
+
+    pub fn has_cancelled_within(&self, time: Duration) -> bool {
+        self.state.lock().last_cancel.is_some_and(|at| at.elapsed() < time)
     }
 
     fn frame_taken(&self) {
@@ -116,7 +141,11 @@ impl Input {
     /// reached a handler.
     pub fn settle(&self, context: &Context<'_>) {
         self.reader.register(context.waker());
-        let State { bytes, behind: 0, charge, paused, frames } = &mut *self.state.lock() else {
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.new_requests) == NEW_REQUESTS {
+            context.waker().wake_by_ref();
+        }
+        let State { bytes, behind: 0, charge, paused, frames, .. } = &mut *state else {
             return;
         };
         frames.waiting = 0;

@@ -9,7 +9,7 @@
 //! | web pages | `browsers`: they get no permit |
 //! | compressed bodies | `encodings`: they are refused |
 //! | descriptors | `descriptors`: what the rest of the process leaves over |
-//! | connections | `access_list`: a share for the strangers, and one for each client |
+//! | connections | `access_list`: a share for the strangers, one for each client, and the rest for newcomers |
 //! | input that no handler has taken | `input`, which `socket` and `frames` enforce |
 //! | input that a handler has taken | `messages` |
 //! | open requests, and answers until they are written | `exchange` |
@@ -36,8 +36,8 @@ mod metrics;
 mod problem;
 mod serve;
 mod socket;
-mod strangers;
 mod tls;
+mod unrecognised;
 
 pub use self::accept::Listener;
 pub use self::access_list::{Access, AccessList};

@@ -5,6 +5,7 @@ use crate::client::Role;
 use crate::connection::Connection;
 use crate::exchange;
 use crate::frames::FrameReader;
+use crate::input::NEW_REQUESTS;
 use axum::Router;
 use futures::FutureExt;
 use hyper::service::service_fn;
@@ -75,12 +76,16 @@ async fn serve_http<R: Role>(
         .keep_alive_interval(PING_EVERY)
         .keep_alive_timeout(PING_EVERY)
         .max_concurrent_streams(STREAMS)
+        // With fewer, a client that cancels many requests before they are read would lose its connection.
+        .max_pending_accept_reset_streams(NEW_REQUESTS)
         .max_header_list_size(HEADER_LIST_BYTES)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES);
     let service = service_fn(|request: hyper::Request<_>| {
+        // This comes first, or another connection of its client could evict this one as idle.
+        let open = connection.begin_request();
         let client = access.recognise(connection, certificate, &request);
-        exchange::start(connection, client, request, routes)
+        exchange::start(open, client, request, routes)
     });
     let (reader, writer) = tokio::io::split(stream);
     let stream =

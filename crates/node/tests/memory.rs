@@ -20,6 +20,8 @@ const CONNECTIONS: usize = 40;
 const KB: usize = 1000;
 /// This includes a connection's part of its client's 16 MB for waiting frames.
 const CONNECTION_BYTES: usize = 700 * KB;
+/// The same for one that has yet to make a request.
+const NEWCOMER_BYTES: usize = 110 * KB;
 const LONG: Duration = Duration::from_secs(120);
 
 const DATA: u8 = 0;
@@ -29,6 +31,7 @@ const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 const WINDOW_UPDATE: u8 = 8;
 const CONTINUATION: u8 = 9;
+const UNKNOWN: u8 = 0xff;
 const END_HEADERS: u8 = 4;
 
 const REFLECTION: &str = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
@@ -93,8 +96,8 @@ async fn settled_heap() -> usize {
     }
 }
 
-/// What a connection keeps after it was sent each of `rounds`, with no answer read in between.
-async fn cost(rounds: &[Vec<u8>]) -> usize {
+/// What a connection keeps after it was sent `opening` and each of `rounds`, with no answer read in between.
+async fn cost(opening: &[u8], rounds: &[Vec<u8>]) -> usize {
     let client = ClientEntry {
         name: "client".into(),
         token_sha256: Some(Digest::of(b"client")),
@@ -116,16 +119,18 @@ async fn cost(rounds: &[Vec<u8>]) -> usize {
     )
     .await
     .unwrap();
-    let (before, mut after) = (HEAP.allocated(), 0);
+    let before = HEAP.allocated();
     let mut sockets = Vec::new();
     for _ in 0..CONNECTIONS {
         let socket = TcpSocket::new_v4().unwrap();
         socket.set_recv_buffer_size(64 << 10).unwrap();
         let mut socket = socket.connect(port.address()).await.unwrap();
-        let preface = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])];
+        let preface =
+            [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[]), opening];
         socket.write_all(&preface.concat()).await.unwrap();
         sockets.push(socket);
     }
+    let mut after = settled_heap().await;
     for (round, frames) in (1..).zip(rounds) {
         join_all(sockets.iter_mut().map(|socket| send(socket, frames, round))).await;
         after = settled_heap().await;
@@ -159,11 +164,15 @@ fn unread_answers() -> Vec<Vec<u8>> {
     vec![wide_windows.concat(), requests, on_streams(256, cancel)]
 }
 
-/// A stranger's open requests, each with `count` header fields of five bytes.
-fn tiny_fields(count: u16) -> Vec<Vec<u8>> {
+/// `count` header fields of five bytes.
+fn fields(count: u16) -> Vec<u8> {
     let field = |at: u16| [0, 2, b'a' + (at / 26) as u8, b'a' + (at % 26) as u8, 0];
-    let fields = (0..count).flat_map(field).collect();
-    let head = [head("/grpc.health.v1.Health/Watch", "guess"), fields].concat();
+    (0..count).flat_map(field).collect()
+}
+
+/// A stranger's open requests, each with `count` such fields.
+fn tiny_fields(count: u16) -> Vec<Vec<u8>> {
+    let head = [head("/grpc.health.v1.Health/Watch", "guess"), fields(count)].concat();
     vec![on_streams(8, |id| frame(HEADERS, END_HEADERS, id, &head))]
 }
 
@@ -191,14 +200,25 @@ fn no_flood_of_frames_makes_a_connection_keep_much_memory() {
         ("220 header fields", tiny_fields(220)),
         ("450 header fields", tiny_fields(450)),
     ];
+    // None of these is a whole request, so the connection stays a newcomer.
+    let unfinished_head = frame(HEADERS, 0, 1, &[head("/livez", "guess"), fields(220)].concat());
+    let large_frame = frame(UNKNOWN, 0, 0, &[0; 16_384]);
+    let openings = [
+        ("a newcomer's silence", vec![]),
+        ("a newcomer's large frames", large_frame.repeat(3)),
+        ("a newcomer's pings", ping(0).repeat(3000)),
+        ("a newcomer's unfinished head", [&large_frame[..], &unfinished_head].concat()),
+    ];
+    let floods = floods.map(|(name, rounds)| (name, vec![], rounds, CONNECTION_BYTES));
+    let openings = openings.map(|(name, opening)| (name, opening, vec![], NEWCOMER_BYTES));
     let mut too_costly = Vec::new();
-    for (name, rounds) in floods {
+    for (name, opening, rounds, limit) in floods.into_iter().chain(openings) {
         // Dropping the runtime frees all that one flood left, before the next is measured.
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let measure = async { tokio::time::timeout(LONG, cost(&rounds)).await };
+        let measure = async { tokio::time::timeout(LONG, cost(&opening, &rounds)).await };
         let bytes = runtime.block_on(measure).expect("it hangs");
         println!("{name}: {} KB a connection", bytes / KB);
-        too_costly.extend((bytes > CONNECTION_BYTES).then_some(name));
+        too_costly.extend((bytes > limit).then_some(name));
     }
     assert!(too_costly.is_empty(), "{too_costly:?}");
 }

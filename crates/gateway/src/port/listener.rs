@@ -21,8 +21,8 @@ use crate::{Error, Refusal};
 
 /// Open requests and streams. An application that pays over HTTP/1 has a connection for each.
 const REQUESTS: usize = 4096;
-/// Strangers get an eighth of these. A new connection is one of them until its first request is read,
-/// so with fewer a flood would leave it too little time.
+/// A new connection can be pushed out by others until its first request is read, so with fewer a flood
+/// would leave it too little time.
 const CONNECTIONS: usize = 8192;
 /// For the outbox's files, and for the connections to validators.
 const OWN_DESCRIPTORS: usize = 768;

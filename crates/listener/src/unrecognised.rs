@@ -1,4 +1,4 @@
-//! The connections that belong to no client yet, and which of them goes first.
+//! Connections that belong to no client yet, and which of them goes first.
 //!
 //! That is the oldest from the address that has most. A flood asks for it at each new connection, under
 //! the lock that every request needs, so no step here may look at all of them.
@@ -10,32 +10,39 @@ use std::sync::Arc;
 
 use crate::connection::Connection;
 
-/// Those of one address, by their numbers, and so oldest first.
+/// Those of one address, by their turns, and so oldest first.
 type Group = BTreeMap<u64, Arc<Connection>>;
 
 #[derive(Default)]
-pub struct Strangers {
+pub struct Unrecognised {
     groups: HashMap<IpAddr, Group>,
     /// Each group by its size, and then by the age of its oldest.
     ranking: BTreeSet<(usize, Reverse<u64>, IpAddr)>,
-    count: usize,
+    /// By the connections' numbers. Age counts from when one was added here.
+    turns: HashMap<u64, u64>,
+    next_turn: u64,
 }
 
-impl Strangers {
+impl Unrecognised {
     pub fn count(&self) -> usize {
-        self.count
+        self.turns.len()
     }
 
     pub fn contains(&self, connection: &Connection) -> bool {
-        self.groups.get(&origin(connection)).is_some_and(|it| it.contains_key(&connection.number))
+        self.turns.contains_key(&connection.number)
     }
 
     pub fn add(&mut self, connection: Arc<Connection>) {
-        self.change(origin(&connection), |group| group.insert(connection.number, connection));
+        let turn = self.next_turn;
+        self.next_turn += 1;
+        self.turns.insert(connection.number, turn);
+        self.change(origin(&connection), |group| group.insert(turn, connection));
     }
 
     pub fn remove(&mut self, connection: &Connection) {
-        self.change(origin(connection), |group| group.remove(&connection.number));
+        if let Some(turn) = self.turns.remove(&connection.number) {
+            self.change(origin(connection), |group| group.remove(&turn));
+        }
     }
 
     pub fn first_to_go(&self) -> Option<Arc<Connection>> {
@@ -48,12 +55,10 @@ impl Strangers {
         let mut group = self.groups.remove(&origin).unwrap_or_default();
         if let Some(rank) = rank(&group) {
             self.ranking.remove(&rank);
-            self.count -= group.len();
         }
         edit(&mut group);
         if let Some(rank) = rank(&group) {
             self.ranking.insert(rank);
-            self.count += group.len();
             self.groups.insert(origin, group);
         }
     }
