@@ -76,6 +76,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [untying-node-and-client](untying-node-and-client.md) | No circles of imports, and a test that says so. Which caches and limiters are libraries, and why the others are not. |
 | [a-light-client](a-light-client.md) | Votes, the coin and the fastest erasure code sit behind a feature, so that a gateway builds no C. |
 | [python-streams](python-streams.md) | One proof for each batch on a stream, and forged vectors that showed what the specification had left unsaid. |
+| [bursts-and-cancels](bursts-and-cancels.md) | A connection that has made no request is cheap, so it may have any free place. |
+| [hung-logs-and-disks](hung-logs-and-disks.md) | A log goes through a queue that drops lines, and a watch on each call shows a disk that hangs. |
+| [exporter-and-postgresql-settings](exporter-and-postgresql-settings.md) | The exporter turns off the server's timeouts for its session, and says where it differs from libpq. |
 | [exporting-once](exporting-once.md) | The position moves with the rows in one transaction, so every write is safe by itself and exporters need no leader. |
 | [outbox](outbox.md) | The gateway keeps payments in two logs and only their keys in an LSM tree, and carries 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |

@@ -299,3 +299,31 @@ tests:
             exp_annotations:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and reload."
+
+  - name: a disk that hangs, but not one slow call
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_disk_wait_seconds{instance="bad"}', values: 10+60x5 }
+      - { series: 'tidelog_disk_wait_seconds{instance="good"}', values: 0 0 12 0 }
+    alert_rule_test:
+      - alertname: TidelogDiskHangs
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: page }
+            exp_annotations:
+              summary: "The disk of bad does not answer"
+              description: "See to its volume. It goes on by itself once that answers, and a restart will not help."
+
+  - name: lines that are being dropped, but not those of long ago
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_log_dropped_lines_total{instance="bad"}', values: 0+50x5 }
+      - { series: 'tidelog_log_dropped_lines_total{instance="good"}', values: 7x5 }
+    alert_rule_test:
+      - alertname: TidelogDropsLogLines
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "Nobody takes the log of bad"
+              description: "It works on, and its warnings are lost. See to whatever collects its output."

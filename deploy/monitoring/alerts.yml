@@ -154,3 +154,18 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: Renew it, and reload.
+
+      - alert: TidelogDiskHangs
+        expr: tidelog_disk_wait_seconds >= 10
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not answer"
+          description: See to its volume. It goes on by itself once that answers, and a restart will not help.
+
+      - alert: TidelogDropsLogLines
+        expr: increase(tidelog_log_dropped_lines_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nobody takes the log of {{ $labels.instance }}"
+          description: It works on, and its warnings are lost. See to whatever collects its output.

@@ -111,3 +111,17 @@ tests:
             exp_annotations:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and restart the gateway."
+
+  - name: lines that are being dropped, but not those of long ago
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_gateway_log_dropped_lines_total{instance="bad"}', values: 0+50x5 }
+      - { series: 'tidelog_gateway_log_dropped_lines_total{instance="good"}', values: 7x5 }
+    alert_rule_test:
+      - alertname: GatewayDropsLogLines
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "Nobody takes the log of bad"
+              description: "It works on, and its warnings are lost. See to whatever collects its output."

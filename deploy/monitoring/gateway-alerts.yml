@@ -140,3 +140,10 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: Renew it, and restart the gateway.
+
+      - alert: GatewayDropsLogLines
+        expr: increase(tidelog_gateway_log_dropped_lines_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nobody takes the log of {{ $labels.instance }}"
+          description: It works on, and its warnings are lost. See to whatever collects its output.

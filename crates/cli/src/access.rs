@@ -5,7 +5,6 @@
 //! the rights that it needs, and goes on asking until one does.
 //! Whoever has seen a token can use it, so a token goes only to the validator that `--via` or `--node` names.
 
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Right};
 use tidelog_core::{Cluster, ValidatorId, Verifier, read_text};
+use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep};
 
 pub const DEFAULT_CLUSTER_FILE: &str = ".tidelog/cluster.toml";
@@ -102,11 +102,10 @@ impl Access {
             let id = match only(via, Options::default())?.status(ValidatorId(0)).await {
                 Ok(status) => ValidatorId(status.validator.try_into()?),
                 Err(Error::Unavailable { reason, .. }) if stays && !reason.contains(UNTRUSTED) => {
-                    let _ = writeln!(
-                        io::stderr(),
+                    STDERR.line(format_args!(
                         "waiting for {via}: {reason}\n\
                          remedy: if that validator runs, check the URL; a port with TLS takes https"
-                    );
+                    ));
                     // All requests go to the URL, so the id only says what messages call it.
                     let listed = cluster.addresses.iter().position(|it| it.client == *via);
                     ValidatorId(self.node.unwrap_or(listed.unwrap_or(0).try_into()?))
@@ -337,7 +336,7 @@ impl Welcomes {
             }
             if std::mem::take(&mut is_first) {
                 let what = "a validator that admits this certificate";
-                let _ = writeln!(io::stderr(), "waiting for {what}: {reason}");
+                STDERR.line(format_args!("waiting for {what}: {reason}"));
             }
             sleep(ASK_AGAIN.min(left)).await;
         }

@@ -1,10 +1,39 @@
-//! What the commands that run for good have in common: their log, and ending with a parent.
+//! What the commands that run for good have in common: a log that they never wait for, and ending with
+//! a parent. They write only through [`STDERR`] and [`STDOUT`].
 
+use std::backtrace::Backtrace;
 use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Signal, getpid, kill_process};
+use tidelog_daemon::log::{STDERR, STDOUT};
 use tracing_subscriber::EnvFilter;
+
+/// How long an ending waits for each output to be taken. A validator's stop then still takes under 3 s.
+const DRAIN_AFTER_STOP: Duration = Duration::from_millis(125);
+/// The reason for a failure is worth a longer wait.
+const DRAIN_AFTER_FAILURE: Duration = Duration::from_secs(3);
+
+/// Runs a daemon's `command`, and ends it whether or not its last words are taken.
+pub fn run(command: impl FnOnce() -> Result<()>) -> ExitCode {
+    // The default hook would wait for the log too, and a validator would live on with a dead thread.
+    std::panic::set_hook(Box::new(|panic| {
+        STDERR.line(format_args!("{panic}\n{}", Backtrace::capture()));
+        STDERR.drain(DRAIN_AFTER_FAILURE);
+    }));
+    let (code, limit) = match command() {
+        Ok(()) => (ExitCode::SUCCESS, DRAIN_AFTER_STOP),
+        Err(error) => {
+            STDERR.line(format_args!("error: {error:#}"));
+            (ExitCode::FAILURE, DRAIN_AFTER_FAILURE)
+        }
+    };
+    STDOUT.drain(limit);
+    STDERR.drain(limit);
+    code
+}
 
 #[derive(clap::Args)]
 pub struct Daemon {
@@ -26,7 +55,7 @@ impl Daemon {
         let filter = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{}", self.log))?;
         let logs = tracing_subscriber::fmt()
             .with_env_filter(filter)
-            .with_writer(io::stderr)
+            .with_writer(|| &*STDERR)
             .with_ansi(io::stderr().is_terminal())
             .log_internal_errors(false);
         if json {

@@ -1,6 +1,6 @@
 //! `tidelog gateway`: the daemon through which a firm's applications pay and read.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{Options, Right};
 use tidelog_core::{Validity, read_text};
+use tidelog_daemon::log::STDOUT;
 use tidelog_gateway::outbox::{Assurance, Limits};
 use tidelog_gateway::{Config, Gateway, Listen, Settings};
 use tokio::signal::unix::{SignalKind, signal};
@@ -130,7 +131,7 @@ pub async fn run(args: Args) -> Result<()> {
         settings: Settings { lifetime: args.lifetime },
     };
     let gateway = Gateway::open(&cluster.committee, client, config).await?;
-    let _ = writeln!(io::stdout(), "The gateway serves at {scheme}://{}", gateway.address());
+    STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),
         never = gateway.serve() => match never {},

@@ -19,9 +19,11 @@ mod verify;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use tidelog_daemon::log::STDERR;
 
 /// Batches are allocated on one thread and freed on another, and glibc's allocator keeps such
 /// memory for good (`journal/allocator.md`).
@@ -62,7 +64,16 @@ enum Command {
 fn main() -> ExitCode {
     // It is built in anyway, and runs on more processors than the client library's own choice.
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    match run(Command::parse()) {
+    let command = Command::parse();
+    if matches!(
+        command,
+        Command::Dev(_) | Command::Node(_) | Command::Gateway(_) | Command::Export(_)
+    ) {
+        return daemon::run(|| run(command));
+    }
+    let outcome = run(command);
+    STDERR.drain(Duration::MAX);
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             let _ = writeln!(io::stderr(), "error: {error:#}");

@@ -82,7 +82,10 @@ impl Gateway {
         let listener = Listener::bind(&listen)?;
 
         let identity = outbox.identity();
-        let metrics = Metrics::new(limits, |registry| listener.metrics().register(registry));
+        let metrics = Metrics::new(limits, |registry| {
+            listener.metrics().register(registry);
+            tidelog_daemon::log::register(registry);
+        });
         let sealer = outbox.sealer();
         let outbox = Handle::start(outbox, metrics.halts.clone(), open)?;
         let thresholds = committee.thresholds();

@@ -156,11 +156,13 @@ async fn serve(
         config.file.vote_only,
         mesh.clone(),
     ));
+    let disk = board.disk.wrap(disk);
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
     tokio::spawn(observer::run(board.clone()));
     let port = Arc::new(open_port(config, &board, hooks.port, clients).await?);
+    port.watch_disk(board.disk.clone());
     tokio::spawn(warnings::watch_certificate(port.clone(), board.clone()));
     tokio::spawn(warnings::watch_submissions(port.clone(), board.clone()));
     if let Some(requests) = reloads {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tidelog_api::{ChannelTraffic, Member, Overview, State, Status};
 use tidelog_core::{Cluster, Operator, Slot, Thresholds, ValidatorId, Verifier};
+use tidelog_daemon::DiskWatch;
 use tidelog_net::{Channel, Mesh, Traffic};
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::Store;
@@ -49,6 +50,7 @@ pub(crate) struct StatusBoard {
     vote_only: bool,
     mesh: Mesh,
     pub quota_use: Arc<QuotaUse>,
+    pub disk: DiskWatch,
     stores: OnceLock<(Arc<Store>, Reader)>,
     operators: Mutex<Vec<Operator>>,
     notes: Mutex<Notes>,
@@ -99,6 +101,7 @@ impl StatusBoard {
             vote_only,
             mesh,
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
+            disk: DiskWatch::start(),
             stores: OnceLock::new(),
             operators: Mutex::new(cluster.operators.clone()),
             notes: Mutex::new(notes),
@@ -289,6 +292,7 @@ impl StatusBoard {
             stalls.push(without_voters);
             details.push(format!("fewer than the {needed} peers that a quorum needs are voting"));
         }
+        details.extend(self.disk.check().err().map(|hang| hang.to_string()));
         details.extend(notes.warnings.values().cloned());
         // Up to f peers may lie about their quota, so only more than f are a warning.
         if self.mesh.peers_with_another_quota() > self.thresholds.f {

@@ -2,13 +2,13 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use tidelog_daemon::log::STDERR;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{ChildStdin, ChildStdout, Command};
 use tokio::sync::watch;
@@ -68,7 +68,7 @@ impl Children {
                 tokio::select! {
                     line = log.next_line() => {
                         let Ok(Some(line)) = line else { break };
-                        let _ = writeln!(io::stderr(), "{}: {line}", child.name);
+                        STDERR.line(format_args!("{}: {line}", child.name));
                     }
                     Ok(()) = hangups.changed() => {
                         let _ = kill_process(Pid::from_raw(id.cast_signed())?, Signal::HUP);

@@ -6,7 +6,6 @@
 
 mod children;
 
-use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{Addresses, Cluster, Payers, Rules, ValidatorId, Verifier};
+use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_gateway::outbox::Outbox;
 use tidelog_node::Config;
 use tidelog_node::config::{Listen, NodeFile};
@@ -22,6 +22,7 @@ use tidelog_node::found::{Dealt, DealtPayers, add_payers};
 use tidelog_store::{Disk, FolderDisk, Store};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
+use tokio::task::spawn_blocking;
 
 use self::children::{Child, Children};
 use crate::access::DEFAULT_CLUSTER_FILE;
@@ -185,7 +186,7 @@ async fn supervise(
     mut hangups: unix::Signal,
 ) -> Result<()> {
     if let Err(error) = create_first_outbox(args, cluster) {
-        eprintln!("cannot make the gateway's outbox: {error}");
+        STDERR.line(format_args!("cannot make the gateway's outbox: {error}"));
     }
     for id in cluster.committee.thresholds().validators() {
         children.start(args.validator(id))?;
@@ -207,14 +208,16 @@ async fn supervise(
         tokio::select! {
             Some((child, status)) = children.next_exit() => {
                 let (name, command) = (&child.name, child.command(&program()));
-                eprintln!("{name} ended ({status}). Restart it with: {command}");
+                STDERR.line(format_args!("{name} ended ({status}). Restart it with: {command}"));
                 validators -= usize::from(child.arguments[0] == "node");
                 ensure!(validators > 0, "every validator has ended");
             }
             _ = hangups.recv() => {
-                // A terminal that closes sends SIGHUP too, and then this cannot be written.
-                writeln!(io::stderr(), "SIGHUP: the validators reload their configuration")?;
+                STDERR.line("SIGHUP: the validators reload their configuration");
                 children.hang_up();
+                // A terminal that closes sends SIGHUP too, and then that line cannot be written.
+                spawn_blocking(|| STDERR.drain(Duration::from_secs(5))).await?;
+                ensure!(!STDERR.has_failed(), "its terminal is closed");
             }
         }
     }
@@ -260,19 +263,19 @@ async fn until_voting(cluster: &Cluster) -> Result<u64> {
 fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     let (n, first) = (cluster.addresses.len(), &cluster.addresses[0].client);
     let (tidelog, file) = (program(), args.cluster_file());
-    println!("{n} validators are running. The first serves clients at {first}");
+    STDOUT.line(format_args!("{n} validators are running. The first serves clients at {first}"));
     if let Some(said) = gateway_said {
-        println!("{said}, for applications; docs/tutorial.md starts there");
+        STDOUT.line(format_args!("{said}, for applications; docs/tutorial.md starts there"));
     }
-    println!("Try this in another terminal, in this folder:\n");
+    STDOUT.line("Try this in another terminal, in this folder:\n");
     if file != Path::new(DEFAULT_CLUSTER_FILE) {
-        println!("  export TIDELOG_CLUSTER={}", file.display());
+        STDOUT.line(format_args!("  export TIDELOG_CLUSTER={}", file.display()));
     }
-    println!("  {tidelog} submit \"pay alice 10\" --receipt r.json");
-    println!("  {tidelog} verify r.json");
-    println!("  {tidelog} read --from 0 --follow");
-    println!("  {tidelog} status");
-    println!("\nCtrl-C stops them. Their data stays in {}", args.dir.display());
+    STDOUT.line(format_args!("  {tidelog} submit \"pay alice 10\" --receipt r.json"));
+    STDOUT.line(format_args!("  {tidelog} verify r.json"));
+    STDOUT.line(format_args!("  {tidelog} read --from 0 --follow"));
+    STDOUT.line(format_args!("  {tidelog} status"));
+    STDOUT.line(format_args!("\nCtrl-C stops them. Their data stays in {}", args.dir.display()));
 }
 
 /// This program as it was called, which is not on the PATH after `cargo run`.

@@ -83,7 +83,7 @@ fn a_wiped_validator_recovers_in_an_idle_cluster_of_four() {
     fs::remove_dir_all(cluster.data(2)).unwrap();
     cluster.start(2);
     assert_full_member(&mut cluster, 2, 1, vec![before]);
-    assert!(cluster.logged(2).contains("recovering"));
+    until("it logs that", || cluster.logged(2).contains("recovering"));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_validator_notices_that_its_disk_is_an_old_copy() {
     cluster.say_moved(1);
     cluster.start(1);
     assert_full_member(&mut cluster, 1, 3, [vec![first], forgotten].concat());
-    assert!(cluster.logged(1).contains("recovering"));
+    until("it logs that", || cluster.logged(1).contains("recovering"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The `tidelog` binary from outside: real processes, sockets and disks.
 
+mod blocked_logs;
 mod commands;
 mod crashes;
 mod credentials;

@@ -129,7 +129,7 @@ fn without_a_quorum_status_fails_and_the_survivors_log_who_is_missing() {
     // A frozen process keeps its connections.
     cluster.signal(2, Signal::STOP);
     until("it is logged", || cluster.logged(0).contains("nothing can be saved here"));
-    assert!(cluster.logged(0).contains("it does not hear acme"));
+    until("it logs that", || cluster.logged(0).contains("it does not hear acme"));
     for options in [&[][..], &["--via", "0"], &["--node", "0"], &["--json"]] {
         assert!(cluster.refusal(&[&["status"], options].concat()).contains("no quorum"));
     }

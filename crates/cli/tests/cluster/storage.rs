@@ -173,7 +173,7 @@ fn a_dead_archive_raises_the_alarm_and_costs_only_time() {
     // Its whole log fills and its reading pauses, but the others' checkpoints release its chunks.
     load(&cluster, 30);
     until_detail(&cluster, 3, "the archive cannot", true);
-    assert!(cluster.logged(3).contains("ERROR the archive cannot"));
+    until("it logs that", || cluster.logged(3).contains("ERROR the archive cannot"));
     assert_eq!(first_entry(&cluster, 3), first);
 
     // Now neither a checkpoint nor a batch has a quorum without it.

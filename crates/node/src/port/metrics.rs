@@ -2,13 +2,14 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tidelog_api::{ChannelTraffic, State, Status};
 use tidelog_listener::{PortMetrics, Role};
@@ -31,6 +32,7 @@ pub struct Metrics {
     pub compact_receipts: Counter,
     pub save_seconds: WeightedHistogram,
     stage_seconds: Labelled<WeightedHistogram>,
+    disk_wait_seconds: Gauge,
 }
 
 type Labelled<M = Counter> = Family<[(&'static str, &'static str); 1], M>;
@@ -63,7 +65,10 @@ impl Metrics {
         let help =
             "What a transaction spent in each stage, from its arrival until its receipt left";
         registry.register("stage_seconds", help, stage_seconds.clone());
+        let (help, disk_wait_seconds) = ("Age of the oldest call to its disk", Gauge::default());
+        registry.register("disk_wait_seconds", help, disk_wait_seconds.clone());
         port.register(&mut registry);
+        tidelog_daemon::log::register(&mut registry);
 
         let outcome = |name| transactions.get_or_create(&[("outcome", name)]).clone();
         let kind = |name| receipts.get_or_create(&[("kind", name)]).clone();
@@ -78,6 +83,7 @@ impl Metrics {
             compact_receipts: kind("compact"),
             save_seconds,
             stage_seconds,
+            disk_wait_seconds,
         }
     }
 
@@ -94,7 +100,8 @@ impl Metrics {
 
     /// The page in the Prometheus text format. In OpenMetrics a counter's help goes under another
     /// name than its samples, and `promtool` then finds none.
-    pub fn render(&self) -> String {
+    pub fn render(&self, disk_wait: Duration) -> String {
+        self.disk_wait_seconds.set(disk_wait.as_secs() as i64);
         let mut page = String::new();
         prometheus_text::encode(&mut page, &self.registry)
             .expect("writing to a string cannot fail");

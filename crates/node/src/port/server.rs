@@ -18,9 +18,10 @@ use crate::reading::Reader;
 use parking_lot::RwLock;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use tidelog_core::{Quota, Slot, Verifier};
+use tidelog_daemon::DiskWatch;
 use tidelog_listener::{AccessList, Listener};
 use tidelog_protocol::{Event, Input};
 use tidelog_store::Store;
@@ -73,6 +74,7 @@ impl Port {
             status,
             overview,
             quota,
+            disk: OnceLock::new(),
             tamper,
         });
         let (address, mut tasks) = (listener.address, JoinSet::new());
@@ -97,6 +99,11 @@ impl Port {
     /// `None` when they accept it again.
     pub async fn watch_certificate(&self, report: impl Fn(Option<PortError>)) -> Infallible {
         self.access.watch_certificate(|problem| report(problem.map(PortError::Certificate))).await
+    }
+
+    /// Has the probes and the metrics show when that disk hangs.
+    pub fn watch_disk(&self, disk: DiskWatch) {
+        self.shared.disk.get_or_init(|| disk);
     }
 
     /// Why submissions have been waiting for some seconds, if they have.

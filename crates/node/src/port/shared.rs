@@ -12,10 +12,11 @@ use super::topic_indexes::TopicIndexes;
 use crate::reading::Reader;
 use bytes::Bytes;
 use parking_lot::RwLock;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use tidelog_api::State;
 use tidelog_core::{Quota, Slot, Verifier};
+use tidelog_daemon::DiskWatch;
 use tokio::sync::watch;
 
 /// What requests are served from, for as long as a [`Backend`](super::Backend) lasts.
@@ -47,6 +48,7 @@ pub struct Shared {
     pub overview: OverviewSource,
     /// That of this validator's lane.
     pub quota: Quota,
+    pub disk: OnceLock<DiskWatch>,
     pub metrics: Arc<Metrics>,
     pub tamper: Option<Arc<dyn Tamper>>,
 }
@@ -73,6 +75,8 @@ impl Shared {
 
     /// Whether clients should be sent here, or why not.
     pub fn readiness(&self) -> Result<(), Rejection> {
+        let disk = self.disk.get().map_or(Ok(()), DiskWatch::check);
+        disk.map_err(|hang| Rejection::Unavailable(hang.to_string()))?;
         self.progress()?;
         self.why_submissions_wait().map_or(Ok(()), |why| Err(Rejection::Unavailable(why.into())))
     }

@@ -39,7 +39,7 @@ fn every_disk_is_replaced_in_turn_by_an_empty_one() {
         fs::remove_dir_all(cluster.data(node)).unwrap();
         fs::create_dir(cluster.data(node)).unwrap();
         start_and_restore(&mut cluster, node, &log);
-        assert!(cluster.logged(node).contains("recovering"));
+        until("it logs that", || cluster.logged(node).contains("recovering"));
         log.push(cluster.submit(node, &format!("after disk {node}")));
     }
     assert_all_read(&cluster, &log);

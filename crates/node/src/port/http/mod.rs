@@ -16,6 +16,7 @@ use axum::middleware::map_request;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use tidelog_api::{Overview, Status};
+use tidelog_daemon::DiskWatch;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
@@ -120,5 +121,6 @@ async fn metrics(
 ) -> Result<impl IntoResponse, Rejection> {
     Permit::of(&request.extensions)?;
     let kind = prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
-    Ok(([(header::CONTENT_TYPE, kind)], shared.metrics.render()))
+    let disk_wait = shared.disk.get().map(DiskWatch::longest_wait).unwrap_or_default();
+    Ok(([(header::CONTENT_TYPE, kind)], shared.metrics.render(disk_wait)))
 }
