@@ -22,14 +22,24 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, Config};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::address;
 use super::hosts::{at_each_address, first_to_connect};
 
 const ADDRESS_VARIABLE: &str = "TIDELOG_DATABASE";
+/// What libpq takes in place of a file of authorities.
+const SYSTEM_ROOTS: &str = "system";
 /// After this long, each side gives up on a machine that does not answer.
 pub const SILENCE: Duration = Duration::from_secs(30);
 /// SQL for a text that tells the session with this `pid` from those of all other servers.
 pub const SESSION_NAME: &str =
     "concat_ws(' ', pid, extract(epoch FROM pg_postmaster_start_time()))";
+
+/// A write that one of the server's limits cancels would be repeated with the same rows, and cancelled again,
+/// for ever. The exporter watches over its calls itself. Only PostgreSQL 14 and 17 on know the last two.
+const LIFT_TIMEOUTS: &str = "
+    SET statement_timeout = 0; SET lock_timeout = 0;
+    SELECT set_config(name, '0', false) FROM pg_settings
+    WHERE name IN ('idle_session_timeout', 'transaction_timeout')";
 
 #[derive(clap::Args)]
 pub struct Database {
@@ -59,15 +69,7 @@ impl Database {
     }
 
     fn config(&self) -> Result<Config> {
-        // The library has no name for what we always do.
-        let address = self.database.replace("sslmode=verify-full", "sslmode=require");
-        let mut config: Config = address.parse().map_err(|error| {
-            anyhow!(
-                "cannot understand the database's address: {:#}\n\
-                 remedy: write postgresql://USER@HOST/NAME, and name certificates with --database-ca",
-                anyhow::Error::from(error)
-            )
-        })?;
+        let mut config = address::parse(&self.database)?;
         ensure!(
             config.get_password().is_none()
                 || env::var(ADDRESS_VARIABLE).is_ok_and(|it| it == self.database),
@@ -95,7 +97,7 @@ impl Database {
 
     fn tls(&self, mode: SslMode) -> Result<MakeRustlsConnect> {
         let mut roots = RootCertStore::empty();
-        if let Some(path) = &self.database_ca {
+        if let Some(path) = self.database_ca.as_ref().filter(|path| *path != SYSTEM_ROOTS) {
             roots.add_parsable_certificates(certificates(path, &read(path)?)?);
         } else if mode != SslMode::Disable {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
@@ -177,7 +179,8 @@ impl Session {
         // An exporter that is cut off in a transaction would otherwise block its successor for hours.
         let (seconds, third) = (SILENCE.as_secs(), SILENCE.as_secs() / 3);
         let settings = format!(
-            "SET idle_in_transaction_session_timeout = '{seconds}s'; SET tcp_user_timeout = '{seconds}s';
+            "{LIFT_TIMEOUTS};
+             SET idle_in_transaction_session_timeout = '{seconds}s'; SET tcp_user_timeout = '{seconds}s';
              SET tcp_keepalives_idle = {third}; SET tcp_keepalives_interval = {third};
              SET default_transaction_isolation = 'read committed'"
         );
@@ -254,6 +257,13 @@ pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
     let remedy = match state_of(&error).map(SqlState::code) {
         _ if is_passing(&error) => {
             "make sure that it runs, and run this again; --follow waits for it"
+        }
+        None if ["not valid for name", "CaUsedAsEndEntity", "UnsupportedCertVersion"]
+            .iter()
+            .any(|it| text.contains(it)) =>
+        {
+            "give the server a certificate that names this host in its subjectAltName, and is no \
+             authority's; docs/export.md shows how"
         }
         None if text.contains("TLS") => {
             "name its certificate's authority with --database-ca, or add sslmode=disable to its address"

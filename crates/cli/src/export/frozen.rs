@@ -11,8 +11,8 @@ use super::database::state_of;
 
 /// A write waits this long for the position's lock, and then looks whether its holder has moved since the last look.
 pub const LIMIT_WAIT: &str = "SET LOCAL lock_timeout = '15s'";
-/// For any other lock, as that of an index which is being built, it waits as the server's settings say.
-pub const LIFT_LIMIT: &str = "SET LOCAL lock_timeout TO DEFAULT";
+/// For any other lock, as that of an index which is being built, it waits as long as that takes.
+pub const LIFT_LIMIT: &str = "SET LOCAL lock_timeout = 0";
 
 /// How long to wait for a session to be gone, so that the next look does not find it.
 const ENDING_MS: u32 = 10_000;

@@ -61,7 +61,7 @@ fn split(all: &Config) -> Vec<Config> {
     let (hosts, addresses, ports) = (all.get_hosts(), all.get_hostaddrs(), all.get_ports());
     let count = hosts.len().max(addresses.len());
     let fits = |length| length == 0 || length == count;
-    if count < 2 || !fits(hosts.len()) || !fits(addresses.len()) {
+    if count == 0 || !fits(hosts.len()) || !fits(addresses.len()) {
         return vec![all.clone()];
     }
     if ports.len() != 1 && !fits(ports.len()) {

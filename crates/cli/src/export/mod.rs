@@ -4,6 +4,7 @@
 //! connects, and every write is safe by itself (see [`table`]), so it may die at any moment. While one
 //! write is under way it gathers the next. `docs/export.md` is the user's guide.
 
+mod address;
 mod database;
 mod frozen;
 mod hosts;
@@ -21,6 +22,7 @@ use futures::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::json;
 use tidelog_client::{Client, Entries, Error, Options, Right, Select};
 use tidelog_core::{Envelope, Slot, Validity};
+use tidelog_daemon::log::STDERR;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::{self, Access};
@@ -119,7 +121,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         if reported != format!("{error:#}") {
             reported = format!("{error:#}");
-            say(&format!("waiting for the database: {reported}"));
+            STDERR.line(format_args!("waiting for the database: {reported}"));
         }
         sleep(RECONNECT_PAUSE).await;
     };
@@ -155,7 +157,7 @@ impl Export<'_> {
         self.unsigned |=
             self.table.source.topic.is_none() || first < from || Select::default().unsigned;
         if self.follow {
-            say(&format!("exporting to {} from slot {from}", self.table.names.rows));
+            STDERR.line(format_args!("exporting to {} from slot {from}", self.table.names.rows));
         }
         let mut feed = self.feed(from);
         loop {
@@ -177,7 +179,8 @@ impl Export<'_> {
             // which before the cut-over has to look back for earlier copies of payments.
             let near = rows.next..rows.next.plus(Validity::LONGEST.into());
             if !near.contains(&written.next) {
-                say(&format!("the table's position has moved to slot {}", written.next));
+                STDERR
+                    .line(format_args!("the table's position has moved to slot {}", written.next));
                 feed = self.feed(written.next);
             } else if last {
                 return Ok(written.next);
@@ -237,9 +240,4 @@ impl Feed {
         self.bytes = 0;
         (std::mem::replace(&mut self.rows, empty), self.ended)
     }
-}
-
-/// A closed standard error is no reason to stop.
-fn say(line: &str) {
-    let _ = writeln!(io::stderr(), "{line}");
 }

@@ -225,11 +225,7 @@ fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
     let postgres = Postgres::running(cluster.spare_port());
     export(&cluster, &postgres, &[]);
     cluster.submit(1, "pay alice 10");
-    // This is the lock of `CREATE INDEX`.
-    let _builder =
-        postgres.silent_session("BEGIN; LOCK tidelog IN SHARE MODE; SELECT pg_sleep(1000)");
-    let builder = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    until("it has the lock", || postgres.query(&format!("SELECT count(*) {builder}")) == "1");
+    let _builder = postgres.begin_index();
 
     let mut exporter = Exporter::start(&cluster, &postgres, &[]);
     // That is longer than it waits for the position, and than it takes to ask after its session.
@@ -239,7 +235,7 @@ fn a_write_waits_in_its_session_for_as_long_as_an_index_is_built() {
         exporter.assert_running();
         postgres.query(overdue) == "1"
     });
-    postgres.query(&format!("SELECT pg_terminate_backend(pid) {builder}"));
+    postgres.end_index();
     let all = expected(&cluster, 0, None);
     exporter.until_beyond(&postgres, "tidelog", all.next - 1);
     assert_rows(&postgres, "tidelog", &all.rows);

@@ -4,6 +4,7 @@ mod access;
 mod hangs;
 mod load;
 mod postgres;
+mod settings;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

@@ -14,6 +14,7 @@ use crate::harness::{Process, until};
 
 /// The server refuses to run as root, so then it runs as this user.
 const NOBODY: u32 = 65_534;
+const BUILDER: &str = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
 
 pub struct Postgres {
     server: Option<Process>,
@@ -105,6 +106,18 @@ impl Postgres {
     /// A session that runs `sql`, and whose input stays open and silent.
     pub fn silent_session(&self, sql: &str) -> Process {
         Process(self.session(sql).stdin(std::process::Stdio::piped()).spawn().unwrap())
+    }
+
+    /// A session that holds the lock of `CREATE INDEX` on the table, until [`Self::end_index`].
+    pub fn begin_index(&self) -> Process {
+        let builder =
+            self.silent_session("BEGIN; LOCK tidelog IN SHARE MODE; SELECT pg_sleep(1000)");
+        until("it has the lock", || self.query(&format!("SELECT count(*) {BUILDER}")) == "1");
+        builder
+    }
+
+    pub fn end_index(&self) {
+        self.query(&format!("SELECT pg_terminate_backend(pid) {BUILDER}"));
     }
 
     fn psql(&self, sql: &str) -> Output {
