@@ -60,6 +60,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
 | [fences](fences.md) | A vote can outlive its chunk, so a validator withdraws its votes through the log. Certificates never expire by age. |
 | [old-disks-and-full-stores](old-disks-and-full-stores.md) | Runs with random names show a roll-back at any later time, and a chunk store that liars could fill is refused. |
+| [s3-defaults](s3-defaults.md) | Eight defaults of the S3 library that did not suit an archive, or a server other than Amazon's. |
 | [read-errors](read-errors.md) | A failed read is an error and never damage, so nothing is given up for it. A bad sector gets a second copy. |
 | [mesh](mesh.md) | Three TCP connections a pair, raw public keys, and messages that are lost only with their connection. |
 | [transport](transport.md) | QUIC, built and measured: level on lossy links, a longer tail when links collapse at 16 but more saved at 128, fewer packets and more processor. |

@@ -172,7 +172,7 @@ class Validators:
         """Passes a backup off as a folder that was only moved, so that only peers can expose it."""
         self._put_back(node)
         command = [self.programs / "tidelog", "node", "--config", self.config(node), "--moved"]
-        subprocess.run(command, capture_output=True)
+        subprocess.run(command, capture_output=True, check=False)
 
     def _put_back(self, node: int):
         flipped = self.flipped & {node}

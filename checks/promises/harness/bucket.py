@@ -25,7 +25,8 @@ class Bucket(ThreadingHTTPServer):
         self.settings = (
             f'[archive]\nbucket = "s3://{NAME}/zero"\n'
             f'[archive.options]\nendpoint = "http://127.0.0.1:{port}"\n'
-            'allow_http = "true"\nskip_signature = "true"\nregion = "eu-west-1"\n'
+            'allow_http = "true"\nregion = "eu-west-1"\n'
+            'access_key_id = "test"\nsecret_access_key = "test"\n'
         )
         threading.Thread(target=self.serve_forever, daemon=True).start()
 

@@ -52,7 +52,8 @@ impl Daemon {
     /// With `json`, the log has a JSON object a line.
     pub fn start(&self, json: bool) -> Result<()> {
         // The gateway's index would report every table that it writes.
-        let filter = EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,{}", self.log))?;
+        let filter =
+            EnvFilter::try_new(format!("fjall=warn,lsm_tree=warn,object_store=warn,{}", self.log))?;
         let logs = tracing_subscriber::fmt()
             .with_env_filter(filter)
             .with_writer(|| &*STDERR)

@@ -19,7 +19,7 @@ use crate::{
     archive::{ownership::Ownership, packs::Packs},
     blocks,
     chunks::Chunks,
-    disk::Files,
+    disk::{Files, number_in},
     foreign::own_frames,
     format::{Draft, note, segment_path},
     losses::{Loss, Losses, Lost},
@@ -142,7 +142,8 @@ impl Store {
         let names = files.list(EVIDENCE_FOLDER)?;
         let accused = names
             .iter()
-            .filter_map(|name| Some((ValidatorId(name.parse().ok()?), false)))
+            .filter_map(|name| Some((ValidatorId(number_in(name, 4)? as u16), false)))
+            .filter(|(lane, _)| settings.thresholds.contains(*lane))
             .collect();
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
         let store = Self {

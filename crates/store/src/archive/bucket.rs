@@ -1,6 +1,9 @@
 //! The archive of a production validator: a bucket of S3, or of anything that speaks its protocol.
+//!
+//! `docs/storage.md` says what is asked of the server.
 
 use std::{
+    env,
     error::Error as _,
     io, iter,
     sync::{Arc, mpsc},
@@ -9,24 +12,31 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
 };
 use tokio::runtime::{Builder, Runtime};
 
-use super::Archive;
-use crate::{Error, Result, disk::if_present};
+use super::{Archive, bucket_settings};
+use crate::{Error, Result};
 
-/// Maintenance tries again by itself, so long retries here would only delay the alarm.
-const RETRIES: usize = 2;
-const RETRY_FOR: Duration = Duration::from_secs(10);
-const CONNECT_TIMEOUT: &str = "3s";
+/// How long a server may be silent when it is its turn.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The slowest transfer that is waited for. An upload shows no progress, so this is all that ends one.
+const LEAST_BYTES_PER_S: usize = 16_000;
+/// More than any pack or listing has.
+const LARGEST_ANSWER: usize = 16_000_000;
 
 /// An [`Archive`] in a bucket. Each validator needs a prefix of its own.
 pub struct BucketArchive {
-    bucket: Arc<dyn ObjectStore>,
+    /// The client for all but uploads, which gives up on [`SILENCE`].
+    requests: Arc<dyn ObjectStore>,
+    /// That limit would count the whole of an upload as silence, so this client has none.
+    uploads: Arc<dyn ObjectStore>,
+    /// Whether the operator has set `timeout`, which then takes the place of the limits here.
+    has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
     runtime: Option<Runtime>,
 }
@@ -40,23 +50,75 @@ impl BucketArchive {
         url: &str,
         options: impl IntoIterator<Item = (&'a str, &'a str)>,
     ) -> Result<Self> {
-        let failed = |cause| Error::Archive { action: "be set up at", name: url.to_owned(), cause };
-        let bucket = configure(url, options).map_err(failed)?;
-        let mut runtime = Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build();
-        Ok(Self { bucket, runtime: Some(runtime.map_err(failed)?) })
+        let variables = env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        Self::with_variables(url, variables, options)
     }
 
-    fn wait<T, F>(&self, call: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> io::Result<T>
-    where
-        T: Send + 'static,
-        F: Future<Output = object_store::Result<T>> + Send + 'static,
-    {
-        let (call, (answer, answered)) = (call(self.bucket.clone()), mpsc::channel());
-        if let Some(runtime) = &self.runtime {
-            runtime.spawn(async move { answer.send(call.await).ok() });
+    /// The same, with these `variables` in place of the process's own.
+    pub fn with_variables<'a>(
+        url: &str,
+        variables: impl IntoIterator<Item = (String, String)>,
+        options: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<Self> {
+        let set_up = || {
+            let place =
+                url.strip_prefix("s3://").ok_or(io::Error::other("write s3://BUCKET/PREFIX"))?;
+            let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+            Self::of(bucket_settings::builder(bucket, variables, options)?, prefix)
+        };
+        set_up().map_err(|cause| Error::Archive {
+            action: "be set up at",
+            name: url.to_owned(),
+            cause,
+        })
+    }
+
+    fn of(uploads: AmazonS3Builder, prefix: &str) -> io::Result<Self> {
+        let [timeout, silence] =
+            [ClientConfigKey::Timeout, ClientConfigKey::ReadTimeout].map(AmazonS3ConfigKey::Client);
+        let has_timeout = uploads.get_config_value(&timeout).is_some();
+        let mut requests = uploads.clone();
+        if !has_timeout && uploads.get_config_value(&silence).is_none() {
+            requests = requests.with_config(silence, format!("{}s", SILENCE.as_secs()));
         }
-        answered.recv().map_err(io::Error::other)?.map_err(with_root_cause)
+        let client =
+            |it: AmazonS3Builder| it.build().map(|it| Arc::new(PrefixStore::new(it, prefix)));
+        let (requests, uploads) = (client(requests)?, client(uploads)?);
+        let mut runtime = Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build()?;
+        Ok(Self { requests, uploads, has_timeout, runtime: Some(runtime) })
+    }
+
+    /// Waits for a `call` that moves up to so many `bytes`. The outer error is that it took too long.
+    fn wait<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> io::Result<object_store::Result<T>> {
+        let limit = match self.has_timeout {
+            true => Duration::MAX,
+            false => SILENCE + Duration::from_secs((bytes / LEAST_BYTES_PER_S) as u64),
+        };
+        let (answer, answered) = mpsc::channel();
+        if let Some(runtime) = &self.runtime {
+            runtime.spawn(async move { answer.send(tokio::time::timeout(limit, call).await).ok() });
+        }
+        let too_slow =
+            |_| io::Error::new(io::ErrorKind::TimedOut, format!("timed out after {limit:?}"));
+        answered.recv().map_err(io::Error::other)?.map_err(too_slow)
+    }
+
+    fn upload(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        mode: PutMode,
+    ) -> io::Result<object_store::Result<()>> {
+        let (bucket, path) = (self.uploads.clone(), Path::from(name));
+        self.wait(bytes.len(), async move {
+            bucket.put_opts(&path, bytes.into(), mode.into()).await.map(drop)
+        })
     }
 }
 
@@ -71,81 +133,66 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{error}: {root}"))
 }
 
-fn configure<'a>(
-    url: &str,
-    options: impl IntoIterator<Item = (&'a str, &'a str)>,
-) -> io::Result<Arc<dyn ObjectStore>> {
-    let place = url.strip_prefix("s3://").ok_or(io::Error::other("write s3://BUCKET/PREFIX"))?;
-    let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    let retry =
-        RetryConfig { max_retries: RETRIES, retry_timeout: RETRY_FOR, ..Default::default() };
-    let mut builder = AmazonS3Builder::from_env()
-        .with_bucket_name(bucket)
-        .with_retry(retry)
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ConnectTimeout), CONNECT_TIMEOUT);
-    for (key, value) in options {
-        builder = builder.with_config(key.parse()?, value);
+/// Turns "no such object" into `None`. A bucket that is missing has the same status, and says nothing
+/// about any object: its name may only be mistyped.
+fn if_present<T>(outcome: object_store::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(object_store::Error::NotFound { source, .. })
+            if !source.to_string().contains("NoSuchBucket") =>
+        {
+            Ok(None)
+        }
+        outcome => outcome.map(Some).map_err(with_root_cause),
     }
-    check_endpoint(&builder)?;
-    Ok(Arc::new(PrefixStore::new(builder.build()?, prefix)))
 }
 
-/// The library accepts an endpoint that it may not use, and then fails each request with "builder error".
-fn check_endpoint(builder: &AmazonS3Builder) -> io::Result<()> {
-    let setting = |key| builder.get_config_value(&key);
-    let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
-    let allows_http = setting(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
-    if endpoint.is_some_and(|it| it.starts_with("http://"))
-        && allows_http.as_deref() == Some("false")
-    {
-        let remedy = "write https://, or add the option allow_http = \"true\"";
-        return Err(io::Error::other(format!("its endpoint has no TLS: {remedy}")));
-    }
-    Ok(())
+/// Whether the server says that it lacks a feature, or the operator has said so of it. The library has
+/// the server's status only in its text.
+fn is_not_implemented(error: &object_store::Error) -> bool {
+    matches!(error, object_store::Error::NotImplemented { .. })
+        || error.to_string().contains("501 Not Implemented")
 }
 
 impl Archive for BucketArchive {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let path = Path::from(name);
-        self.wait(|bucket| async move { bucket.put(&path, bytes.into()).await }).map(drop)
+        self.upload(name, bytes, PutMode::Overwrite)?.map_err(with_root_cause)
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let path = Path::from(name);
-        self.wait(|bucket| async move {
-            match bucket.put_opts(&path, bytes.clone().into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-                // The operator has set `conditional_put = "disabled"`, for a server that lacks it.
-                Err(object_store::Error::NotImplemented { .. }) => match bucket.head(&path).await {
-                    Err(object_store::Error::NotFound { .. }) => {
-                        bucket.put(&path, bytes.into()).await.map(drop)
-                    }
-                    found => found.map(drop),
-                },
-                outcome => outcome.map(drop),
-            }
-        })
+        match self.upload(name, bytes.clone(), PutMode::Create)? {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+            Err(error) if is_not_implemented(&error) => match self.get(name)? {
+                Some(_) => Ok(()),
+                None => self.put(name, bytes),
+            },
+            outcome => outcome.map_err(with_root_cause),
+        }
     }
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let path = Path::from(name);
-        if_present(self.wait(|bucket| async move { bucket.get(&path).await?.bytes().await }))
+        let (bucket, path) = (self.requests.clone(), Path::from(name));
+        if_present(
+            self.wait(LARGEST_ANSWER, async move { bucket.get(&path).await?.bytes().await })?,
+        )
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let path = Path::from(folder);
-        let found =
-            self.wait(|bucket| async move { bucket.list_with_delimiter(Some(&path)).await })?;
+        let (bucket, path) = (self.requests.clone(), Path::from(folder));
+        let listing = async move { bucket.list_with_delimiter(Some(&path)).await };
+        let found = self.wait(LARGEST_ANSWER, listing)?.map_err(with_root_cause)?;
         let paths =
             found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
-        let mut names: Vec<_> = paths.filter_map(Path::filename).map(str::to_owned).collect();
+        // Consoles, and servers that keep objects as files, list an empty object for the folder itself.
+        let inside = paths.filter(|path| **path != Path::from(folder));
+        let mut names: Vec<_> = inside.filter_map(Path::filename).map(str::to_owned).collect();
         names.sort();
+        names.dedup();
         Ok(names)
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {
-        let path = Path::from(name);
-        if_present(self.wait(|bucket| async move { bucket.delete(&path).await })).map(drop)
+        let (bucket, path) = (self.requests.clone(), Path::from(name));
+        if_present(self.wait(0, async move { bucket.delete(&path).await })?).map(drop)
     }
 
     fn is_remote(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod bad_puts;
 mod bucket;
+mod bucket_settings;
 mod doubles;
 mod folder;
 pub(crate) mod name;

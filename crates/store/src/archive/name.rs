@@ -5,8 +5,19 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Hasher, Slot};
 
+use crate::disk::number_in;
+
 /// How many slots a folder of the archive stands for. No pack has slots of two folders.
 pub(crate) const FOLDER_SLOTS: u64 = 10_000;
+
+/// Whether `name`, in the archive's `folder`, is that of a folder or pack which belongs there.
+pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
+    match folder.matches('/').count() {
+        0 => number_in(name, 6).is_some(),
+        1 => number_in(name, 3).is_some(),
+        _ => PackName::parse(name).is_some(),
+    }
+}
 
 /// The last part of the name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,7 +73,10 @@ impl PackName {
         let [first, last] = [parts.next()?, parts.next()?].map(|it| it.parse().ok().map(Slot));
         let name =
             Self { first: first?, last: last?, sum: u128::from_str_radix(parts.next()?, 16).ok()? };
-        (name.first <= name.last && name.last.0 / FOLDER_SLOTS == name.folder()).then_some(name)
+        let is_number = |copy: &str| copy.parse::<u32>().is_ok();
+        let has_no_more = parts.next().is_none_or(is_number) && parts.next().is_none();
+        (has_no_more && name.first <= name.last && name.last.0 / FOLDER_SLOTS == name.folder())
+            .then_some(name)
     }
 
     pub fn slots(self) -> Range<u64> {

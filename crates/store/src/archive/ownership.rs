@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Archive, packs::Section};
+use super::{Archive, name::belongs_in, packs::Section};
 use crate::{
     Owner,
     disk::Files,
@@ -168,7 +168,7 @@ fn scan(archive: &dyn Archive, name: &str) -> io::Result<Scan> {
 
 /// The packs in the first folder that has any, `depth` folders below `folder`.
 fn first_packs(archive: &dyn Archive, folder: &str, depth: u8) -> io::Result<Vec<String>> {
-    let names = archive.list(folder)?.into_iter().filter(|name| name.starts_with(char::is_numeric));
+    let names = archive.list(folder)?.into_iter().filter(|name| belongs_in(folder, name));
     let paths = names.map(|name| format!("{folder}/{name}"));
     if depth == 0 {
         return Ok(paths.collect());

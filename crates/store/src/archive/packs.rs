@@ -22,7 +22,7 @@ use super::{
     Archive,
     bad_puts::BadPuts,
     doubles::{self, Doubles},
-    name::{FOLDER_SLOTS, PackName},
+    name::{FOLDER_SLOTS, PackName, belongs_in},
     ownership::Ownership,
     spills::Spills,
     unreadable::{Kind, Unreadable},
@@ -581,6 +581,7 @@ impl Packs {
     /// The paths of what `folder` holds, rising.
     fn inside(&self, folder: &str) -> Result<Vec<String>> {
         let (mut names, _) = self.read("list", folder, || self.archive.list(folder))?;
+        names.retain(|name| belongs_in(folder, name));
         names.sort_unstable();
         Ok(names.iter().map(|name| format!("{folder}/{name}")).collect())
     }

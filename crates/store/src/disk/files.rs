@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::{
     Disk, FileId,
     failed_reads::{Asked, FailedReads},
-    folder_of, if_present, read_whole, replace,
+    folder_of, if_present, number_in, read_whole, replace,
 };
 use crate::{Error, Result};
 
@@ -88,7 +88,7 @@ impl Files {
         let (origin, name) = path.rsplit_once('/').unwrap_or_default();
         let folder = format!("set-aside/{origin}");
         let ending = format!("{name}-{:08x}", crc32fast::hash(bytes));
-        let parse = |kept: String| Some((kept.split_once('-')?.0.parse::<u32>().ok()?, kept));
+        let parse = |kept: String| Some((number_in(kept.split_once('-')?.0, 6)?, kept));
         let mut older: Vec<_> = self.list(&folder)?.into_iter().filter_map(parse).collect();
         // A start that fails after this comes here again, and must not push out the older files.
         let repeated = older.pop_if(|(_, kept)| kept.ends_with(&ending));

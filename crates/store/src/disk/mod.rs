@@ -82,6 +82,13 @@ pub trait Disk: Send + Sync {
     }
 }
 
+/// The number in a name of exactly so many `digits`. All that the stores list is named so, and whatever
+/// else is in a folder, such as `lost+found` or an editor's file, is none of their business.
+pub(crate) fn number_in(name: &str, digits: usize) -> Option<u32> {
+    (name.len() == digits && name.bytes().all(|it| it.is_ascii_digit()))
+        .then(|| name.parse().ok())?
+}
+
 pub(crate) fn folder_of(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }

@@ -17,7 +17,7 @@ pub(crate) use runs::Runs;
 pub(crate) use segment::{Reopen, Segment};
 use serde::{Deserialize, Deserializer};
 pub use series::Location;
-pub(crate) use series::{Manifest, Series, segment_path};
+pub(crate) use series::{Manifest, Series, segment_path, segments_in};
 pub(crate) use table::Table;
 
 /// The version of everything that this crate writes, but for the name of the owner.

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Draft, Frame, Reopen, Scan, Segment, note};
-use crate::{Error, Result, disk::Files};
+use crate::{
+    Error, Result,
+    disk::{Files, number_in},
+};
 
 /// Where a frame lies in a series. Later frames compare greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +58,11 @@ impl Location {
 
 pub(crate) fn segment_path(folder: &str, segment: u32) -> String {
     format!("{folder}/{segment:010}")
+}
+
+/// The numbers of the segments that are in `folder`, rising.
+pub(crate) fn segments_in(files: &Files, folder: &str) -> Result<Vec<u32>> {
+    Ok(files.list(folder)?.iter().filter_map(|name| number_in(name, 10)).collect())
 }
 
 /// Whether the segment after `last` has frames. It gets them only once a manifest names it.
@@ -107,9 +115,8 @@ impl<S: Default + Serialize + DeserializeOwned> Manifest<S> {
     }
 
     fn from_names(files: &Files, folder: &str) -> Result<Self> {
-        let names = files.list(folder)?;
-        let segments = || names.iter().filter_map(|name| name.parse::<u32>().ok());
-        let (first, last) = (segments().min().unwrap_or(0), segments().max().unwrap_or(0));
+        let segments = segments_in(files, folder)?;
+        let [first, last] = [segments.first(), segments.last()].map(|it| it.copied().unwrap_or(0));
         if last > 0 || files.size(&segment_path(folder, 0))? > Draft::EMPTY {
             files.report_damage(&Self::path(folder));
         }

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    format::{Draft, Manifest, Segment, Series, note, segment_path},
+    format::{Draft, Manifest, Segment, Series, note, segment_path, segments_in},
     losses::Loss,
     start_files::{Seen, mend_series, report},
 };
@@ -97,8 +97,7 @@ impl Safety {
         }
         // The manifest may be an old copy.
         let (mut manifest, _) = Manifest::<()>::read(files, OWN_FOLDER)?;
-        let numbers = files.list(OWN_FOLDER)?.into_iter().filter_map(|name| name.parse().ok());
-        manifest.last = numbers.fold(manifest.last, u32::max);
+        manifest.last = segments_in(files, OWN_FOLDER)?.into_iter().fold(manifest.last, u32::max);
         if files.size(&segment_path(OWN_FOLDER, manifest.last))? > Draft::EMPTY {
             manifest.last += 1;
         }

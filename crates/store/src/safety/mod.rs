@@ -32,7 +32,7 @@ use crate::{
     chunks::Chunks,
     commit::OwnChange,
     disk::Files,
-    format::{Draft, Manifest, Reopen, Series, segment_path},
+    format::{Draft, Manifest, Reopen, Series, segment_path, segments_in},
     losses::{self, Losses},
     owner,
     writer::Writer,
@@ -94,8 +94,7 @@ pub(crate) fn open_own(files: &Files, settings: &Settings, reopen: Reopen) -> Re
     // Under an old copy of the manifest, the next roll would overwrite a segment that is in use. A
     // segment gets batches only once a manifest names it, and a lost manifest is made from the names.
     let (manifest, found) = Manifest::<()>::read(files, OWN_FOLDER)?;
-    let newest: Option<u32> =
-        files.list(OWN_FOLDER)?.iter().filter_map(|name| name.parse().ok()).max();
+    let newest = segments_in(files, OWN_FOLDER)?.pop();
     if let Some(newest) = newest.filter(|newest| found && *newest > manifest.last)
         && (newest - manifest.last > 1
             || files.size(&segment_path(OWN_FOLDER, newest))? > Draft::EMPTY)

@@ -80,7 +80,9 @@ fn a_deleted_pack_makes_its_slots_damaged() {
 
 #[test]
 fn a_mistake_in_the_bucket_settings_is_refused_at_once() {
-    let refusal = |url, options: &[_]| BucketArchive::new(url, options.to_vec()).err().unwrap();
+    let refusal = |url, options: &[_]| {
+        BucketArchive::with_variables(url, [], options.to_vec()).err().unwrap()
+    };
     assert!(refusal("tidelog/node-1", &[]).to_string().ends_with("write s3://BUCKET/PREFIX"));
     assert!(refusal("s3://tidelog", &[("endpiont", "x")]).to_string().contains("endpiont"));
 }
@@ -95,7 +97,8 @@ fn a_whole_life_is_archived_in_s3_and_a_dead_server_raises_the_alarm() {
         ("access_key_id", "test"),
         ("secret_access_key", "test"),
     ];
-    let bucket = Arc::new(BucketArchive::new("s3://tidelog/validators/2", options).unwrap());
+    let bucket =
+        Arc::new(BucketArchive::with_variables("s3://tidelog/validators/2", [], options).unwrap());
     let (workload, Machine { disk, settings, .. }) =
         (Workload::new(), Machine::new(Workload::settings()));
     let open = || Store::open(disk.clone(), bucket.clone(), settings).unwrap().0;

@@ -1,87 +1,65 @@
-//! Buckets that were set up wrongly, as when several validators were given one prefix.
+//! Buckets that were set up wrongly, that are slow, or that lack some of what Amazon's have.
 
 use std::{
     collections::BTreeMap,
-    io::{BufRead, BufReader, Read, Write},
-    net::{TcpListener, TcpStream},
-    sync::{Arc, Barrier},
+    io::Write,
+    net::TcpListener,
+    sync::{Arc, Barrier, mpsc},
     thread,
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tidelog_core::ValidatorId;
 use tidelog_store::{Archive, BucketArchive, MemoryDisk, Settings, Store};
 
-use crate::history::settings;
+use crate::{
+    history::settings,
+    s3_server::{Request, bucket_at, bucket_with, serve},
+};
 
-/// An S3 server that holds back every put until two have come, so that each of two validators has
-/// found the prefix empty before either has claimed it. Its listings are always empty.
-struct Server {
+/// What a server holds. Its listings are always empty, and it has no request to delete many objects.
+#[derive(Default)]
+struct Objects {
     objects: Mutex<BTreeMap<String, Vec<u8>>>,
-    two_puts: Barrier,
     /// How many puts have taken effect.
     puts: Mutex<u32>,
 }
 
-impl Server {
-    fn start() -> (Arc<Self>, String) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let server = Arc::new(Self {
-            objects: Mutex::default(),
-            two_puts: Barrier::new(2),
-            puts: Mutex::default(),
-        });
-        let started = server.clone();
-        thread::spawn(move || {
-            for stream in listener.incoming() {
-                let server = server.clone();
-                thread::spawn(move || server.serve(stream.unwrap()));
+impl Objects {
+    fn serve(&self, request: Request) {
+        let ((method, name), mut objects) = (request.line(), self.objects.lock());
+        let (status, body) = match method {
+            "put" if request.header("if-none-match").is_some() && objects.contains_key(name) => {
+                (412, Vec::new())
             }
-        });
-        (started, endpoint)
-    }
-
-    fn serve(&self, mut stream: TcpStream) {
-        let mut reader = BufReader::new(&stream);
-        let lines = reader.by_ref().lines().map(|line| line.unwrap().to_lowercase());
-        let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
-        let header = |name| head.iter().find_map(|line| line.strip_prefix(name));
-        let mut body = vec![0; header("content-length: ").map_or(0, |it| it.parse().unwrap())];
-        reader.read_exact(&mut body).unwrap();
-
-        let (method, rest) = head[0].split_once(' ').unwrap();
-        let (code, answer) = match method {
-            "put" => (self.put(rest, body, header("if-none-match: ").is_some()), Vec::new()),
-            _ if rest.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
-            _ => self.objects.lock().get(rest).map_or((404, Vec::new()), |it| (200, it.clone())),
+            "put" => {
+                *self.puts.lock() += 1;
+                objects.insert(name.to_owned(), request.body.clone());
+                (200, Vec::new())
+            }
+            "get" if name.contains("list-type") => (200, b"<ListBucketResult/>".to_vec()),
+            "get" => objects.get(name).map_or((404, Vec::new()), |it| (200, it.clone())),
+            "delete" => (objects.remove(name).map_or(404, |_| 204), Vec::new()),
+            _ => (501, Vec::new()),
         };
-        let head = format!(
-            "HTTP/1.1 {code} \r\nconnection: close\r\ncontent-length: {}\r\netag: \"0\"\r\n\r\n",
-            answer.len()
-        );
-        stream.write_all(&[head.as_bytes(), &answer].concat()).unwrap();
-    }
-
-    fn put(&self, name: &str, body: Vec<u8>, only_if_absent: bool) -> u16 {
-        self.two_puts.wait();
-        let mut objects = self.objects.lock();
-        if only_if_absent && objects.contains_key(name) {
-            return 412;
-        }
-        *self.puts.lock() += 1;
-        objects.insert(name.to_owned(), body);
-        200
+        request.answer(status, body);
     }
 }
 
 #[test]
 fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
-    let (server, endpoint) = Server::start();
+    let (server, two_puts) = (Arc::new(Objects::default()), Barrier::new(2));
+    let objects = server.clone();
+    let endpoint = serve(move |request| {
+        // Each has then found the prefix empty before either has claimed it.
+        if request.line().0 == "put" {
+            two_puts.wait();
+        }
+        objects.serve(request);
+    });
     let claim = |me| {
-        let options =
-            [("endpoint", &*endpoint), ("allow_http", "true"), ("skip_signature", "true")];
-        let bucket = Arc::new(BucketArchive::new("s3://acme/tidelog", options).unwrap());
+        let bucket = Arc::new(bucket_at(&endpoint));
         let settings = Settings { me: ValidatorId(me), ..settings() };
         let (store, _) = Store::open(Arc::new(MemoryDisk::new(0)), bucket, settings).unwrap();
         store.claim_archive().map_err(|refusal| refusal.to_string())
@@ -97,8 +75,8 @@ fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
 
 #[test]
 fn an_endpoint_without_tls_is_refused_unless_that_is_allowed() {
-    let options = [("endpoint", "http://127.0.0.1:9"), ("allow_http", "false")];
-    let refusal = BucketArchive::new("s3://acme/tidelog", options).err().unwrap().to_string();
+    let refused = bucket_with("http://127.0.0.1:9", &[], &[("allow_http", "false")]);
+    let refusal = refused.err().unwrap().to_string();
     assert!(refusal.contains(r#"allow_http = "true""#), "{refusal}");
 }
 
@@ -107,13 +85,122 @@ fn a_request_that_fails_says_why() {
     // It never answers, though the kernel accepts connections for it.
     let server = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", server.local_addr().unwrap());
-    let options = [
-        ("endpoint", &*endpoint),
-        ("allow_http", "true"),
-        ("skip_signature", "true"),
-        ("timeout", "10ms"),
-    ];
-    let bucket = BucketArchive::new("s3://acme/tidelog", options).unwrap();
+    let bucket = bucket_with(&endpoint, &[], &[("timeout", "10ms")]).unwrap();
     let failure = bucket.get("owner").unwrap_err().to_string();
     assert!(failure.contains("timed out"), "{failure}");
+}
+
+/// The credential of the request that `bucket` sends to a new server, and its session token.
+fn signature(bucket: impl FnOnce(&str) -> BucketArchive) -> (String, Option<String>) {
+    let (send, sent) = mpsc::channel();
+    let endpoint = serve(move |request| {
+        let header = |name| request.header(name).map(String::from);
+        send.send((header("authorization").unwrap(), header("x-amz-security-token"))).unwrap();
+        request.answer(404, "");
+    });
+    assert_eq!(bucket(&endpoint).get("owner").unwrap(), None);
+    sent.try_recv().unwrap()
+}
+
+#[test]
+fn no_variable_overrides_an_option_under_another_name() {
+    let elsewhere = serve(|request| request.answer(403, "the variable's endpoint was used"));
+    let variables = [
+        ("AWS_ENDPOINT_URL_S3", &*elsewhere),
+        ("AWS_ENDPOINT_URL", &*elsewhere),
+        ("AWS_REGION", "variable"),
+        ("AWS_SESSION_TOKEN", "of another key"),
+        ("AWS_SKIP_SIGNATURE", "true"),
+    ];
+    let options = [("default_region", "option")];
+    let (credential, token) = signature(|it| bucket_with(it, &variables, &options).unwrap());
+    assert!(credential.contains("/option/s3/") && token.is_none(), "{credential} {token:?}");
+}
+
+#[test]
+fn variables_complete_the_options_unless_they_are_empty() {
+    let (credential, token) = signature(|endpoint| {
+        let variables = [
+            ("AWS_ENDPOINT_URL", endpoint),
+            ("AWS_ENDPOINT_URL_S3", ""),
+            ("AWS_REGION", "variable"),
+            ("AWS_SECRET_ACCESS_KEY", "test"),
+            ("AWS_SESSION_TOKEN", ""),
+        ];
+        let variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let options = [("allow_http", "true"), ("access_key_id", "option")];
+        BucketArchive::with_variables("s3://acme", variables, options).unwrap()
+    });
+    assert!(
+        credential.contains("=option/") && credential.contains("/variable/s3/"),
+        "{credential}"
+    );
+    assert_eq!(token, None);
+}
+
+#[test]
+fn a_server_needs_neither_conditional_puts_nor_deletions_in_bulk() {
+    let objects = Objects::default();
+    let bucket = bucket_at(&serve(move |request| match request.header("if-none-match") {
+        Some(_) => request.answer(501, "<Error><Code>NotImplemented</Code></Error>"),
+        None => objects.serve(request),
+    }));
+    for content in ["first", "second"] {
+        bucket.put_if_absent("owner", content.into()).unwrap();
+        assert_eq!(bucket.get("owner").unwrap(), Some("first".into()));
+    }
+    for _ in 0..2 {
+        bucket.delete("owner").unwrap();
+        assert_eq!(bucket.get("owner").unwrap(), None);
+    }
+}
+
+#[test]
+fn a_bucket_that_is_missing_is_not_taken_for_an_empty_one() {
+    let endpoint = serve(|request| request.answer(404, "<Error><Code>NoSuchBucket</Code></Error>"));
+    let failure = bucket_at(&endpoint).get("owner").unwrap_err().to_string();
+    assert!(failure.contains("NoSuchBucket"), "{failure}");
+}
+
+#[test]
+fn a_folder_is_not_listed_inside_itself() {
+    let object = |key| {
+        let rest = "<Size>0</Size><LastModified>2027-01-01T00:00:00Z</LastModified>";
+        format!("<Contents><Key>tidelog/{key}</Key>{rest}</Contents>")
+    };
+    let folder = "<CommonPrefixes><Prefix>tidelog/log/000000/</Prefix></CommonPrefixes>";
+    let objects = ["log/", "log/000000/"].map(object).concat();
+    let listing = format!("<ListBucketResult>{objects}{folder}</ListBucketResult>");
+    let bucket = bucket_at(&serve(move |request| request.answer(200, &listing)));
+    assert_eq!(bucket.list("log").unwrap(), ["000000"]);
+}
+
+/// The library's own limit is 30 s for any transfer.
+#[test]
+fn a_transfer_may_take_over_30_s_and_a_silence_may_not() {
+    const SECONDS: usize = 32;
+    let bucket = bucket_at(&serve(|mut request| match request.line() {
+        (_, "/acme/tidelog/silent") => loop {
+            thread::park();
+        },
+        ("put", _) => {
+            thread::sleep(Duration::from_secs(SECONDS as u64));
+            request.answer(200, "");
+        }
+        _ => {
+            request.begin_answer(200, SECONDS);
+            for _ in 0..SECONDS {
+                thread::sleep(Duration::from_secs(1));
+                request.stream.write_all(&[7]).unwrap();
+            }
+        }
+    }));
+    let timed_out =
+        |error: std::io::Error| assert!(error.to_string().contains("timed out"), "{error}");
+    thread::scope(|scope| {
+        scope.spawn(|| bucket.put("pack", vec![7; 4_000_000].into()).unwrap());
+        scope.spawn(|| assert_eq!(bucket.get("pack").unwrap().unwrap(), [7; SECONDS][..]));
+        scope.spawn(|| timed_out(bucket.get("silent").unwrap_err()));
+        scope.spawn(|| timed_out(bucket.put("silent", "small".into()).unwrap_err()));
+    });
 }
